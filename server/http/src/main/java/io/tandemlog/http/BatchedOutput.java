@@ -4,22 +4,35 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.tandemlog.http.bridge.Quota;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a response's records, and writes them once per batch from the gateway. */
+/**
+ * Collects a response's records, and writes them once per batch from the gateway. Records wait in
+ * the bridge while the budget for unsent output is full, and stalled callers are then closed.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The listeners handle a failure.
 final class BatchedOutput {
   private static final int MAX_BATCH_BYTES = 48 << 10;
 
   /** A connection's unsent output up to this size is bounded by the client count. */
   private static final int UNCHARGED_OUTPUT_BYTES = 512 << 10;
 
+  private static final long STALL_TIMEOUT_SECONDS = 1;
+
   private final Channel channel;
   private final Quota quota;
   private final Function<ByteBuf, Object> messageFactory;
   private @Nullable ByteBuf batch;
   private long unchargedBytes;
+  private long chargedBytes;
+  private long finishedBatchCount;
+  private boolean isStallCheckScheduled;
+  private boolean isWritingReplies;
   private boolean isAborted;
 
   /** {@code messageFactory} wraps a batch for the channel's codec. */
@@ -29,27 +42,35 @@ final class BatchedOutput {
     this.messageFactory = messageFactory;
   }
 
-  /** Returns the buffer to append one item to. */
-  ByteBuf getBuffer() {
-    if (batch != null && batch.readableBytes() >= MAX_BATCH_BYTES) {
-      flush();
-    }
+  /** Returns about the bytes that the kernel has not accepted. Called on the channel's thread. */
+  static long getUnsentBytes(Channel channel) {
+    ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+    return buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
+  }
+
+  /** Has {@code itemWriter} append one item to the current batch. */
+  void writeItem(Consumer<ByteBuf> itemWriter) {
     if (batch == null) {
       batch = channel.alloc().buffer(1024);
       channel.eventLoop().execute(this::flush);
     }
-    return batch;
-  }
-
-  private long computeCharge(int batchBytes) {
-    if (batchBytes >= UNCHARGED_OUTPUT_BYTES) {
-      // While a large record waits for the socket, the next one may wait in the bridge.
-      return Math.min(2L * batchBytes, quota.getLimit());
+    ByteBuf current = batch;
+    itemWriter.accept(current);
+    if (current.readableBytes() >= MAX_BATCH_BYTES) {
+      flush();
     }
-    return unchargedBytes < UNCHARGED_OUTPUT_BYTES ? 0 : batchBytes;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The listener handles a failure.
+  /** Runs {@code writer}, whose items cannot wait: without room for them the connection closes. */
+  void writeReplies(Runnable writer) {
+    isWritingReplies = true;
+    try {
+      writer.run();
+    } finally {
+      isWritingReplies = false;
+    }
+  }
+
   void flush() {
     ByteBuf written = batch;
     if (written == null) {
@@ -57,25 +78,67 @@ final class BatchedOutput {
     }
     batch = null;
     int batchBytes = written.readableBytes();
-    long chargedBytes = computeCharge(batchBytes);
-    isAborted = isAborted || (chargedBytes > 0 && !quota.tryAcquire(chargedBytes));
-    if (isAborted) {
-      // Nothing may follow a dropped record, so the close bypasses TLS, which would delay it.
-      written.release();
-      if (channel.isOpen()) {
-        channel.pipeline().firstContext().close();
+    boolean isCharged = unchargedBytes + batchBytes > UNCHARGED_OUTPUT_BYTES;
+    int capacity = written.capacity();
+    if (isCharged && !isAborted) {
+      if (!isWritingReplies) {
+        quota.forceAcquire(capacity);
+      } else if (!quota.tryAcquire(capacity)) {
+        abortConnection();
       }
+    }
+    if (isAborted) {
+      written.release();
       return;
     }
     ChannelFuture write =
         channel
             .writeAndFlush(messageFactory.apply(written))
             .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    if (chargedBytes > 0) {
-      write.addListener(_ -> quota.release(chargedBytes));
+    if (isCharged) {
+      chargedBytes += capacity;
+      write.addListener(
+          _ -> {
+            finishedBatchCount++;
+            chargedBytes -= capacity;
+            quota.release(capacity);
+          });
+      scheduleStallCheck();
     } else {
       unchargedBytes += batchBytes;
       write.addListener(_ -> unchargedBytes -= batchBytes);
+    }
+  }
+
+  /** Closes the connection if it sends nothing for a while, and others wait for its memory. */
+  private void scheduleStallCheck() {
+    if (isStallCheckScheduled || chargedBytes == 0) {
+      return;
+    }
+    isStallCheckScheduled = true;
+    long startUnsentBytes = getUnsentBytes(channel);
+    long startBatchCount = finishedBatchCount;
+    long startRefusalCount = quota.getRefusalCount();
+    Runnable check =
+        () -> {
+          isStallCheckScheduled = false;
+          if (finishedBatchCount == startBatchCount
+              && getUnsentBytes(channel) == startUnsentBytes
+              && quota.getRefusalCount() > startRefusalCount
+              && quota.getUsedAmount() >= quota.getLimit()) {
+            abortConnection();
+          } else {
+            scheduleStallCheck();
+          }
+        };
+    channel.eventLoop().schedule(check, STALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Nothing may follow a dropped item, so the close bypasses TLS, which would delay it. */
+  private void abortConnection() {
+    isAborted = true;
+    if (channel.isOpen()) {
+      channel.pipeline().firstContext().close();
     }
   }
 }

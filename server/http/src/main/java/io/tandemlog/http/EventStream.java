@@ -118,14 +118,14 @@ final class EventStream extends FollowEvents {
   @Override
   void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
     if (!isStopped()) {
-      formatEvent(output.getBuffer(), type, lastOffset + idSuffix, fieldWriter);
+      output.writeItem(buffer -> formatEvent(buffer, type, lastOffset + idSuffix, fieldWriter));
     }
   }
 
   @Override
   void writeKeepalive() {
     if (call.isResponseStarted()) {
-      ByteBufUtil.writeAscii(output.getBuffer(), ":\n\n");
+      output.writeItem(buffer -> ByteBufUtil.writeAscii(buffer, ":\n\n"));
     } else {
       finishResponse(
           new HttpError(ErrorCode.UNAVAILABLE, "the stream's partition has no reachable leader"));

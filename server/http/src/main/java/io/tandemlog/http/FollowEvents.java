@@ -9,7 +9,6 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemException;
-import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.ErrorCode;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +55,7 @@ abstract class FollowEvents implements FollowHandler {
 
   @Override
   public void onRecord(StreamRecord record) {
-    writeEvent("record", json -> StreamFormat.writeRecord(json, record));
+    writeEvent("record", json -> JsonOutput.writeRecord(json, record));
   }
 
   @Override

@@ -125,10 +125,12 @@ final class FollowSocket extends FollowEvents {
   @Override
   void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
     if (!isStopped()) {
-      ByteBuf events = output.getBuffer();
-      events.writeByte(events.isReadable() ? ',' : '[');
-      JsonOutput.writeObject(
-          events, json -> fieldWriter.accept(json.writeStringProperty("type", type)));
+      output.writeItem(
+          events -> {
+            events.writeByte(events.isReadable() ? ',' : '[');
+            JsonOutput.writeObject(
+                events, json -> fieldWriter.accept(json.writeStringProperty("type", type)));
+          });
     }
   }
 
@@ -164,7 +166,7 @@ final class FollowSocket extends FollowEvents {
     // A close with unread input resets the connection, which can discard the last events.
     channel.pipeline().addFirst(new InputDiscarder());
     channel.writeAndFlush(new CloseWebSocketFrame(status)).addListener(_ -> shutdownOutput());
-    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    call.restartTimeout();
   }
 
   /** The channel closes when the caller has also ended its output. */
@@ -173,6 +175,7 @@ final class FollowSocket extends FollowEvents {
     (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
         .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
     channel.config().setAutoRead(true);
+    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private void handleMessage(Parameters message) {
@@ -288,7 +291,7 @@ final class FollowSocket extends FollowEvents {
         case PongWebSocketFrame _ -> {}
         default -> {
           try {
-            handleMessage(Parameters.fromJson(frame.content()));
+            output.writeReplies(() -> handleMessage(Parameters.fromJson(frame.content())));
           } catch (HttpError e) {
             writeEvent("error", e::writeFields);
           }

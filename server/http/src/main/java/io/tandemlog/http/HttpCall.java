@@ -246,6 +246,11 @@ final class HttpCall {
     }
   }
 
+  /** Closes the connection if the end of the response has not left in time. */
+  void restartTimeout() {
+    connection.restartTimeout();
+  }
+
   boolean isResponseStarted() {
     return isResponseStarted;
   }
@@ -311,12 +316,23 @@ final class HttpCall {
 
   void finishResponse(LastHttpContent lastPart) {
     connection.restartTimeout();
+    writeLastPart(lastPart);
+  }
+
+  /** Ends a read. It has its client until then, so its caller may be as slow as it was before. */
+  void finishRead() {
+    getBridgedClient().whenClosed(_ -> connection.restartTimeout());
+    writeLastPart(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  private void writeLastPart(LastHttpContent lastPart) {
     channel
         .writeAndFlush(lastPart)
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .addListener(
             _ -> {
               isResponseSent = true;
+              connection.restartTimeout();
               releaseResources();
               closeIfFinished();
               connection.drainInput();

@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import io.tandemlog.http.bridge.ClientPool;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.Sockets;
@@ -22,8 +23,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,10 +37,12 @@ import org.slf4j.LoggerFactory;
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
   private static final long CLOSE_TIMEOUT_MILLIS = 1000;
+  private static final long OUTPUT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   final HttpServices services;
   private final EventLoopGroup threads;
   private final Map<EventExecutor, ClientPool> pools = new ConcurrentHashMap<>();
+  private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
   private int port;
 
   private HttpServer(Server server, HttpSettings settings) {
@@ -110,21 +115,53 @@ public final class HttpServer implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     services.server().stopWithin(timeout.minusNanos(System.nanoTime() - startNanos));
+    endResponses();
+    long nowNanos = System.nanoTime();
+    awaitOutput(Math.min(timeout.toNanos() / 2, timeout.toNanos() - (nowNanos - startNanos)));
     close();
+  }
+
+  /** Waits until slow callers have taken their responses, whose last line says why they end. */
+  private void awaitOutput(long timeoutNanos) {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    while (System.nanoTime() - deadlineNanos < 0 && hasUnsentOutput()) {
+      LockSupport.parkNanos(OUTPUT_POLL_NANOS);
+    }
+  }
+
+  private boolean hasUnsentOutput() {
+    for (EventExecutor thread : threads) {
+      Future<Boolean> result =
+          thread.submit(
+              () ->
+                  channels.stream()
+                      .filter(channel -> channel.eventLoop().inEventLoop())
+                      .anyMatch(channel -> BatchedOutput.getUnsentBytes(channel) > 0));
+      if (result.awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS)
+          && result.isSuccess()
+          && result.getNow()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Ends reads and follows with a retryable error, and closes all connections. */
   @Override
   public void close() {
+    endResponses();
+    threads
+        .shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .awaitUninterruptibly(2 * CLOSE_TIMEOUT_MILLIS);
+  }
+
+  private void endResponses() {
     pools.forEach(
         (thread, pool) ->
             thread
                 .submit(() -> pool.closeAll(RunningCommits.STOPPING))
                 .awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS));
     pools.clear();
-    threads
-        .shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .awaitUninterruptibly(2 * CLOSE_TIMEOUT_MILLIS);
   }
 
   /** Runs on the accepting thread, because sockets would pile up in front of a busy one. */
@@ -144,7 +181,8 @@ public final class HttpServer implements AutoCloseable {
   private final class Acceptor extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
-
+      channels.add(channel);
+      channel.closeFuture().addListener(_ -> channels.remove(channel));
       channel.config().setAllocator(Sockets.ALLOCATOR).setOption(ChannelOption.TCP_NODELAY, true);
       ClientPool pool =
           pools.computeIfAbsent(
@@ -155,6 +193,7 @@ public final class HttpServer implements AutoCloseable {
                       thread,
                       services.clients(),
                       services.sharedClients(),
+                      services.largeRecordBytes(),
                       services.seenTimestamp().micros,
                       services.settings().getRequestBudgetBytes()));
       TlsContexts tls = services.server().getTls();

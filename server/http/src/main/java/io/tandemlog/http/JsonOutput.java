@@ -2,6 +2,9 @@ package io.tandemlog.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.json.StreamFormat;
+import io.tandemlog.protocol.Wire;
 import java.io.OutputStream;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -29,6 +32,12 @@ final class JsonOutput extends OutputStream {
       INSTANCE.remove();
       throw e;
     }
+  }
+
+  /** Writes the fields of {@code record}, for a field writer of {@link #writeObject}. */
+  static void writeRecord(JsonGenerator json, StreamRecord record) {
+    Wire.reserveBytes(INSTANCE.get().target, record.getData().length);
+    StreamFormat.writeRecord(json, record);
   }
 
   static void writeLine(ByteBuf target, Consumer<JsonGenerator> fieldWriter) {

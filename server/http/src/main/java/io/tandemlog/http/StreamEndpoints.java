@@ -1,17 +1,15 @@
 package io.tandemlog.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.LastHttpContent;
+import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.Limits;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, describes and lists streams. A response has the JSON lines of the matching command. */
@@ -29,17 +27,6 @@ final class StreamEndpoints {
     Parameters parameters = call.getParameters().checkNames("streams", "from", "limit");
     List<String> streams = reserveStreams(call, parameters);
     BatchedOutput output = new BatchedOutput(call, DefaultHttpContent::new);
-    // The response starts with the first record, so that an early error gets its own status.
-    Supplier<ByteBuf> bufferSource =
-        () -> {
-          if (!call.isResponseStarted()) {
-            if (!call.supportsChunks()) {
-              call.channel.pipeline().addLast(new TruncationGuard());
-            }
-            call.beginChunkedResponse(HttpCall.JSON_LINES);
-          }
-          return output.getBuffer();
-        };
     CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
     call.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
     // The read holds its streams' cursors until it ends.
@@ -60,8 +47,7 @@ final class StreamEndpoints {
                 parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
                 record -> {
                   if (!end.isDone()) {
-                    JsonOutput.writeLine(
-                        bufferSource.get(), json -> StreamFormat.writeRecord(json, record));
+                    writeRecord(call, output, record);
                   }
                 })
             .whenComplete(
@@ -72,17 +58,29 @@ final class StreamEndpoints {
         error -> {
           if (error != null) {
             if (call.isResponseStarted()) {
-              JsonOutput.writeLine(output.getBuffer(), error::writeFields);
+              output.writeItem(buffer -> JsonOutput.writeLine(buffer, error::writeFields));
               output.flush();
             }
             throw error;
           } else if (call.isResponseStarted()) {
             output.flush();
-            call.finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+            call.finishRead();
           } else {
             call.sendBody(HttpResponseStatus.OK, HttpCall.JSON_LINES, Unpooled.EMPTY_BUFFER);
           }
         });
+  }
+
+  /** The response starts with the first record, so that an early error gets its own status. */
+  private static void writeRecord(HttpCall call, BatchedOutput output, StreamRecord record) {
+    if (!call.isResponseStarted()) {
+      if (!call.supportsChunks()) {
+        call.channel.pipeline().addLast(new TruncationGuard());
+      }
+      call.beginChunkedResponse(HttpCall.JSON_LINES);
+    }
+    output.writeItem(
+        buffer -> JsonOutput.writeLine(buffer, json -> JsonOutput.writeRecord(json, record)));
   }
 
   static void statStreams(HttpCall call) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.server.kernel.security.Tokens;
 import java.io.BufferedReader;
-import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.SocketException;
@@ -316,17 +315,17 @@ class FollowTest {
   }
 
   @Test
-  void largeUnsentRecordsShareOneBudget() throws Exception {
+  void stalledCallerLosesItsShareOfTheBudgetToAReader() throws Exception {
     String series = "tandem_http_used{resource=\"large_record_bytes\"}";
     cluster.append("large", "\1".repeat(4 << 20));
-    try (var _ = cluster.sendRaw("GET /v1/follow?stream=large HTTP/1.0\r\n\r\n")) {
+    try (Socket stalled = cluster.sendRaw("GET /v1/follow?stream=large HTTP/1.0\r\n\r\n")) {
       waitUntil(() -> cluster.getMetric(series) > 0);
-      assertThatThrownBy(() -> cluster.send("/v1/read?stream=large", null))
-          .isInstanceOf(IOException.class);
+      assertThat(cluster.send("/v1/read?stream=large", null).body().length())
+          .isGreaterThan(6 * (4 << 20));
+      // The budget holds only one such record.
+      assertThat(stalled.getInputStream().readAllBytes().length).isLessThan(6 * (4 << 20));
     }
     waitUntil(() -> cluster.getMetric(series) == 0);
-    assertThat(cluster.send("/v1/read?stream=large", null).body().length())
-        .isGreaterThan(6 * (4 << 20));
   }
 
   @Test

@@ -176,6 +176,10 @@ final class HttpCluster implements AutoCloseable {
     httpServers.getFirst().services.pauses().recordClocks(System.nanoTime(), earlierMillis);
   }
 
+  long getExclusiveClientCount() {
+    return httpServers.getFirst().services.clients().getUsedAmount();
+  }
+
   int getPort(int nodeIndex) {
     return httpServers.get(nodeIndex).getPort();
   }

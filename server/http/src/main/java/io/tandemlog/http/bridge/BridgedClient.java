@@ -42,6 +42,7 @@ public final class BridgedClient {
   private final TandemClient client;
   private final CompletableFuture<@Nullable ErrorDetail> handshake = new CompletableFuture<>();
   private final CompletableFuture<ErrorDetail> closeReason = new CompletableFuture<>();
+  private final Quota recordQuota;
   private final boolean isExclusive;
   private IntConsumer responseListener = _ -> {};
   private boolean isClusterInitialized;
@@ -59,7 +60,9 @@ public final class BridgedClient {
       String credential,
       AtomicLong seenTimestamp,
       long submissionBufferBytes,
+      Quota recordQuota,
       boolean isExclusive) {
+    this.recordQuota = recordQuota;
     this.server = server;
     this.isExclusive = isExclusive;
     this.executor = executor;
@@ -145,6 +148,7 @@ public final class BridgedClient {
     InProcessConnection.connect(
         loop,
         new FrameObserver(clientHandler),
+        isExclusive ? recordQuota : null,
         nodeLoop,
         () -> server.getNode().createConnectionHandler(nodeLoop.getIndex()));
   }

@@ -27,6 +27,7 @@ public final class ClientPool {
   private final ScheduledExecutorService executor;
   private final Quota exclusiveQuota;
   private final Quota sharedQuota;
+  private final Quota recordQuota;
   private final AtomicLong seenTimestamp;
   private final long submissionBufferBytes;
   private final Map<String, BridgedClient> sharedClients = new HashMap<>();
@@ -42,12 +43,14 @@ public final class ClientPool {
       ScheduledExecutorService executor,
       Quota exclusiveQuota,
       Quota sharedQuota,
+      Quota recordQuota,
       AtomicLong seenTimestamp,
       long submissionBufferBytes) {
     this.server = server;
     this.executor = executor;
     this.exclusiveQuota = exclusiveQuota;
     this.sharedQuota = sharedQuota;
+    this.recordQuota = recordQuota;
     this.seenTimestamp = seenTimestamp;
     this.submissionBufferBytes = submissionBufferBytes;
   }
@@ -112,7 +115,13 @@ public final class ClientPool {
   private BridgedClient createClient(String credential, boolean isExclusive) {
     BridgedClient client =
         new BridgedClient(
-            server, executor, credential, seenTimestamp, submissionBufferBytes, isExclusive);
+            server,
+            executor,
+            credential,
+            seenTimestamp,
+            submissionBufferBytes,
+            recordQuota,
+            isExclusive);
     openClients.add(client);
     if (isExclusive) {
       preemptibleClients.add(client);

@@ -3,44 +3,64 @@ package io.tandemlog.http.bridge;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a connection between two loops of this process. Buffers pass without a copy. */
+/**
+ * One end of a connection between two loops of this process. Buffers pass without a copy.
+ *
+ * <p>A record that its client cannot pass on stays in the input queue. There it counts against the
+ * gateway's budget, and the gateway can discard it, because the client fetches it again.
+ */
 final class InProcessConnection implements Connection {
   private static final int MAX_OUTPUT_BYTES = 512 << 10;
 
+  /** The input that passes in one step without room in {@code recordQuota}. */
+  private static final int MAX_UNCHARGED_INPUT_BYTES = 64 << 10;
+
+  private static final long QUOTA_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final EventLoop loop;
+
+  /** The budget for what the input becomes. Only the end of a client that follows has one. */
+  private final @Nullable Quota recordQuota;
+
+  private final Queue<ByteBuf> withheldCredits = new ArrayDeque<>(1);
   private final Queue<ByteBuf> input = new ArrayDeque<>();
   private @Nullable InProcessConnection peer;
   private @Nullable FrameSplitter splitter;
   private boolean isReading = true;
+  private boolean isPollScheduled;
   private boolean isClosed;
 
   // The peer's thread updates these two.
   private final AtomicLong outputBytes = new AtomicLong();
   private final AtomicBoolean isAwaitingWritable = new AtomicBoolean();
 
-  private InProcessConnection(EventLoop loop) {
+  private InProcessConnection(EventLoop loop, @Nullable Quota recordQuota) {
     this.loop = loop;
+    this.recordQuota = recordQuota;
   }
 
   /** Connects two loops. {@code serverHandlerFactory} is called on {@code serverLoop}. */
   static void connect(
       EventLoop clientLoop,
       ConnectionHandler clientHandler,
+      @Nullable Quota recordQuota,
       EventLoop serverLoop,
       Supplier<ConnectionHandler> serverHandlerFactory) {
-    InProcessConnection client = new InProcessConnection(clientLoop);
-    InProcessConnection server = new InProcessConnection(serverLoop);
+    InProcessConnection client = new InProcessConnection(clientLoop, recordQuota);
+    InProcessConnection server = new InProcessConnection(serverLoop, null);
     client.peer = server;
     server.peer = client;
     // The server's end is queued to open first, and writes nothing before the client has.
@@ -52,8 +72,20 @@ final class InProcessConnection implements Connection {
   public void write(ByteBuf bytes) {
     if (isClosed) {
       bytes.release();
-      return;
+    } else if (isReading || recordQuota == null) {
+      send(bytes);
+    } else {
+      // Without credit the gateway fetches no record for a stalled caller, even after a reconnect.
+      ByteBuf credits = Frames.copyFrames(bytes, type -> type == FrameType.DELIVERY_CREDIT);
+      if (credits.isReadable()) {
+        withheldCredits.add(credits);
+      }
+      send(Frames.copyFrames(bytes, type -> type != FrameType.DELIVERY_CREDIT));
+      bytes.release();
     }
+  }
+
+  private void send(ByteBuf bytes) {
     outputBytes.addAndGet(bytes.capacity());
     InProcessConnection receiver = requireNonNull(peer);
     receiver.loop.execute(() -> receiver.receive(bytes));
@@ -82,7 +114,7 @@ final class InProcessConnection implements Connection {
   @Override
   public void setReading(boolean isReading) {
     this.isReading = isReading;
-    if (isReading && !input.isEmpty()) {
+    if (isReading && !(input.isEmpty() && withheldCredits.isEmpty())) {
       loop.execute(this::drainInput);
     }
   }
@@ -127,12 +159,50 @@ final class InProcessConnection implements Connection {
   }
 
   private void drainInput() {
+    while (isReading && !withheldCredits.isEmpty()) {
+      write(withheldCredits.remove());
+    }
+    int unchargedBytes = MAX_UNCHARGED_INPUT_BYTES;
     while (isReading && !input.isEmpty()) {
-      ByteBuf bytes = input.remove();
-      requireNonNull(peer).onOutputRead(bytes.capacity());
-      if (!requireNonNull(splitter).feed(bytes)) {
-        close();
+      ByteBuf bytes = input.element();
+      int byteCount = bytes.readableBytes();
+      Quota quota = recordQuota;
+      if (quota == null || byteCount <= unchargedBytes) {
+        unchargedBytes -= byteCount;
+        feedFirstBuffer();
+      } else if (quota.tryAcquireBelowLimit(byteCount)) {
+        feedFirstBuffer();
+        // The handlers run before this task, and charge what they have written.
+        loop.execute(() -> quota.release(byteCount));
+      } else {
+        feedFrames(bytes.readRetainedSlice(Frames.getPrefixBytes(bytes, unchargedBytes)));
+        schedulePoll();
+        return;
       }
+    }
+  }
+
+  private void feedFirstBuffer() {
+    ByteBuf bytes = input.remove();
+    requireNonNull(peer).onOutputRead(bytes.capacity());
+    feedFrames(bytes);
+  }
+
+  private void feedFrames(ByteBuf bytes) {
+    if (!requireNonNull(splitter).feed(bytes)) {
+      close();
+    }
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      loop.schedule(
+          QUOTA_POLL_NANOS,
+          () -> {
+            isPollScheduled = false;
+            drainInput();
+          });
     }
   }
 
@@ -150,9 +220,16 @@ final class InProcessConnection implements Connection {
   }
 
   private void onPeerClosed() {
-    // The last frame may say why, so even an end that is not reading gets it.
-    isReading = true;
+    isReading |= recordQuota == null;
     drainInput();
+    // The waiting records are dropped, but the last frames may say why the connection has ended.
+    while (!input.isEmpty()) {
+      ByteBuf bytes = input.remove();
+      feedFrames(
+          Frames.copyFrames(
+              bytes, type -> type == FrameType.GOAWAY || type == FrameType.CONNECTION_ERROR));
+      bytes.release();
+    }
     close();
   }
 }

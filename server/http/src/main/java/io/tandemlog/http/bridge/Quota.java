@@ -25,6 +25,21 @@ public final class Quota {
     return true;
   }
 
+  /** Acquires {@code amount} if the limit is not reached, so that any one item can pass. */
+  public boolean tryAcquireBelowLimit(long amount) {
+    if (usedAmount.getAndAdd(amount) >= limit) {
+      release(amount);
+      refusalCount.incrementAndGet();
+      return false;
+    }
+    return true;
+  }
+
+  /** Acquires {@code amount} whatever the limit is. */
+  public void forceAcquire(long amount) {
+    usedAmount.addAndGet(amount);
+  }
+
   public void release(long amount) {
     usedAmount.addAndGet(-amount);
   }
