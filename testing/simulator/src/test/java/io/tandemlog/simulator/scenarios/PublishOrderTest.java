@@ -1,18 +1,10 @@
 package io.tandemlog.simulator.scenarios;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.server.messages.ArrayReader;
-import io.tandemlog.server.messages.ArrayWriter;
-import io.tandemlog.server.messages.operation.Prepare;
-import io.tandemlog.server.messages.operation.PrepareHeader;
-import io.tandemlog.server.messages.operation.StreamWrite;
-import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
-import io.tandemlog.server.partition.state.StreamOverlay;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
@@ -52,24 +44,7 @@ class PublishOrderTest {
   }
 
   private PendingWrite addWrite(long clientId, long proposal) {
-    PrepareHeader header = new PrepareHeader();
-    header.clientId = clientId;
-    header.writeCount = 1;
-    ArrayWriter encoded = new ArrayWriter();
-    header.writeHeader(encoded);
-    Prepare.writeRouting(encoded, 0, 0, new int[0], 0);
-    StreamWrite.writeStart(
-        encoded,
-        "inbox".getBytes(UTF_8),
-        0,
-        1,
-        /* hasConditions= */ false,
-        /* hasChecksums= */ false);
-    encoded.writeVarint(10);
-    Prepare prepare = new Prepare(new ArrayReader(encoded.getArray(), 0));
-    PendingWrite write = parser.parseWrites(new TransactionId(clientId, 1), prepare)[0];
-    StreamOverlay.addWrite(write, proposal);
-    return write;
+    return PendingWrites.addWrite(parser, clientId, proposal);
   }
 
   private static void commitWrite(PendingWrite write) {

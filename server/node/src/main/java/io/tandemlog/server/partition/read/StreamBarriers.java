@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.read;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.LeaderClock;
+import io.tandemlog.server.partition.read.BarrierQueue.Barrier;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
@@ -32,30 +33,13 @@ public final class StreamBarriers {
   private final long maxBarrierCount;
   private final LeaderClock clock;
   private final StreamCache streams;
-  private final Map<Stream, List<Barrier>> barriersByStream = new HashMap<>();
+
+  /** A stream with a barrier has a pending write, which keeps it in memory. */
+  private final Map<Stream, BarrierQueue> queuesByStream = new HashMap<>();
+
   private int barrierCount;
   private boolean isCheckScheduled;
   private boolean isClosed;
-
-  /** Waits for the pending writes up to a proposal, and for those at or below a timestamp. */
-  private static final class Barrier {
-    final Consumer<Stream> callback;
-    final Runnable refusalHandler;
-    long deadlineNanos;
-    long lastProposal;
-    int remainingCount;
-    long timestamp;
-
-    Barrier(Runnable refusalHandler, Consumer<Stream> callback) {
-      this.refusalHandler = refusalHandler;
-      this.callback = callback;
-    }
-
-    boolean isPassed(Stream stream) {
-      PendingWrite first = stream.getFirstPending();
-      return remainingCount == 0 && (first == null || first.getTimestamp() > timestamp);
-    }
-  }
 
   public StreamBarriers(
       LoopContext context, StreamCache streams, LeaderClock clock, long budgetBytes) {
@@ -82,57 +66,76 @@ public final class StreamBarriers {
    * Runs {@code callback} once the writes that are pending now are published or aborted, or else
    * {@code refusalHandler}.
    */
-  void awaitPending(StreamName name, Runnable refusalHandler, Consumer<Stream> callback) {
+  public void awaitPending(StreamName name, Runnable refusalHandler, Consumer<Stream> callback) {
     whenLoaded(
         name,
         stream -> {
-          Barrier barrier = new Barrier(refusalHandler, callback);
-          barrier.lastProposal = clock.getMicros();
-          barrier.remainingCount = stream.getOverlay().getPendingCount();
-          await(stream, barrier);
+          int pendingCount = stream.getOverlay().getPendingCount();
+          if (pendingCount == 0) {
+            callback.accept(stream);
+          } else {
+            Barrier barrier = createBarrier(clock.getMicros(), refusalHandler, callback);
+            holdOrRefuse(stream, barrier, queue -> queue.addProposalBarrier(barrier, pendingCount));
+          }
         });
   }
 
   /** Runs {@code callback} once no pending write can commit at or below {@code timestamp}. */
-  void awaitTimestamp(
+  public void awaitTimestamp(
       StreamName name, long timestamp, Runnable refusalHandler, Consumer<Stream> callback) {
-    Barrier barrier = new Barrier(refusalHandler, callback);
-    barrier.timestamp = timestamp;
-    whenLoaded(name, stream -> await(stream, barrier));
+    whenLoaded(
+        name,
+        stream -> {
+          if (BarrierQueue.hasWriteAtOrBelow(stream, timestamp)) {
+            Barrier barrier = createBarrier(timestamp, refusalHandler, callback);
+            holdOrRefuse(stream, barrier, queue -> queue.addTimestampBarrier(barrier));
+          } else {
+            callback.accept(stream);
+          }
+        });
   }
 
   public void onWriteResolved(PendingWrite write) {
-    if (barrierCount > 0) {
-      for (Barrier barrier : barriersByStream.getOrDefault(write.stream, List.of())) {
-        barrier.remainingCount -= write.getProposal() <= barrier.lastProposal ? 1 : 0;
-      }
+    BarrierQueue queue = barrierCount > 0 ? queuesByStream.get(write.stream) : null;
+    if (queue != null) {
+      queue.onWriteResolved(write.getProposal());
     }
   }
 
   public void onStreamAdvanced(Stream stream) {
-    List<Barrier> barriers = barrierCount > 0 ? barriersByStream.remove(stream) : null;
-    if (barriers != null) {
-      barrierCount -= barriers.size();
-      barriers.forEach(barrier -> runOrHold(stream, barrier));
+    BarrierQueue queue = barrierCount > 0 ? queuesByStream.get(stream) : null;
+    if (queue == null) {
+      return;
     }
+    List<Barrier> passed = new ArrayList<>();
+    queue.removePassed(stream, passed);
+    if (queue.isEmpty()) {
+      queuesByStream.remove(stream);
+    }
+    barrierCount -= passed.size();
+    passed.forEach(barrier -> barrier.callback.accept(stream));
   }
 
   public void close() {
     isClosed = true;
   }
 
-  private void await(Stream stream, Barrier barrier) {
-    if (!barrier.isPassed(stream)) {
-      // A stream always gets one barrier, so that streams in doubt cannot block a busy one.
-      if (barrierCount >= maxBarrierCount && barriersByStream.containsKey(stream)) {
-        barrier.refusalHandler.run();
-        return;
-      }
-      context.counters().increment("read.waited_for_transaction");
-      barrier.deadlineNanos = context.loop().getNanos() + TIMEOUT_NANOS;
-      scheduleTimeoutCheck();
+  private Barrier createBarrier(
+      long limitMicros, Runnable refusalHandler, Consumer<Stream> callback) {
+    long deadlineNanos = context.loop().getNanos() + TIMEOUT_NANOS;
+    return new Barrier(limitMicros, deadlineNanos, refusalHandler, callback);
+  }
+
+  private void holdOrRefuse(Stream stream, Barrier barrier, Consumer<BarrierQueue> inserter) {
+    // A stream always gets one barrier, so that streams in doubt cannot block a busy one.
+    if (barrierCount >= maxBarrierCount && queuesByStream.containsKey(stream)) {
+      barrier.refusalHandler.run();
+      return;
     }
-    runOrHold(stream, barrier);
+    context.counters().increment("read.waited_for_transaction");
+    barrierCount++;
+    inserter.accept(queuesByStream.computeIfAbsent(stream, _ -> new BarrierQueue()));
+    scheduleTimeoutCheck();
   }
 
   private void scheduleTimeoutCheck() {
@@ -149,24 +152,12 @@ public final class StreamBarriers {
     }
     long nowNanos = context.loop().getNanos();
     List<Barrier> expired = new ArrayList<>();
-    for (List<Barrier> barriers : barriersByStream.values()) {
-      barriers.removeIf(barrier -> nowNanos - barrier.deadlineNanos >= 0 && expired.add(barrier));
-    }
-    barriersByStream.values().removeIf(List::isEmpty);
+    queuesByStream.values().forEach(queue -> queue.removeExpired(nowNanos, expired));
+    queuesByStream.values().removeIf(BarrierQueue::isEmpty);
     barrierCount -= expired.size();
     expired.forEach(barrier -> barrier.refusalHandler.run());
     if (barrierCount > 0) {
       scheduleTimeoutCheck();
-    }
-  }
-
-  /** A stream with a barrier has a pending write, which keeps it in memory. */
-  private void runOrHold(Stream stream, Barrier barrier) {
-    if (barrier.isPassed(stream)) {
-      barrier.callback.accept(stream);
-    } else {
-      barrierCount++;
-      barriersByStream.computeIfAbsent(stream, _ -> new ArrayList<>()).add(barrier);
     }
   }
 }
