@@ -31,7 +31,7 @@ In the other, `init` on two wiped nodes forms a second cluster, which the old me
 | Finding | Cause | State |
 |---|---|---|
 | **Slow repair.** After damage to a log of about 300 MB, the cluster was not healthy within 90 s. Reads and writes went on. | The first guess was the machine's load. But the repair requests had gaps of 1, 2, 4, 8, 16 and 32 s. `LogRepair` backed off whenever a round found at least as many records as the last, which is normal while the scrub reports new ranges. | Fixed in f558e449. The same faults of the same seeds then took 52 and 67 s. |
-| **A node had three sockets to a paused peer for up to 8 s.** The limit is two. | Not traced. Both times a partition of that node ended just as the peer was paused. Two sockets lasted for the whole pause, and the peer had two as well, so it had probably opened both. The third was replaced like a dial. | Open |
+| **A node had three sockets to a paused peer for up to 8 s.** The limit is two. | Not traced. Both times a partition of that node ended just as the peer was paused. Two sockets lasted for the whole pause, and the peer had two as well, so it had probably opened both. The third was replaced like a dial. | [Fixed later](bug-overlapping-dials.md) |
 | **A commit waited 5.3 s, and at 8c098fec 5.8 s, during `kill-under-curl`.** The limit is 5 s. | Probably the load of 110. It was the first fault, on cold JVMs, and at f558e449 only 12 to 32 transactions a second committed before the kill. The repeat, at a load of about 35, waited 2.2 s. | Not changed |
 | With one protocol thread, commits waited over 5 s during `restart-under-curl`. | They were the backlog of the preceding outage of 28 s, which drained at 20 to 60 commits a second. Why it was so slow was not traced. | Open for that design |
 

@@ -7,11 +7,11 @@ import sys
 import time
 from pathlib import Path
 
-ESTABLISHED = "01"
+ESTABLISHED, SYN_SENT = "01", "02"
 
 
 def list_connections(process_id: int) -> list[tuple[str, int]]:
-    """Returns the remote IPv4 address and the inode of each established socket of a process."""
+    """Returns the remote IPv4 address and the inode of each open or connecting socket."""
     connections = []
     with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
         targets = set()
@@ -21,7 +21,7 @@ def list_connections(process_id: int) -> list[tuple[str, int]]:
         for table in ("tcp", "tcp6"):
             for line in Path(f"/proc/{process_id}/net/{table}").read_text().splitlines()[1:]:
                 columns = line.split()
-                if columns[3] == ESTABLISHED and f"socket:[{columns[9]}]" in targets:
+                if columns[3] in (ESTABLISHED, SYN_SENT) and f"socket:[{columns[9]}]" in targets:
                     host = socket.inet_ntoa(bytes.fromhex(columns[2][-13:-5])[::-1])
                     connections.append((host, int(columns[9])))
     # The kernel can list a socket twice if the table changes during the read.

@@ -312,6 +312,7 @@ final class GatewayConnection {
     private final String address;
     private final long startNanos = loop.getNanos();
     private @Nullable Connection transport;
+    private Runnable cancelConnect = () -> {};
     private @Nullable Runnable afterClose;
     private long lastPingNanos = startNanos;
     private long extendedTimeoutEndNanos = startNanos + 2 * TICKS_PER_TIMEOUT * tickNanos;
@@ -319,6 +320,11 @@ final class GatewayConnection {
 
     ConnectionAttempt(String address) {
       this.address = address;
+    }
+
+    @Override
+    public void onConnecting(Runnable cancel) {
+      cancelConnect = cancel;
     }
 
     @Override
@@ -559,6 +565,7 @@ final class GatewayConnection {
       }
       afterClose = next;
       if (transport == null) {
+        cancelConnect.run();
         runAfterClose();
       } else {
         transport.close();

@@ -4,6 +4,12 @@ import io.netty.buffer.ByteBuf;
 
 /** Receives the events of one {@link Connection} on its loop. */
 public interface ConnectionHandler {
+  /**
+   * Precedes all other events of an outgoing connection. Until {@link #onOpen}, {@code cancel}
+   * closes the connecting socket at once, and only {@link #onClosed} follows.
+   */
+  default void onConnecting(Runnable cancel) {}
+
   void onOpen(Connection connection);
 
   /**

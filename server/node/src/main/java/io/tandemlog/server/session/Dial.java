@@ -23,6 +23,7 @@ final class Dial implements ConnectionHandler {
   private final PeerHandshake handshake;
   private final Outcome outcome;
   private @Nullable Connection connection;
+  private Runnable cancelConnect = () -> {};
   private boolean isFinished;
   private boolean isTimeoutExtended;
   private boolean hasErrorAnswer;
@@ -50,12 +51,27 @@ final class Dial implements ConnectionHandler {
     return connection != null;
   }
 
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  PeerHandshake getHandshake() {
+    return handshake;
+  }
+
   /** Ends the dial without an outcome. */
   void cancel() {
     isFinished = true;
     if (connection != null) {
       connection.close();
+    } else {
+      cancelConnect.run();
     }
+  }
+
+  @Override
+  public void onConnecting(Runnable cancel) {
+    cancelConnect = cancel;
   }
 
   @Override
@@ -68,7 +84,7 @@ final class Dial implements ConnectionHandler {
     opened.setProbing(true);
     ByteBuf output = shard.loop.getAllocator().buffer();
     handshake
-        .toHello(shard.layer.identity.clusterId(), shard.layer.authenticator.getOwnCredential())
+        .toHello(shard.layer.identity.clusterId(), shard.layer.authenticator.getOwnCredential(), handshake.getPaddingBytes(opened))
         .writeFrame(output);
     opened.write(output);
   }

@@ -20,9 +20,9 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
     this.onHealed = onHealed;
   }
 
-  void scheduleProbe() {
+  void scheduleProbe(long extraDelayNanos) {
     shard.loop.schedule(
-        MEAN_INTERVAL_NANOS / 2 + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
+        extraDelayNanos + MEAN_INTERVAL_NANOS / 2 + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
         this::probe);
   }
 
@@ -40,7 +40,7 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
 
   @Override
   public void onFailed(Cause cause, String reason) {
-    scheduleProbe();
+    scheduleProbe(0);
   }
 
   private void probe() {

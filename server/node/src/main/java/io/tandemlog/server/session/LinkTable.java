@@ -1,6 +1,6 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.server.kernel.ClusterView;
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.tandemlog.server.session.LinkListener.Cause;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -39,16 +39,15 @@ final class LinkTable {
     return state == null ? Long.MIN_VALUE : state.detector.getLastHeardNanos();
   }
 
-  /** Returns a directly connected node other than {@code targetNodeId}, or {@code NO_NODE}. */
-  int selectRelay(int targetNodeId, RandomGenerator random) {
-    if (directNodeIds.isEmpty()) {
-      return ClusterView.NO_NODE;
+  /** Returns up to {@code maxCount} random, directly connected nodes other than the target. */
+  IntList selectRelays(int targetNodeId, int maxCount, RandomGenerator random) {
+    IntList candidateIds = new IntArrayList(directNodeIds);
+    candidateIds.rem(targetNodeId);
+    IntList selectedIds = new IntArrayList();
+    while (selectedIds.size() < maxCount && !candidateIds.isEmpty()) {
+      selectedIds.add(candidateIds.removeInt(random.nextInt(candidateIds.size())));
     }
-    int index = random.nextInt(directNodeIds.size());
-    int nodeId = directNodeIds.getInt(index);
-    nodeId =
-        nodeId == targetNodeId ? directNodeIds.getInt((index + 1) % directNodeIds.size()) : nodeId;
-    return nodeId == targetNodeId ? ClusterView.NO_NODE : nodeId;
+    return selectedIds;
   }
 
   void markConnected(int nodeId, String address, boolean isRelayed, SilenceDetector detector) {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.protocol.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,6 +27,9 @@ public record PeerHandshake(
     Origin origin) {
 
   static final long PROBE = 0;
+
+  /** Fills a packet, so that a link which drops only large packets fails the probe. */
+  private static final int PROBE_PADDING_BYTES = 4096;
 
   /** The version of the messages' layouts. Nodes with different versions refuse each other. */
   public static final int MESSAGE_VERSION = 7;
@@ -93,9 +97,20 @@ public record PeerHandshake(
     output.writeBoolean(origin.isInvitation);
   }
 
-  Hello toHello(long clusterId, String credential) {
+  /** Returns the number of zero bytes that follow this handshake and its DECLINE. */
+  int getPaddingBytes(Connection connection) {
+    return dialSequence == PROBE && !(connection instanceof Tunnel) ? PROBE_PADDING_BYTES : 0;
+  }
+
+  PeerHandshake toProbe() {
+    return new PeerHandshake(
+        sourceNodeId, targetNodeId, sequenceId, PROBE, hasLostMessages, laneWindowBytes, advertisedAddress, origin);
+  }
+
+  Hello toHello(long clusterId, String credential, int paddingBytes) {
     ByteBuf identity = Unpooled.buffer();
     write(identity);
+    identity.writeZero(paddingBytes);
     return Hello.ofPeer(clusterId, credential, ByteBufUtil.getBytes(identity));
   }
 }

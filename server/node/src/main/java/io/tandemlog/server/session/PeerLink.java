@@ -63,8 +63,7 @@ final class PeerLink implements ConnectionHandler {
                         + shard.layer.settings.silenceTimeout().toMillis()
                         + " ms"));
     Runnable creditListener = this::requestFlush;
-    ReassemblyBudget budget =
-        connection instanceof Tunnel ? shard.layer.relayedReassembly : shard.layer.directReassembly;
+    ReassemblyBudget budget = selectReassemblyBudget();
     Arrays.setAll(
         inbound,
         index ->
@@ -169,6 +168,16 @@ final class PeerLink implements ConnectionHandler {
   @Override
   public void onClosed(String reason) {
     fail(connection instanceof Tunnel tunnel ? tunnel.getCloseCause() : Cause.CLOSED, reason);
+  }
+
+  /** A nested tunnel's packets can queue behind a message that waits for either shared budget. */
+  private ReassemblyBudget selectReassemblyBudget() {
+    if (!(connection instanceof Tunnel tunnel)) {
+      return shard.layer.directReassembly;
+    }
+    return Relay.allowsNesting(tunnel.route.tunnelId())
+        ? new ReassemblyBudget(shard.layer, /* limitBytes= */ 1)
+        : shard.layer.relayedReassembly;
   }
 
   private void fail(Cause cause, String reason) {

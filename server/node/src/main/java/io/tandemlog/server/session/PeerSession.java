@@ -27,6 +27,9 @@ final class PeerSession implements Dial.Outcome {
   /** More than one TCP retransmission takes. */
   private static final long MIN_CUT_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** If a cut between zones leaves one neighbor in three usable, 96% of the searches find one. */
+  private static final int MAX_RELAY_CANDIDATES = 8;
+
   final int nodeId;
   final OutboundLanes outbound;
 
@@ -50,6 +53,12 @@ final class PeerSession implements Dial.Outcome {
   private boolean hasConnected;
   private boolean hasLostMessages;
   private boolean isRelayPreferred;
+
+  /** Whether the last direct dial or link ended by a timeout, so that the node may be running. */
+  private boolean hasTimedOut;
+
+  private boolean hasRelayedDialFailed;
+  private final DirectLinkBackoff directLinkBackoff = new DirectLinkBackoff();
   private String loggedDialFailure = "";
 
   PeerSession(SessionShard shard, int nodeId) {
@@ -63,6 +72,10 @@ final class PeerSession implements Dial.Outcome {
   /** Returns whether the direct link is up, or has not failed yet. */
   boolean isDirectlyReachable() {
     return link == null ? !hasLostMessages : !link.isRelayed();
+  }
+
+  boolean hasLink() {
+    return link != null;
   }
 
   void enqueue(Batch batch) {
@@ -108,7 +121,7 @@ final class PeerSession implements Dial.Outcome {
     boolean isOwnDialPreferred =
         dial != null && dial.hasSentHello() && shard.layer.identity.nodeId() < nodeId;
     if (hello.dialSequence() == PeerHandshake.PROBE || isStale || isOwnDialPreferred) {
-      declineDial(connection);
+      declineDial(connection, hello);
       return;
     }
     long startId = hello.origin().startId();
@@ -118,7 +131,7 @@ final class PeerSession implements Dial.Outcome {
         shard.refusePeer(connection, PeerRefusal.DUPLICATE);
       } else {
         link.sendChallenge(startId);
-        declineDial(connection);
+        declineDial(connection, hello);
       }
       return;
     }
@@ -188,7 +201,7 @@ final class PeerSession implements Dial.Outcome {
           }
         };
     RelayProbe probe = new RelayProbe(probedLink.getSilenceDetector(), onLinkCut);
-    shard.relay.connect(nodeId, new Dial(shard, createHandshake(PeerHandshake.PROBE), probe));
+    shard.relay.connect(new Dial(shard, createHandshake(PeerHandshake.PROBE), probe), MAX_RELAY_CANDIDATES, /* allowsNesting= */ false);
   }
 
   void dispose() {
@@ -221,8 +234,10 @@ final class PeerSession implements Dial.Outcome {
     }
     if (isRelayPreferred) {
       shard.counters.increment("session.relayed_dial_failed");
+      hasRelayedDialFailed = true;
     } else {
       shard.counters.increment("session.dial_failed");
+      hasTimedOut = cause == Cause.TIMED_OUT;
       shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
       if (!reason.equals(loggedDialFailure)) {
         loggedDialFailure = reason;
@@ -239,9 +254,9 @@ final class PeerSession implements Dial.Outcome {
     }
   }
 
-  private void declineDial(Connection connection) {
+  private void declineDial(Connection connection, PeerHandshake hello) {
     shard.counters.increment("session.dial_declined");
-    PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, _ -> {});
+    PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, body -> body.writeZero(hello.getPaddingBytes(connection)));
     connection.close();
   }
 
@@ -271,7 +286,7 @@ final class PeerSession implements Dial.Outcome {
     }
     dial = new Dial(shard, createHandshake(++dialSequence), this);
     if (isRelayPreferred) {
-      shard.relay.connect(nodeId, dial);
+      shard.relay.connect(dial, hasTimedOut ? MAX_RELAY_CANDIDATES : 1, hasRelayedDialFailed);
     } else {
       // When a whole cluster starts, abandoning slow handshakes would make all of them slower.
       if (!hasConnected) {
@@ -313,6 +328,7 @@ final class PeerSession implements Dial.Outcome {
     PeerLink newLink = new PeerLink(shard, this, connection);
     link = newLink;
     hasConnected = true;
+    hasRelayedDialFailed = false;
     linkStartNanos = shard.loop.getNanos();
     this.peer = peer;
     duplicateStartId = 0;
@@ -338,7 +354,7 @@ final class PeerSession implements Dial.Outcome {
       directLinkProbe =
           new DirectLinkProbe(
               shard, createHandshake(PeerHandshake.PROBE), this::returnToDirectLink);
-      directLinkProbe.scheduleProbe();
+      directLinkProbe.scheduleProbe(directLinkBackoff.startRelayedLink());
     }
   }
 
@@ -357,8 +373,12 @@ final class PeerSession implements Dial.Outcome {
     if (shard.loop.getNanos() - linkStartNanos >= STABLE_LINK_NANOS) {
       redialTimer.resetBackoff();
     }
+    if (!oldLink.isRelayed()) {
+      directLinkBackoff.recordDirectLink(shard.loop.getNanos() - linkStartNanos);
+    }
+    hasTimedOut = cause == Cause.TIMED_OUT;
     // After a close the direct dial goes first: its refusal is the evidence of a dead process.
-    isRelayPreferred = cause == Cause.TIMED_OUT && shard.layer.settings.isRelayEnabled();
+    isRelayPreferred = hasTimedOut && shard.layer.settings.isRelayEnabled();
     shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
   }
 }

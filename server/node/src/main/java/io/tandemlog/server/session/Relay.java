@@ -1,9 +1,9 @@
 package io.tandemlog.server.session;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
@@ -20,6 +20,12 @@ import java.util.List;
  */
 final class Relay implements Messenger.Listener {
   static final Lane LANE = Lane.COMMIT;
+
+  /**
+   * In a tunnel's id, lets the relay forward over a relayed session. No cycle can form: a tunnel
+   * opens only over established links, and ends with any reset of them.
+   */
+  private static final long NESTING_BIT = 1;
 
   /** From an endpoint to the relay node. The other end is the destination. */
   private static final MessageType<Packet> FORWARD =
@@ -52,16 +58,27 @@ final class Relay implements Messenger.Listener {
     messenger.addListener(this);
   }
 
-  /** Opens a tunnel to the node, with the contract of {@link EventLoop#connect}. */
-  void connect(int nodeId, ConnectionHandler handler) {
+  /**
+   * Opens a tunnel for {@code dial}, with the contract of {@link EventLoop#connect}.
+   *
+   * @param candidateCount how many relays are tried at once
+   * @param allowsNesting whether a relay may use a session that is itself relayed
+   */
+  void connect(Dial dial, int candidateCount, boolean allowsNesting) {
     SessionShard controlShard = shard.layer.getShard(0);
+    int nodeId = dial.getHandshake().targetNodeId();
     shard.mailboxes.post(
         0,
         () -> {
-          int relayNodeId = shard.layer.links.selectRelay(nodeId, controlShard.loop.getRandom());
+          IntList relayIds =
+              shard.layer.links.selectRelays(nodeId, candidateCount, controlShard.loop.getRandom());
           controlShard.mailboxes.post(
-              shard.loop.getIndex(), () -> connectThrough(relayNodeId, nodeId, handler));
+              shard.loop.getIndex(), () -> connectThroughAny(relayIds, dial, allowsNesting));
         });
+  }
+
+  static boolean allowsNesting(long tunnelId) {
+    return (tunnelId & NESTING_BIT) != 0;
   }
 
   /** Sends a packet to the tunnel's other end. */
@@ -113,13 +130,33 @@ final class Relay implements Messenger.Listener {
             .toList();
   }
 
-  private void connectThrough(int relayNodeId, int nodeId, ConnectionHandler handler) {
-    if (relayNodeId == ClusterView.NO_NODE) {
-      handler.onClosed("no node can relay");
+  private void connectThroughAny(IntList relayIds, Dial dial, boolean allowsNesting) {
+    if (relayIds.isEmpty() || dial.isFinished()) {
+      dial.onClosed("no node can relay");
+    } else if (relayIds.size() == 1) {
+      connectThrough(relayIds.getInt(0), dial, allowsNesting);
     } else {
-      openTunnel(
-          new Tunnel.Route(relayNodeId, nodeId, shard.loop.getRandom().nextLong()), true, handler);
+      RelaySearch search =
+          new RelaySearch(
+              relayId -> connectThrough(relayId, dial, allowsNesting),
+              () -> dial.onClosed("no relay reaches the node"));
+      dial.onConnecting(search::cancelDials);
+      PeerHandshake probe = dial.getHandshake().toProbe();
+      for (int relayId : relayIds) {
+        connectThrough(relayId, search.addCandidate(shard, probe, relayId), allowsNesting);
+      }
     }
+  }
+
+  private void connectThrough(int relayNodeId, Dial dial, boolean allowsNesting) {
+    long tunnelId = shard.loop.getRandom().nextLong() & ~NESTING_BIT;
+    openTunnel(
+        new Tunnel.Route(
+            relayNodeId,
+            dial.getHandshake().targetNodeId(),
+            allowsNesting ? tunnelId | NESTING_BIT : tunnelId),
+        true,
+        dial);
   }
 
   private Tunnel openTunnel(Tunnel.Route route, boolean isDialer, ConnectionHandler handler) {
@@ -140,7 +177,7 @@ final class Relay implements Messenger.Listener {
     boolean isReachable =
         session == null
             ? shard.findAddress(destinationNodeId) != null
-            : session.isDirectlyReachable();
+            : session.isDirectlyReachable() || (allowsNesting(tunnelId) && session.hasLink());
     if (isReachable && shard.layer.settings.isRelayEnabled()) {
       sendPacket(
           destinationNodeId,

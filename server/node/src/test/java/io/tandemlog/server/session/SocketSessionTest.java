@@ -133,14 +133,14 @@ class SocketSessionTest {
     assertRefused(
         sendHello(Hello.ofClient(0, "wrong", IDENTITY)), ErrorCode.UNAUTHENTICATED, "credential");
     assertRefused(
-        sendHello(createPeerHandshake(2).toHello(CLUSTER_ID, "")),
+        sendHello(createPeerHandshake(2).toHello(CLUSTER_ID, "", 0)),
         ErrorCode.UNAUTHENTICATED,
         "credential");
     assertRefused(sendHello(Hello.ofClient(6, SECRET, IDENTITY)), ErrorCode.WRONG_CLUSTER, "0005");
     assertRefused(
-        sendHello(createPeerHandshake(2).toHello(0, SECRET)), ErrorCode.WRONG_CLUSTER, "0005");
+        sendHello(createPeerHandshake(2).toHello(0, SECRET, 0)), ErrorCode.WRONG_CLUSTER, "0005");
     assertRefused(
-        sendHello(createPeerHandshake(3).toHello(CLUSTER_ID, SECRET)),
+        sendHello(createPeerHandshake(3).toHello(CLUSTER_ID, SECRET, 0)),
         ErrorCode.INVALID_REQUEST,
         "node 2");
     assertRefused(
@@ -179,7 +179,7 @@ class SocketSessionTest {
     // Each input has its own node id, because a node declines a peer that it is redialing.
     int sourceNodeId = 9;
     for (ByteBuf input : inputs) {
-      Socket socket = sendHello(createPeerHandshake(sourceNodeId++, 2).toHello(CLUSTER_ID, SECRET));
+      Socket socket = sendHello(createPeerHandshake(sourceNodeId++, 2).toHello(CLUSTER_ID, SECRET, 0));
       assertThat(readFrame(socket).readUnsignedByte()).isEqualTo((short) PeerFrames.ACCEPT);
       socket.getOutputStream().write(ByteBufUtil.getBytes(input));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -228,7 +228,7 @@ class SocketSessionTest {
 
   @Test
   void peerOfAnEarlierReleaseIsRefused() throws Exception {
-    byte[] current = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET).identity();
+    byte[] current = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET, 0).identity();
     byte[] identity = Arrays.copyOf(current, current.length - 4 * Long.BYTES - 1);
     identity[identity.length - 1] = 2;
     Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, identity);

@@ -248,6 +248,10 @@ final class SimulatedConnection implements Connection {
       return;
     }
     for (; dueSegmentCount > 0; dueSegmentCount--) {
+      if (network.isSegmentDropped(getHost(), getRemoteHost(), inTransit.element().length)) {
+        network.addBlockedConnection(this);
+        return;
+      }
       peer.receive(inTransit.remove());
     }
   }

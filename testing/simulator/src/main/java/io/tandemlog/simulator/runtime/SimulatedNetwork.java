@@ -28,6 +28,8 @@ public final class SimulatedNetwork {
   private final Set<SimulatedConnection> blockedConnections = new LinkedHashSet<>();
   private final List<BitSet> cutDestinations = new ArrayList<>();
   private final List<Long> extraDelayNanos = new ArrayList<>();
+  private final Set<ConnectAttempt> pendingAttempts = new LinkedHashSet<>();
+  private final Map<List<SimulatedHost>, Integer> maxSegmentBytesByLink = new HashMap<>();
   private FrameObserver frameObserver = (_, _, _, _) -> {};
   private int nextEphemeralPort = 32768;
   private int pendingCorruptionCount;
@@ -69,6 +71,7 @@ public final class SimulatedNetwork {
 
   /** Restores every link. Connections that are still open retransmit what was dropped. */
   public void heal() {
+    maxSegmentBytesByLink.clear();
     cutDestinations.forEach(BitSet::clear);
     resumeConnections();
   }
@@ -151,6 +154,21 @@ public final class SimulatedNetwork {
     return frameObserver;
   }
 
+  /** Drops larger segments from {@code source} until {@link #heal}, as a wrong MTU does. */
+  public void limitSegmentBytes(SimulatedHost source, SimulatedHost destination, int maxBytes) {
+    maxSegmentBytesByLink.put(List.of(source, destination), maxBytes);
+  }
+
+  /** Returns the number of sockets of {@code host} that are still connecting, to any host. */
+  public long countPendingAttempts(SimulatedHost host) {
+    return pendingAttempts.stream().filter(each -> each.loop.process.host.equals(host)).count();
+  }
+
+  boolean isSegmentDropped(SimulatedHost source, SimulatedHost destination, int bytes) {
+    return !maxSegmentBytesByLink.isEmpty()
+        && bytes > maxSegmentBytesByLink.getOrDefault(List.of(source, destination), bytes);
+  }
+
   boolean canDeliver(SimulatedHost source, SimulatedHost destination) {
     return destination.isPoweredOn && !cutDestinations.get(source.index).get(destination.index);
   }
@@ -171,6 +189,7 @@ public final class SimulatedNetwork {
 
   void removeProcess(SimulatedProcess process, boolean isClosingSockets) {
     listeners.values().removeIf(listener -> listener.process == process);
+    pendingAttempts.removeIf(attempt -> attempt.loop.process == process);
     for (SimulatedConnection connection : List.copyOf(openConnections)) {
       if (connection.loop.process == process) {
         connection.abandon(isClosingSockets);
@@ -200,7 +219,10 @@ public final class SimulatedNetwork {
     if (remoteHost == null) {
       loop.execute(() -> handler.onClosed("unknown host in address " + address));
     } else {
-      sendSyn(new ConnectAttempt(loop, remoteHost, address, handler), CONNECT_TIMEOUT_NANOS);
+      ConnectAttempt attempt = new ConnectAttempt(loop, remoteHost, address, handler);
+      pendingAttempts.add(attempt);
+      handler.onConnecting(() -> failAttempt(attempt, "the attempt was cancelled"));
+      sendSyn(attempt, CONNECT_TIMEOUT_NANOS);
     }
   }
 
@@ -209,7 +231,7 @@ public final class SimulatedNetwork {
     scheduler.schedule(
         drawDelay(host, attempt.remoteHost) + drawDelay(attempt.remoteHost, host),
         () -> {
-          if (!attempt.loop.process.isAlive()) {
+          if (!pendingAttempts.contains(attempt)) {
             return;
           }
           if (canDeliver(host, attempt.remoteHost) && canDeliver(attempt.remoteHost, host)) {
@@ -218,18 +240,24 @@ public final class SimulatedNetwork {
             scheduler.schedule(
                 SYN_RETRY_NANOS, () -> sendSyn(attempt, remainingNanos - SYN_RETRY_NANOS));
           } else {
-            attempt.loop.schedule(
-                remainingNanos, () -> attempt.handler.onClosed("connect timed out"));
+            attempt.loop.schedule(remainingNanos, () -> failAttempt(attempt, "connect timed out"));
           }
         });
+  }
+
+  private void failAttempt(ConnectAttempt attempt, String reason) {
+    if (pendingAttempts.remove(attempt)) {
+      attempt.loop.execute(() -> attempt.handler.onClosed(reason));
+    }
   }
 
   private void accept(ConnectAttempt attempt) {
     Listener listener = listeners.get(attempt.address);
     if (listener == null) {
-      attempt.loop.execute(() -> attempt.handler.onClosed("connection refused"));
+      failAttempt(attempt, "connection refused");
       return;
     }
+    pendingAttempts.remove(attempt);
     SimulatedLoop serverLoop = listener.process.pickLoop();
     String clientAddress = attempt.loop.process.host.getName() + ":" + nextEphemeralPort++;
     SimulatedConnection client = new SimulatedConnection(attempt.loop, attempt.address);

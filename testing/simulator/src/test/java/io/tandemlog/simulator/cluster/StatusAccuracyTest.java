@@ -43,6 +43,21 @@ class StatusAccuracyTest {
   }
 
   @Test
+  void nodesWithoutACommonNeighborCommitThroughSeveralRelays() {
+    ControlFixture fixture = startCluster(1, 5, 20);
+    SimulatedCluster cluster = fixture.cluster;
+    for (int[] link : new int[][] {{0, 2}, {0, 3}, {0, 4}, {1, 2}}) {
+      cluster.getNetwork().cutLink(cluster.getNode(link[0]).getHost(), cluster.getNode(link[1]).getHost());
+    }
+    fixture.runFor(20 * SECOND);
+
+    fixture.commitRecords();
+    fixture.waitUntilHealthy();
+    assertThat(getStopRisks(fixture, 1)).anyMatch(risk -> risk.contains("no relay would remain"));
+    assertThat(getStopRisks(fixture, 3)).isEmpty();
+  }
+
+  @Test
   void nodeWithoutRelayDoesNotCountAsARelay() {
     ControlFixture fixture = startClusterWithCutLink(4);
     assertThat(getStopRisks(fixture, 0)).isEmpty();

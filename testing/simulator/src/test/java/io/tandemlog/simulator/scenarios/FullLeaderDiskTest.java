@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.scenarios;
 
+import java.util.stream.LongStream;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,10 +22,16 @@ class FullLeaderDiskTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "3, 50"})
   void refusesQueuedCommitsAndAcceptsADelete(int nodeCount, int storedRecordCount) {
+    // Only in about half of the runs does the leader's queue reach the low reserve.
+    assertThat(LongStream.rangeClosed(1, 10).map(seed -> runScenario(seed, nodeCount, storedRecordCount)).max()).hasValue(1);
+  }
+
+  /** Returns how often the leader has resigned. */
+  private static long runScenario(long seed, int nodeCount, int storedRecordCount) {
     ClusterSettings defaults = ClusterSettings.createDefault(nodeCount, 1);
     StorageSettings storage =
         StorageSettings.forSimulation().withDiskLimits(1 << 20, StorageSettings.UNLIMITED);
-    Scenario scenario = new Scenario(1, Scenario.changeSettings(defaults, nodeCount, storage));
+    Scenario scenario = new Scenario(seed, Scenario.changeSettings(defaults, nodeCount, storage));
     TandemClient client = scenario.connectClient();
     scenario.commit(client, appendToAll("first", "kept"));
     for (int count = 0; count < storedRecordCount; count++) {
@@ -43,12 +50,13 @@ class FullLeaderDiskTest {
     leader.getDisk().setHung(false);
     scenario.runFor(5 * SECOND);
 
-    assertThat(scenario.getCount("replication.resigned_for_disk_space")).isEqualTo(1);
+    long resignationCount = scenario.getCount("replication.resigned_for_disk_space");
     assertThat(scenario.awaitError(results.getLast())).hasMessageContaining("disk is nearly full");
     scenario.cluster.waitFor(client.delete("bulk"));
     scenario.cluster.waitUntil(
         "free space", () -> !leader.getDisk().getStorage().getLog().isNearlyFull());
     scenario.commit(client, appendToAll("last", "kept"));
     assertThat(scenario.readTexts("kept")).containsExactly("first", "last");
+    return resignationCount;
   }
 }

@@ -89,6 +89,8 @@ class RequestIsolationTest {
             appendToAll("text", unavailableStream, stream, scenario.findStream(gateway, "other"))
                 .build());
     scenario.runFor(Scenario.STEP_NANOS);
+    // A kill alone loses only a random suffix of the held messages.
+    scenario.network.resetConnections(failingNode.getHost(), scenario.cluster.getNode(1).getHost());
     failingNode.kill();
     scenario.network.heal();
     return stream;

@@ -18,17 +18,29 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Opens outgoing connections. */
+/** Opens one outgoing connection. Its fields belong to the loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Outcomes are handled by listeners.
 final class Connector {
+  private static final String CANCELLED = "the attempt was cancelled";
+
   /** Name resolution blocks, so it cannot run on a loop. Idle threads end by themselves. */
   private static final Executor RESOLVER =
       Executors.newCachedThreadPool(new DefaultThreadFactory("tandem-resolver", true));
 
-  private Connector() {}
+  private final NettyEventLoop loop;
+  private final @Nullable TlsContexts tls;
+  private final ConnectionHandler handler;
+  private @Nullable Channel connectingChannel;
+  private boolean isCancelled;
 
-  static void connect(
-      NettyEventLoop loop, String address, @Nullable TlsContexts tls, ConnectionHandler handler) {
+  Connector(NettyEventLoop loop, @Nullable TlsContexts tls, ConnectionHandler handler) {
+    this.loop = loop;
+    this.tls = tls;
+    this.handler = handler;
+  }
+
+  void connect(String address) {
+    handler.onConnecting(this::cancelConnect);
     Consumer<String> reportFailure =
         reason ->
             loop.execute(() -> handler.onClosed("cannot connect to " + address + ": " + reason));
@@ -45,7 +57,7 @@ final class Connector {
           try {
             List<InetSocketAddress> resolved =
                 orderAddresses(InetAddress.getAllByName(host), parsed.getPort());
-            loop.execute(() -> connectToAny(loop, resolved, tls, handler, reportFailure));
+            loop.execute(() -> connectToAny(resolved, reportFailure));
           } catch (UnknownHostException e) {
             reportFailure.accept("host name does not resolve");
           }
@@ -69,33 +81,30 @@ final class Connector {
   }
 
   /** Dials {@code addresses} one at a time, and reports the failure of the first if all fail. */
-  static void connectToAny(
-      NettyEventLoop loop,
-      List<InetSocketAddress> addresses,
-      @Nullable TlsContexts tls,
-      ConnectionHandler handler,
-      Consumer<String> reportFailure) {
+  void connectToAny(List<InetSocketAddress> addresses, Consumer<String> reportFailure) {
+    if (isCancelled) {
+      reportFailure.accept(CANCELLED);
+      return;
+    }
     List<InetSocketAddress> remaining = addresses.subList(1, addresses.size());
     connectResolved(
-        loop,
-        addresses.get(0),
-        tls,
-        handler,
-        reason -> {
+        addresses.get(0), reason -> {
           if (remaining.isEmpty()) {
             reportFailure.accept(reason);
           } else {
-            connectToAny(loop, remaining, tls, handler, unused -> reportFailure.accept(reason));
+            connectToAny(remaining, unused -> reportFailure.accept(reason));
           }
         });
   }
 
-  private static void connectResolved(
-      NettyEventLoop loop,
-      InetSocketAddress address,
-      @Nullable TlsContexts tls,
-      ConnectionHandler handler,
-      Consumer<String> reportFailure) {
+  private void cancelConnect() {
+    isCancelled = true;
+    if (connectingChannel != null && connectingChannel.isRegistered()) {
+      connectingChannel.close();
+    }
+  }
+
+  private void connectResolved(InetSocketAddress address, Consumer<String> reportFailure) {
     Channel channel;
     try {
       channel = Sockets.createClientChannel();
@@ -103,6 +112,7 @@ final class Connector {
       reportFailure.accept(NettyConnection.describe(e));
       return;
     }
+    connectingChannel = channel;
     Sockets.configure(channel);
     // Nothing may be read before the connection's handler is in the pipeline.
     channel.config().setAutoRead(false);
@@ -126,18 +136,18 @@ final class Connector {
                           channel.close();
                           reportFailure.accept("connection refused");
                         } else {
-                          loop.execute(() -> openConnection(loop, channel, address, tls, handler));
+                          loop.execute(() -> openConnection(channel, address, reportFailure));
                         }
                       });
             });
   }
 
-  private static void openConnection(
-      NettyEventLoop loop,
-      Channel channel,
-      InetSocketAddress address,
-      @Nullable TlsContexts tls,
-      ConnectionHandler handler) {
+  private void openConnection(Channel channel, InetSocketAddress address, Consumer<String> reportFailure) {
+    if (isCancelled) {
+      channel.close();
+      reportFailure.accept(CANCELLED);
+      return;
+    }
     if (tls != null && channel.isActive()) {
       TlsPipeline.addDialingHandlers(channel, tls, address);
     }

@@ -145,7 +145,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Opens a connection with TLS, unless {@code tls} is null. */
   public final void connect(String address, @Nullable TlsContexts tls, ConnectionHandler handler) {
-    Connector.connect(this, address, tls, handler);
+    new Connector(this, tls, handler).connect(address);
   }
 
   /**

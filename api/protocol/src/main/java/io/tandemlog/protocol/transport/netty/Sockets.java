@@ -20,7 +20,7 @@ public final class Sockets {
   public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true);
 
   private static final boolean IS_EPOLL = Epoll.isAvailable();
-  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int PROBE_INTERVAL_SECONDS = 1;
   private static final int PROBE_TIMEOUT_MILLIS = 2000;
 

@@ -26,6 +26,7 @@ class NettyEventLoopTest implements ConnectionHandler {
   private final NettyEventLoop loop =
       NettyEventLoop.start("test-loop", failure -> events.add(failure.toString()));
   private volatile int writtenBytes;
+  private Runnable cancelConnect = () -> {};
 
   @AfterEach
   void closeLoop() {
@@ -60,6 +61,19 @@ class NettyEventLoopTest implements ConnectionHandler {
   }
 
   @Test
+  void cancelledConnectReportsOnlyAClose() throws Exception {
+    try (ServerSocket listener = listen()) {
+      loop.execute(
+          () -> {
+            loop.connect("127.0.0.1:" + listener.getLocalPort(), this);
+            // This task follows the one that starts to connect, and precedes the one that opens.
+            loop.execute(cancelConnect);
+          });
+      assertThat(takeEvent()).startsWith("closed: cannot connect to ");
+    }
+  }
+
+  @Test
   void slowReaderMakesTheConnectionUnwritableUntilItReads() throws Exception {
     try (ServerSocket listener = listen()) {
       loop.execute(() -> loop.connect("127.0.0.1:" + listener.getLocalPort(), this));
@@ -81,7 +95,7 @@ class NettyEventLoopTest implements ConnectionHandler {
           List.of(
               (InetSocketAddress) unlistening.getLocalSocketAddress(),
               (InetSocketAddress) listener.getLocalSocketAddress());
-      loop.execute(() -> Connector.connectToAny(loop, addresses, null, this, events::add));
+      loop.execute(() -> new Connector(loop, null, this).connectToAny(addresses, events::add));
       assertThat(takeEvent()).isEqualTo("unwritable");
     }
   }
@@ -105,6 +119,11 @@ class NettyEventLoopTest implements ConnectionHandler {
 
   private String takeEvent() throws InterruptedException {
     return events.poll(30, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void onConnecting(Runnable cancel) {
+    cancelConnect = cancel;
   }
 
   @Override

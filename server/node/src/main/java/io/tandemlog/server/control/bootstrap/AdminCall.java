@@ -35,6 +35,7 @@ public final class AdminCall implements ConnectionHandler {
   private final Consumer<JsonObject> onResult;
   private final Consumer<ErrorDetail> onError;
   private @Nullable Connection connection;
+  private Runnable cancelConnect = () -> {};
   private boolean isFinished;
 
   private AdminCall(
@@ -75,6 +76,11 @@ public final class AdminCall implements ConnectionHandler {
   /** Ends the call without a result or an error. */
   void cancel() {
     finishCall();
+  }
+
+  @Override
+  public void onConnecting(Runnable cancel) {
+    cancelConnect = cancel;
   }
 
   @Override
@@ -153,6 +159,8 @@ public final class AdminCall implements ConnectionHandler {
     isFinished = true;
     if (connection != null) {
       connection.close();
+    } else {
+      cancelConnect.run();
     }
     return true;
   }

@@ -59,9 +59,11 @@ final class LinkGraph {
     linksByNode.forEach(
         (nodeId, links) -> {
           BitSet peerIds = (BitSet) links.unreachableIds.clone();
-          links.relayedIds.stream()
-              .filter(peerId -> !hasOtherRelay(links, getLinks(peerId), stoppedId))
-              .forEach(peerIds::set);
+          if (!links.relayedIds.isEmpty()) {
+            BitSet cutIds = (BitSet) links.relayedIds.clone();
+            cutIds.andNot(findReachableNodes(links, stoppedId));
+            peerIds.or(cutIds);
+          }
           peerIds.clear(stoppedId);
           if (nodeId != stoppedId && !peerIds.isEmpty()) {
             nodeIds.add(nodeId);
@@ -71,9 +73,18 @@ final class LinkGraph {
     return List.copyOf(nodeIds);
   }
 
-  private boolean hasOtherRelay(Links first, Links second, int excludedId) {
-    return first.directIds.stream()
-        .anyMatch(id -> id != excludedId && relayEnabledIds.get(id) && second.directIds.get(id));
+  /** Returns the nodes that {@code origin} reaches through any relays other than {@code excludedId}. */
+  private BitSet findReachableNodes(Links origin, int excludedId) {
+    BitSet reachedIds = (BitSet) origin.directIds.clone();
+    BitSet unusedRelayIds = (BitSet) relayEnabledIds.clone();
+    unusedRelayIds.clear(excludedId);
+    while (unusedRelayIds.intersects(reachedIds)) {
+      for (int relayId : unusedRelayIds.stream().filter(reachedIds::get).toArray()) {
+        unusedRelayIds.clear(relayId);
+        reachedIds.or(getLinks(relayId).directIds);
+      }
+    }
+    return reachedIds;
   }
 
   private Links getLinks(int nodeId) {
