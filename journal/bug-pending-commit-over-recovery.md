@@ -27,3 +27,6 @@ The tests are `MixedOutcomeTest.repeatedKeyOfAPartlyLostTransactionGetsNoOffsets
 
 **Unrelated recoveries.** The simulator (seed 98) found `HISTORY_CHANGED` for a commit whose participant had forgotten its offsets, after `trust-disk` on another partition. The coordinator asked
 whether any partition had been recovered, and now asks only about the participants. That seed then ended with `EXPIRED`, as documented. Only the simulator's check of such errors covers this.
+
+That check also rejected a correct `HISTORY_CHANGED` when a second client repeated a keyed commit that had been pending over a recovery (seeds 176 and 742).
+It compared the epochs with those of the same client's first call, and now uses the first call of any client.

@@ -84,7 +84,10 @@ final class Dial implements ConnectionHandler {
     opened.setProbing(true);
     ByteBuf output = shard.loop.getAllocator().buffer();
     handshake
-        .toHello(shard.layer.identity.clusterId(), shard.layer.authenticator.getOwnCredential(), handshake.getPaddingBytes(opened))
+        .toHello(
+            shard.layer.identity.clusterId(),
+            shard.layer.authenticator.getOwnCredential(),
+            handshake.getPaddingBytes(opened))
         .writeFrame(output);
     opened.write(output);
   }

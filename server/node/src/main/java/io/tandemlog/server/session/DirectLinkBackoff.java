@@ -2,7 +2,9 @@ package io.tandemlog.server.session;
 
 import java.util.concurrent.TimeUnit;
 
-/** Keeps a session on its relay for longer each time that the direct link fails soon after a return. */
+/**
+ * Keeps a session on its relay for longer each time that the direct link fails soon after a return.
+ */
 final class DirectLinkBackoff {
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long FIRST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);

@@ -22,7 +22,9 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
 
   void scheduleProbe(long extraDelayNanos) {
     shard.loop.schedule(
-        extraDelayNanos + MEAN_INTERVAL_NANOS / 2 + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
+        extraDelayNanos
+            + MEAN_INTERVAL_NANOS / 2
+            + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
         this::probe);
   }
 

@@ -1,9 +1,9 @@
 package io.tandemlog.server.session;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.tandemlog.server.session.LinkListener.Cause;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,12 +1,12 @@
 package io.tandemlog.server.session;
 
-import io.tandemlog.protocol.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Connection;
 
 /**
  * What each side states when a session opens: the {@code identity} of a peer's HELLO, and the body
@@ -104,7 +104,14 @@ public record PeerHandshake(
 
   PeerHandshake toProbe() {
     return new PeerHandshake(
-        sourceNodeId, targetNodeId, sequenceId, PROBE, hasLostMessages, laneWindowBytes, advertisedAddress, origin);
+        sourceNodeId,
+        targetNodeId,
+        sequenceId,
+        PROBE,
+        hasLostMessages,
+        laneWindowBytes,
+        advertisedAddress,
+        origin);
   }
 
   Hello toHello(long clusterId, String credential, int paddingBytes) {

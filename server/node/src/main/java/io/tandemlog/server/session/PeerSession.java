@@ -201,7 +201,10 @@ final class PeerSession implements Dial.Outcome {
           }
         };
     RelayProbe probe = new RelayProbe(probedLink.getSilenceDetector(), onLinkCut);
-    shard.relay.connect(new Dial(shard, createHandshake(PeerHandshake.PROBE), probe), MAX_RELAY_CANDIDATES, /* allowsNesting= */ false);
+    shard.relay.connect(
+        new Dial(shard, createHandshake(PeerHandshake.PROBE), probe),
+        MAX_RELAY_CANDIDATES,
+        /* allowsNesting= */ false);
   }
 
   void dispose() {
@@ -256,7 +259,11 @@ final class PeerSession implements Dial.Outcome {
 
   private void declineDial(Connection connection, PeerHandshake hello) {
     shard.counters.increment("session.dial_declined");
-    PeerFrames.send(connection, shard.loop.getAllocator(), PeerFrames.DECLINE, body -> body.writeZero(hello.getPaddingBytes(connection)));
+    PeerFrames.send(
+        connection,
+        shard.loop.getAllocator(),
+        PeerFrames.DECLINE,
+        body -> body.writeZero(hello.getPaddingBytes(connection)));
     connection.close();
   }
 

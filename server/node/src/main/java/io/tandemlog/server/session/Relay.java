@@ -1,6 +1,5 @@
 package io.tandemlog.server.session;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.transport.ConnectionHandler;
@@ -10,6 +9,7 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.LinkListener.Cause;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 

@@ -179,7 +179,8 @@ class SocketSessionTest {
     // Each input has its own node id, because a node declines a peer that it is redialing.
     int sourceNodeId = 9;
     for (ByteBuf input : inputs) {
-      Socket socket = sendHello(createPeerHandshake(sourceNodeId++, 2).toHello(CLUSTER_ID, SECRET, 0));
+      Socket socket =
+          sendHello(createPeerHandshake(sourceNodeId++, 2).toHello(CLUSTER_ID, SECRET, 0));
       assertThat(readFrame(socket).readUnsignedByte()).isEqualTo((short) PeerFrames.ACCEPT);
       socket.getOutputStream().write(ByteBufUtil.getBytes(input));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);

@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,20 +65,25 @@ public final class RecordingClient {
   private final Map<Long, Object> pendingCalls = new TreeMap<>();
   private long nextCallNumber;
 
-  /** The history epochs of each content's partitions at its first commit, by partition id. */
-  private final Map<Content, Map<Integer, Integer>> initialEpochs = new HashMap<>();
+  /**
+   * The history epochs of each content's partitions at any client's first commit of it, by
+   * partition id.
+   */
+  private final Map<Content, Map<Integer, Integer>> initialEpochs;
 
   RecordingClient(
       SimulatedClient simulatedClient,
       SimulatedCluster cluster,
       History history,
       ContentGenerator generator,
-      Map<String, Long> counts) {
+      Map<String, Long> counts,
+      Map<Content, Map<Integer, Integer>> initialEpochs) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     this.history = history;
     this.generator = generator;
     this.counts = counts;
+    this.initialEpochs = initialEpochs;
     client = simulatedClient.client();
     process = simulatedClient.process();
   }

@@ -27,6 +27,7 @@ import io.tandemlog.simulator.workload.WorkloadSettings.Feature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class Workload {
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<RecordingClient> clients = new ArrayList<>();
   private final List<RecordingClient> pinnedFollowers = new ArrayList<>();
+  private final Map<Content, Map<Integer, Integer>> initialEpochs = new HashMap<>();
   private final List<TandemClient> stalledClients = new ArrayList<>();
   private final List<Content> keyedContents = new ArrayList<>();
 
@@ -257,14 +259,15 @@ public final class Workload {
     if (generator.isChosen(Feature.RELEASED_CLIENTS, 2)) {
       client.process().getHost().hideFeatures(Hello.SURVIVES_FAILURE);
     }
-    return new RecordingClient(client, cluster, history, generator, counts);
+    return new RecordingClient(client, cluster, history, generator, counts, initialEpochs);
   }
 
   /** Records what the leaders on {@code node} deliver, even after other clients have left it. */
   private void startPinnedFollower(SimulatedNode node) {
     SimulatedClient client =
         cluster.addClient(builder -> builder.servers(node.getAddress()).pinGateway(true));
-    RecordingClient follower = new RecordingClient(client, cluster, history, generator, counts);
+    RecordingClient follower =
+        new RecordingClient(client, cluster, history, generator, counts, initialEpochs);
     pinnedFollowers.add(follower);
     generator.getStreams().forEach(stream -> auditStream(follower, stream));
   }

@@ -47,7 +47,9 @@ class StatusAccuracyTest {
     ControlFixture fixture = startCluster(1, 5, 20);
     SimulatedCluster cluster = fixture.cluster;
     for (int[] link : new int[][] {{0, 2}, {0, 3}, {0, 4}, {1, 2}}) {
-      cluster.getNetwork().cutLink(cluster.getNode(link[0]).getHost(), cluster.getNode(link[1]).getHost());
+      cluster
+          .getNetwork()
+          .cutLink(cluster.getNode(link[0]).getHost(), cluster.getNode(link[1]).getHost());
     }
     fixture.runFor(20 * SECOND);
 

@@ -1,6 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import java.util.stream.LongStream;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.tandemlog.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +23,11 @@ class FullLeaderDiskTest {
   @CsvSource({"1, 0", "3, 50"})
   void refusesQueuedCommitsAndAcceptsADelete(int nodeCount, int storedRecordCount) {
     // Only in about half of the runs does the leader's queue reach the low reserve.
-    assertThat(LongStream.rangeClosed(1, 10).map(seed -> runScenario(seed, nodeCount, storedRecordCount)).max()).hasValue(1);
+    assertThat(
+            LongStream.rangeClosed(1, 10)
+                .map(seed -> runScenario(seed, nodeCount, storedRecordCount))
+                .max())
+        .hasValue(1);
   }
 
   /** Returns how often the leader has resigned. */

@@ -1,14 +1,14 @@
 package io.tandemlog.simulator.session;
 
-import io.tandemlog.simulator.runtime.NetworkSettings;
-import io.tandemlog.server.session.SessionSettings;
-import java.time.Duration;
 import static io.tandemlog.server.kernel.Lane.CONTROL;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.session.SessionSettings;
+import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.session.SessionCluster.TestNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,8 @@ class FaultyLinkTest {
   void nodeHasOneConnectingSocketToACutOffPeer() {
     SessionSettings defaults = SessionSettings.createDefault();
     // The handshake timeout is shorter than the transport's connect timeout.
-    SessionSettings settings = new SessionSettings(
+    SessionSettings settings =
+        new SessionSettings(
             Duration.ofSeconds(1),
             defaults.keepaliveInterval(),
             defaults.silenceTimeout(),

@@ -88,7 +88,8 @@ final class Connector {
     }
     List<InetSocketAddress> remaining = addresses.subList(1, addresses.size());
     connectResolved(
-        addresses.get(0), reason -> {
+        addresses.get(0),
+        reason -> {
           if (remaining.isEmpty()) {
             reportFailure.accept(reason);
           } else {
@@ -142,7 +143,8 @@ final class Connector {
             });
   }
 
-  private void openConnection(Channel channel, InetSocketAddress address, Consumer<String> reportFailure) {
+  private void openConnection(
+      Channel channel, InetSocketAddress address, Consumer<String> reportFailure) {
     if (isCancelled) {
       channel.close();
       reportFailure.accept(CANCELLED);

@@ -73,7 +73,9 @@ final class LinkGraph {
     return List.copyOf(nodeIds);
   }
 
-  /** Returns the nodes that {@code origin} reaches through any relays other than {@code excludedId}. */
+  /**
+   * Returns the nodes that {@code origin} reaches through any relays other than {@code excludedId}.
+   */
   private BitSet findReachableNodes(Links origin, int excludedId) {
     BitSet reachedIds = (BitSet) origin.directIds.clone();
     BitSet unusedRelayIds = (BitSet) relayEnabledIds.clone();
