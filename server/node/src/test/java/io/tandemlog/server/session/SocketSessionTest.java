@@ -192,7 +192,10 @@ class SocketSessionTest {
   @Test
   void connectionLimitRefusesClientsButNotPeers() throws Exception {
     for (int i = 0; i < LOOP_COUNT * MAX_CLIENTS_PER_LOOP; i++) {
-      assertThat(readFrame(sendHello(Hello.ofClient(0, SECRET, IDENTITY))).readByte())
+      // A connection with the same identity would replace the earlier one.
+      byte[] identity = IDENTITY.clone();
+      identity[0] = (byte) (i + 1);
+      assertThat(readFrame(sendHello(Hello.ofClient(0, SECRET, identity))).readByte())
           .isEqualTo((byte) FrameType.WELCOME);
     }
     assertRefused(
