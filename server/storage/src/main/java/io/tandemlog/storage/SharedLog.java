@@ -2,6 +2,7 @@ package io.tandemlog.storage;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -33,8 +34,16 @@ public interface SharedLog {
   /** Returns a position above all appended records and at or below all later ones. */
   long getEndPosition();
 
-  /** Returns the lowest position that is still stored. */
+  /** Returns the lowest position from which the log has no released range. */
   long getStartPosition();
+
+  /** Returns the ranges that are not released, in ascending order. The last one is unbounded. */
+  List<LogRange> listStoredRanges();
+
+  boolean isReleased(long position);
+
+  /** Returns the size of a segment, the unit in which a release frees space. */
+  int getSegmentBytes();
 
   /** Returns false if the log still starts with the first record that it ever had. */
   boolean hasReleasedRecords();
@@ -107,14 +116,36 @@ public interface SharedLog {
   Verifier openVerifier(DamageInspector inspector);
 
   /**
-   * Like {@link #openVerifier}, but passes each intact record to {@code visitor} too.
+   * Like {@link #openVerifier}, but passes each intact record to {@code visitor} too. It reads
+   * nothing below {@link #getStartPosition}.
    *
    * @param fromPosition 0 or a record's position
    */
   Verifier openScan(long fromPosition, RecordVisitor visitor);
 
+  /**
+   * Extends a synced range to the nearest batch boundaries, or to released positions. Damage to a
+   * boundary extends it further. Blocks.
+   */
+  LogRange extendToBatches(long start, long end);
+
+  /**
+   * Releases the synced batches that lie wholly between {@code start} and {@code end}, if that
+   * allows a segment to be recycled, and returns whether it does. A recovery cannot start below
+   * them afterwards. Blocks.
+   */
+  boolean releaseRange(long start, long end);
+
   /** Allows the segments wholly below {@code position} to be recycled. Blocks. */
-  void releaseBefore(long position);
+  default void releaseBefore(long position) {
+    releaseRange(0, position);
+  }
+
+  /**
+   * Returns 0 while the free space above the reserve is at least the reserve's size and an eighth
+   * of the log's. From there the value rises to 1, at which the disk {@link #isNearlyFull}.
+   */
+  double getSpacePressure();
 
   /** Returns whether free disk space is below the reserve, so that new payloads must be refused. */
   boolean isNearlyFull();

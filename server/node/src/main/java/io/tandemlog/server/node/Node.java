@@ -34,6 +34,7 @@ import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
+import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.ReadOutageException;
 import java.util.List;
@@ -396,8 +397,18 @@ public final class Node {
     }
 
     @Override
-    public void setUnreferencedPosition(long position) {
-      replication.setUnreferencedPosition(position);
+    public List<LogRange> listUnappliedRanges() {
+      return replication.listUnappliedRanges();
+    }
+
+    @Override
+    public long getLowestExportEpoch() {
+      return replication.getLowestExportEpoch();
+    }
+
+    @Override
+    public long startViewEpoch() {
+      return replication.startViewEpoch();
     }
 
     @Override

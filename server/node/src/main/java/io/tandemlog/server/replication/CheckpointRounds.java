@@ -25,7 +25,7 @@ final class CheckpointRounds {
   private boolean isRunning;
   private boolean isTimerScheduled;
   private boolean needsFinalCycle;
-  private long durableReplayPosition;
+  private volatile long durableReplayPosition;
   private volatile long triggerPosition;
   private volatile long recoveryPosition;
 
@@ -38,6 +38,10 @@ final class CheckpointRounds {
     this.durableReplayPosition = replayPosition;
     this.triggerPosition = schedule.getDuePosition();
     this.recoveryPosition = recoveryPosition;
+  }
+
+  long getDurableReplayPosition() {
+    return durableReplayPosition;
   }
 
   long getRecoveryPosition() {

@@ -37,6 +37,11 @@ final class EntryLocations {
     return positions.longStream().min().orElse(Long.MAX_VALUE);
   }
 
+  /** Returns the highest position, or 0 if there is no entry. */
+  long getHighestPosition() {
+    return positions.longStream().max().orElse(0);
+  }
+
   int getLength(long index) {
     return (int) sumLengths(index, index + 1);
   }

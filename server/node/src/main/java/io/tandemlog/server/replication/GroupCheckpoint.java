@@ -52,6 +52,16 @@ record GroupCheckpoint(
     return Math.min(unapplied.getLowestPosition(), detached.getLowestPosition());
   }
 
+  /**
+   * Returns a position above every unapplied entry's start. A replica with a gap in its entries
+   * needs the whole later log, which a {@link BackgroundReplay} searches.
+   */
+  long getNeededEndPosition() {
+    return detached.equals(DetachedEntries.Image.EMPTY)
+        ? unapplied.getHighestPosition() + 1
+        : Long.MAX_VALUE;
+  }
+
   byte[] encode() {
     ByteBuf output = Unpooled.buffer();
     RaftCodec.writeHardState(output.writeByte(FORMAT_VERSION).writeBoolean(isRemoved), hardState);

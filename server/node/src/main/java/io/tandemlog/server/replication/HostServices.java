@@ -35,6 +35,9 @@ final class HostServices {
   /** What exports and lagging followers read. The cleaner overrides these to save the disk. */
   final LogPins readPins = new LogPins();
 
+  /** The view epochs of the running exports, in place of positions. */
+  final LogPins exportPins = new LogPins();
+
   /** Imported records that the index may not refer to yet. */
   final LogPins importPins = new LogPins();
 

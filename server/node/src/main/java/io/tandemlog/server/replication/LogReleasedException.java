@@ -4,7 +4,7 @@ package io.tandemlog.server.replication;
 public final class LogReleasedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  public LogReleasedException(long position, long startPosition) {
-    super("position " + position + " is below the log's start " + startPosition);
+  public LogReleasedException(long position) {
+    super("position " + position + " has been released");
   }
 }

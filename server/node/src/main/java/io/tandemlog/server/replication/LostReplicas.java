@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
@@ -119,14 +120,16 @@ final class LostReplicas {
 
   /**
    * No index refers to the records of a replica that has lost its tables, and they may be the last
-   * copies. So this pins the log until a leader has restored or replaced the replica.
+   * copies. So this pins the log until a leader has restored or replaced the replica. A disk that
+   * is short of space needs that log's room for the leader's copy, so it keeps the pin only while
+   * no other node leads the group.
    */
   void awaitRestoration(HostServices host, ReplicaGroup group) {
     if (replays.containsKey(group.state.groupId) && !group.state.isRemoved) {
       host.counters.increment("replication.tables_lost");
     }
     group.state.hasLostTables = true;
-    pollRestoration(host, group, host.importPins.pinPosition(host.log.getStartPosition()));
+    pollRestoration(host, group, host.importPins.pinPosition(0));
   }
 
   /** Goes on with those of one loop's groups for which the log may have more entries. */
@@ -179,7 +182,18 @@ final class LostReplicas {
           () -> host.store.write(batch -> ReplicationTables.deleteLossMark(batch, groupId)),
           unpin);
     } else {
-      host.loop.schedule(PROOF_POLL_NANOS, () -> pollRestoration(host, group, unpin));
+      boolean needsPin = host.log.getSpacePressure() == 0 || !hasRemoteLeader(host, group);
+      Runnable nextUnpin = needsPin ? host.importPins.pinPosition(0) : () -> {};
+      unpin.run();
+      host.loop.schedule(PROOF_POLL_NANOS, () -> pollRestoration(host, group, nextUnpin));
     }
+  }
+
+  private static boolean hasRemoteLeader(HostServices host, ReplicaGroup group) {
+    GroupMember member = group.getMember();
+    int leaderId = member == null ? Raft.NO_MEMBER : member.raft.getLeaderId();
+    return leaderId != Raft.NO_MEMBER
+        && leaderId != host.cluster.getLocalNodeId()
+        && host.cluster.isPeerAlive(leaderId);
   }
 }

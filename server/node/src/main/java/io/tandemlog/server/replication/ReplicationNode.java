@@ -11,11 +11,14 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.ForkArchive;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -38,7 +41,8 @@ public final class ReplicationNode {
   private final SharedLog log;
   private final LostReplicas lostReplicas;
   private boolean hasReplayedDamage;
-  private volatile long unreferencedPosition;
+  private final KeyValueStore store;
+  private final AtomicLong viewEpoch = new AtomicLong();
   private volatile @Nullable Continuity continuity;
   private volatile @Nullable ForkArchive forkArchive;
 
@@ -63,6 +67,7 @@ public final class ReplicationNode {
     this.transferBudget = new TransferBudget(settings.getTransferBytes(), settings.chunkBytes());
     this.importBudget = Budget.createSharedRoot(settings.getTransferBytes(), 0);
     this.log = log;
+    this.store = store;
     this.lostReplicas = new LostReplicas(settings);
     for (int i = 0; i < loopCount; i++) {
       slots.add(new LoopSlot(settings.operationsBytes() / loopCount));
@@ -181,9 +186,28 @@ public final class ReplicationNode {
     return rounds.getRecoveryPosition();
   }
 
-  /** Returns the lowest position that a restart or a snapshot import needs. Thread-safe. */
+  /**
+   * Returns the lowest position that a replay, a snapshot import or a rebuild needs. Below it, only
+   * {@link #listUnappliedRanges} and what the state machines have stored are needed. Thread-safe.
+   */
   public long getLowestNeededPosition() {
-    return Math.min(getRecoveryPosition(), getLowestImportPosition());
+    return Math.min(rounds.getDurableReplayPosition(), getLowestImportPosition());
+  }
+
+  /**
+   * Returns the ranges of the log that imports, rebuilds and the stored checkpoints need. Blocks.
+   */
+  public List<LogRange> listUnappliedRanges() {
+    LogRanges ranges = new LogRanges();
+    // A loop pins its imports and its lost replicas when it starts.
+    boolean isStarted = getStartedHosts().size() == slots.size();
+    ranges.addRange(isStarted ? getLowestImportPosition() : 0, Long.MAX_VALUE);
+    ReplicationTables.scanCheckpoints(
+        store,
+        (_, checkpoint) ->
+            ranges.addRange(
+                checkpoint.getLowestNeededPosition(), checkpoint.getNeededEndPosition()));
+    return ranges.listRanges();
   }
 
   /**
@@ -195,22 +219,29 @@ public final class ReplicationNode {
   }
 
   /**
-   * Returns the lowest position that a snapshot export or a lagging follower reads, or {@link
-   * Long#MAX_VALUE}. A release above it makes that transfer start again. A caller that moves
-   * records reads it after it has updated the store, because an export that started earlier still
-   * uses the old positions. Thread-safe.
+   * Returns the lowest position of an entry that a lagging follower needs, or {@link
+   * Long#MAX_VALUE}. After a release above it, that follower needs a snapshot. Thread-safe.
    */
   public long getLowestReadPosition() {
     return findLowestPin(host -> host.readPins);
   }
 
-  /** Lets later exports pin the log from {@code position}: the store refers to nothing below it. */
-  public void setUnreferencedPosition(long position) {
-    unreferencedPosition = position;
+  /**
+   * Returns the epoch in which the oldest running export has opened its view of the store, or
+   * {@link Long#MAX_VALUE}. That view has the old positions of records that were moved or trimmed
+   * before a later epoch. Thread-safe.
+   */
+  public long getLowestExportEpoch() {
+    return findLowestPin(host -> host.exportPins);
   }
 
-  long getUnreferencedPosition() {
-    return Math.max(unreferencedPosition, log.getStartPosition());
+  /** Returns a new epoch, whose views show all earlier writes to the store. Thread-safe. */
+  public long startViewEpoch() {
+    return viewEpoch.incrementAndGet();
+  }
+
+  long getViewEpoch() {
+    return viewEpoch.get();
   }
 
   private long findLowestPin(Function<HostServices, LogPins> selectPins) {

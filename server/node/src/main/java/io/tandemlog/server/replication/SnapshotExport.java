@@ -55,9 +55,8 @@ final class SnapshotExport {
     this.host = host;
     this.groupId = groupId;
     this.factory = host.factories.apply(groupId);
-    // The pin precedes the view, so that no position in the view can be released. It is not at the
-    // log's start, which earlier exports hold: overlapping exports would keep that for ever.
-    this.unpin = host.readPins.pinPosition(host.node.getUnreferencedPosition());
+    // The pin precedes the view, so that no position in the view can be released.
+    this.unpin = host.exportPins.pinPosition(host.node.getViewEpoch());
     this.view = host.store.openSnapshot();
   }
 

@@ -1,23 +1,28 @@
 package io.tandemlog.storage.file;
 
 import io.tandemlog.storage.CorruptionException;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small value, stored as two checksummed copies that are overwritten one after the other. An
  * update is atomic, needs no free space (so a full disk can still release segments), and survives
  * damage to either copy. Not thread-safe.
  *
- * <p>A copy is: checksum (4 bytes), length (4), sequence number (8), value.
+ * <p>A copy is: checksum (4 bytes), length (4), sequence number (8), value. A value that outgrows
+ * the file replaces it by a larger one, which does need free space. The copies then alternate in
+ * stripes of the original size.
  */
 public final class RedundantFile {
   public static final int HEADER_BYTES = 16;
 
   private final BlockDirectory directory;
   private final String name;
-  private final int copyBytes;
+  private final int stripeBytes;
   private final ByteBuffer buffer;
+  private int stripeCount = 1;
 
   private byte[] value = new byte[0];
   private long sequence;
@@ -28,8 +33,8 @@ public final class RedundantFile {
   private RedundantFile(BlockDirectory directory, String name, int maxValueBytes) {
     this.directory = directory;
     this.name = name;
-    this.copyBytes = alignToBlock(HEADER_BYTES + maxValueBytes);
-    this.buffer = directory.allocateBuffer(copyBytes);
+    this.stripeBytes = alignToBlock(HEADER_BYTES + maxValueBytes);
+    this.buffer = directory.allocateBuffer(stripeBytes);
   }
 
   /** Creates the file atomically and durably. */
@@ -61,6 +66,10 @@ public final class RedundantFile {
 
   /** Replaces the value durably. */
   public void writeValue(byte[] newValue) {
+    if (countStripes(newValue.length) > stripeCount) {
+      createFile(newValue);
+      return;
+    }
     try (BlockFile file = reopenFile()) {
       writeCopies(file, newValue);
     }
@@ -70,7 +79,7 @@ public final class RedundantFile {
   public void repairCopies() {
     try (BlockFile file = reopenFile()) {
       for (int copy = 0; copy < 2; copy++) {
-        if (loadCopy(file, copy) < 0) {
+        if (loadCopy(file, copy) == null) {
           staleCopy = copy;
           writeCopies(file, value);
         }
@@ -80,7 +89,8 @@ public final class RedundantFile {
 
   private void createFile(byte[] newValue) {
     String temporaryName = name + ".new";
-    try (BlockFile file = directory.createFile(temporaryName, 2L * copyBytes)) {
+    stripeCount = countStripes(newValue.length);
+    try (BlockFile file = directory.createFile(temporaryName, 2L * stripeCount * stripeBytes)) {
       writeCopies(file, newValue);
     }
     directory.renameFile(temporaryName, name);
@@ -97,48 +107,64 @@ public final class RedundantFile {
     }
   }
 
-  /** Reads a copy into the buffer, and returns its value's length, or -1 if it is damaged. */
-  private int loadCopy(BlockFile file, int copy) {
-    try {
-      file.read((long) copy * copyBytes, buffer.clear());
-    } catch (CorruptionException _) {
-      return -1;
+  /** Returns a copy with its header, or null if it is damaged. */
+  private @Nullable ByteBuffer loadCopy(BlockFile file, int copy) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    byte[] stripe = new byte[stripeBytes];
+    int length = 0;
+    for (int index = 0; index < countStripes(length); index++) {
+      try {
+        file.read(getStripeOffset(copy, index), buffer.clear());
+      } catch (CorruptionException _) {
+        return null;
+      }
+      length = index == 0 ? buffer.getInt(4) : length;
+      buffer.get(0, stripe);
+      output.writeBytes(stripe);
     }
-    int length = buffer.getInt(4);
-    return length >= 0
-            && length <= copyBytes - HEADER_BYTES
-            && buffer.getInt(0) == computeChecksum(length)
-        ? length
-        : -1;
+    ByteBuffer encoded = ByteBuffer.wrap(output.toByteArray());
+    return length >= 0 && encoded.getInt(0) == computeChecksum(encoded, length) ? encoded : null;
   }
 
   private void readCopy(BlockFile file, int copy) {
-    int length = loadCopy(file, copy);
-    if (length < 0 || buffer.getLong(8) <= sequence) {
+    ByteBuffer encoded = loadCopy(file, copy);
+    if (encoded == null || encoded.getLong(8) <= sequence) {
       return;
     }
-    sequence = buffer.getLong(8);
+    sequence = encoded.getLong(8);
     staleCopy = 1 - copy;
-    value = new byte[length];
-    buffer.get(HEADER_BYTES, value);
+    value = new byte[encoded.getInt(4)];
+    encoded.get(HEADER_BYTES, value);
+    stripeCount = countStripes(value.length);
   }
 
   private void writeCopies(BlockFile file, byte[] newValue) {
-    buffer.clear().putInt(0).putInt(newValue.length).putLong(++sequence).put(newValue);
-    buffer.putInt(0, computeChecksum(newValue.length));
+    ByteBuffer encoded = ByteBuffer.allocate(alignToBlock(HEADER_BYTES + newValue.length));
+    encoded.putInt(0).putInt(newValue.length).putLong(++sequence).put(newValue);
+    encoded.putInt(0, computeChecksum(encoded, newValue.length));
     for (int step = 0; step < 2; step++) {
-      file.write(
-          (long) staleCopy * copyBytes,
-          buffer.slice(0, alignToBlock(HEADER_BYTES + newValue.length)));
+      for (int index = 0; index < countStripes(newValue.length); index++) {
+        int length = Math.min(stripeBytes, encoded.capacity() - index * stripeBytes);
+        buffer.clear().put(0, encoded, index * stripeBytes, length);
+        file.write(getStripeOffset(staleCopy, index), buffer.slice(0, length));
+      }
       file.sync();
       staleCopy = 1 - staleCopy;
     }
     value = newValue.clone();
   }
 
-  private int computeChecksum(int valueBytes) {
+  private int countStripes(int valueBytes) {
+    return (int) Math.ceilDiv((long) HEADER_BYTES + valueBytes, stripeBytes);
+  }
+
+  private long getStripeOffset(int copy, int index) {
+    return (2L * index + copy) * stripeBytes;
+  }
+
+  private static int computeChecksum(ByteBuffer encoded, int valueBytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer.slice(4, HEADER_BYTES - 4 + valueBytes));
+    checksum.update(encoded.slice(4, HEADER_BYTES - 4 + valueBytes));
     return (int) checksum.getValue();
   }
 

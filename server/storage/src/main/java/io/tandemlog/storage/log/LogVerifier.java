@@ -1,10 +1,12 @@
 package io.tandemlog.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 
-/** Verifies the log from its start to a synced position, while segments are being released. */
+/** Verifies the stored ranges up to a synced position, while segments are being released. */
 final class LogVerifier implements Verifier {
   /** A longer read would delay the group commit that queues behind it on the device. */
   private static final int BLOCKS_PER_PART = 256;
@@ -27,33 +29,34 @@ final class LogVerifier implements Verifier {
     partBytes = BLOCKS_PER_PART * format.blockBytes();
     scanner = new LogScanner(reader, format, files.getManifest(), reader.allocateBuffer(partBytes));
     endPosition = syncedPosition;
-    position = getStartPosition();
   }
 
   @Override
   public long getRemainingBytes() {
-    return Math.max(0, endPosition - Math.max(position, getStartPosition()));
+    return getStoredRanges().countBytes(position, endPosition);
   }
 
   @Override
   public long verifyNextPart() {
-    long partStart = Math.max(position, getStartPosition());
+    long partStart = getStoredRanges().findNextPosition(position);
     long partEnd = Math.min(endPosition, partStart + partBytes);
     position = partStart;
-    while (position < partEnd && position >= getStartPosition()) {
-      verifyBatch();
+    for (LogRange range = getStoredRanges().findRange(position);
+        range != null && position < partEnd;
+        range = getStoredRanges().findRange(position)) {
+      verifyBatch(Math.min(endPosition, range.end()));
     }
     return position - partStart;
   }
 
-  private void verifyBatch() {
+  private void verifyBatch(long limit) {
     long start = position;
     long end = scanner.verifyBatch(start, inspector::isIntactPayload);
     if (end == LogScanner.DAMAGED) {
-      end = scanner.findBatchEnd(start, Math.min(endPosition, start + partBytes));
+      end = scanner.findBatchEnd(start, Math.min(limit, start + partBytes));
       scanner.locateDamage(start, end, new DamageLocator());
     }
-    position = start < getStartPosition() ? start : end;
+    position = files.getManifest().isReleased(start) ? start : end;
   }
 
   /** Reports single records, because the repair reads every stored record in a reported range. */
@@ -68,13 +71,13 @@ final class LogVerifier implements Verifier {
     @Override
     public void visitDamage(long start, long end) {
       // A segment that was released during the read may hold other bytes by now.
-      if (start >= getStartPosition()) {
+      if (!files.getManifest().isReleased(start)) {
         inspector.onDamagedRange(start, end);
       }
     }
   }
 
-  private long getStartPosition() {
-    return files.getManifest().startPosition();
+  private LogRanges getStoredRanges() {
+    return files.getManifest().storedRanges();
   }
 }

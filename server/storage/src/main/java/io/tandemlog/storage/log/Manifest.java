@@ -1,14 +1,20 @@
 package io.tandemlog.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The log's durable state outside its segments.
  *
  * @param salt a random number in every checksum, so no payload or foreign file can imitate a frame
- * @param startPosition the batch boundary at which the log starts
+ * @param storedRanges the positions that are not released, which no caller may change. Each range
+ *     starts and ends at a batch boundary, except that the last one is unbounded.
  * @param endSegment the index after the last segment that may hold data
  * @param generation the count of recoveries
  * @param generationStart where the last recovery ended. Everything below it is synced, and a frame
@@ -18,7 +24,7 @@ import java.util.List;
 record Manifest(
     long salt,
     int segmentBytes,
-    long startPosition,
+    LogRanges storedRanges,
     long endSegment,
     int generation,
     long generationStart,
@@ -26,7 +32,11 @@ record Manifest(
   static final String FILE_NAME = "manifest";
   private static final int FIXED_BYTES = 44;
   private static final int FENCE_BYTES = Long.BYTES + Integer.BYTES;
-  private static final int FORMAT_VERSION = 1;
+  private static final int RANGE_BYTES = 2 * Long.BYTES;
+  private static final int FORMAT_VERSION = 2;
+
+  /** The version that has no stored ranges below the start position. */
+  private static final int CONTIGUOUS_VERSION = 1;
 
   /** A frame at or above {@code position} is invalid if it is older than {@code generation}. */
   record Fence(long position, int generation) {}
@@ -34,14 +44,21 @@ record Manifest(
   static Manifest decode(byte[] encoded) {
     ByteBuffer input = ByteBuffer.wrap(encoded);
     int version = input.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != CONTIGUOUS_VERSION) {
       throw new IllegalStateException(
           "the log has format version " + version + ", but this build reads " + FORMAT_VERSION);
     }
+    LogRanges ranges = new LogRanges();
+    for (int count = version == CONTIGUOUS_VERSION ? 0 : input.getInt(); count > 0; count--) {
+      ranges.addRange(input.getLong(), input.getLong());
+    }
+    long salt = input.getLong();
+    int segmentBytes = input.getInt();
+    ranges.addRange(input.getLong(), Long.MAX_VALUE);
     return new Manifest(
-        input.getLong(),
-        input.getInt(),
-        input.getLong(),
+        salt,
+        segmentBytes,
+        ranges,
         input.getLong(),
         input.getInt(),
         input.getLong(),
@@ -57,21 +74,64 @@ record Manifest(
   }
 
   byte[] encode() {
+    List<LogRange> ranges = listRangesBelowStart();
+    int rangesBytes = ranges.isEmpty() ? 0 : Integer.BYTES + ranges.size() * RANGE_BYTES;
     ByteBuffer output =
-        ByteBuffer.allocate(FIXED_BYTES + fences.size() * FENCE_BYTES)
-            .putInt(FORMAT_VERSION)
-            .putLong(salt)
-            .putInt(segmentBytes)
-            .putLong(startPosition)
-            .putLong(endSegment)
-            .putInt(generation)
-            .putLong(generationStart);
+        ByteBuffer.allocate(FIXED_BYTES + rangesBytes + fences.size() * FENCE_BYTES);
+    if (ranges.isEmpty()) {
+      output.putInt(CONTIGUOUS_VERSION);
+    } else {
+      output.putInt(FORMAT_VERSION).putInt(ranges.size());
+      ranges.forEach(range -> output.putLong(range.start()).putLong(range.end()));
+    }
+    output
+        .putLong(salt)
+        .putInt(segmentBytes)
+        .putLong(startPosition())
+        .putLong(endSegment)
+        .putInt(generation)
+        .putLong(generationStart);
     fences.forEach(fence -> output.putLong(fence.position).putInt(fence.generation));
     return output.array();
   }
 
+  /** Returns the batch boundary from which no position is released. */
+  long startPosition() {
+    return requireNonNull(storedRanges.findRange(Long.MAX_VALUE - 1)).start();
+  }
+
   long getStartSegment() {
-    return startPosition / segmentBytes;
+    return startPosition() / segmentBytes;
+  }
+
+  boolean isReleased(long position) {
+    return storedRanges.findRange(position) == null;
+  }
+
+  boolean isSegmentReleased(long segment) {
+    return !storedRanges.overlaps(segment * segmentBytes, (segment + 1) * segmentBytes);
+  }
+
+  /** Returns the allocated segments that are not released, in ascending order. */
+  LongStream streamSegments() {
+    return storedRanges.listRanges().stream()
+        .flatMapToLong(
+            range -> LongStream.range(range.start() / segmentBytes, getEndSegment(range)));
+  }
+
+  long countSegments() {
+    return storedRanges.listRanges().stream()
+        .mapToLong(range -> getEndSegment(range) - range.start() / segmentBytes)
+        .sum();
+  }
+
+  private long getEndSegment(LogRange range) {
+    return Math.min(endSegment, Math.ceilDiv(range.end(), segmentBytes));
+  }
+
+  private List<LogRange> listRangesBelowStart() {
+    List<LogRange> ranges = storedRanges.listRanges();
+    return ranges.subList(0, ranges.size() - 1);
   }
 
   /** Returns the position after the last segment. */
@@ -96,9 +156,11 @@ record Manifest(
     return 0;
   }
 
-  Manifest withStartPosition(long position) {
+  Manifest withReleasedRange(long start, long end) {
+    LogRanges ranges = LogRanges.copyOf(storedRanges.listRanges());
+    ranges.removeRange(start, end);
     return new Manifest(
-        salt, segmentBytes, position, endSegment, generation, generationStart, fences);
+        salt, segmentBytes, ranges, endSegment, generation, generationStart, fences);
   }
 
   Manifest withNextSegment() {
@@ -107,7 +169,7 @@ record Manifest(
 
   Manifest withEndSegment(long segment) {
     return new Manifest(
-        salt, segmentBytes, startPosition, segment, generation, generationStart, fences);
+        salt, segmentBytes, storedRanges, segment, generation, generationStart, fences);
   }
 
   /** Returns the manifest after a recovery that has ended at {@code position}. */
@@ -120,6 +182,6 @@ record Manifest(
       nextFences.removeFirst();
     }
     return new Manifest(
-        salt, segmentBytes, startPosition, endSegment, generation + 1, position, nextFences);
+        salt, segmentBytes, storedRanges, endSegment, generation + 1, position, nextFences);
   }
 }

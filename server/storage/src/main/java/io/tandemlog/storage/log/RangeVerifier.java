@@ -1,6 +1,7 @@
 package io.tandemlog.storage.log;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.log.VerifiedFrames.Frame;
 import java.nio.ByteBuffer;
@@ -54,7 +55,8 @@ final class RangeVerifier {
       Predicate<ByteBuf> isWellFormed,
       VerifiedFrames cache) {
     long end = start + length;
-    if (start < manifest.startPosition() || end > syncedPosition) {
+    LogRange storedRange = manifest.storedRanges().findRange(start);
+    if (storedRange == null || end > Math.min(storedRange.end(), syncedPosition)) {
       return false;
     }
     int[] checksums = readBlocks(start, end, output::writeBytes);
@@ -64,7 +66,7 @@ final class RangeVerifier {
     if (matchesFrame(cache.findFrame(start, end), start, checksums)) {
       return true;
     }
-    Frame frame = searchBackward(start, end);
+    Frame frame = searchBackward(start, end, storedRange.start());
     if (frame != null) {
       cache.addFrame(frame);
     }
@@ -102,13 +104,13 @@ final class RangeVerifier {
     return checksums.array();
   }
 
-  private @Nullable Frame searchBackward(long start, long end) {
+  private @Nullable Frame searchBackward(long start, long end, long storedStart) {
     int candidateCount = 0;
     long lowestHeader = end - SharedLog.MAX_RECORD_BYTES - FrameFormat.HEADER_BYTES;
     long address = start - FrameFormat.HEADER_BYTES;
     // The length and the generation of a header at the address.
     long fields = readBytes(address + 1, Long.BYTES).getLong();
-    for (; address >= manifest.startPosition(); address--) {
+    for (; address >= storedStart; address--) {
       fields = (long) readByte(address) << (Long.SIZE - Byte.SIZE) | fields >>> Byte.SIZE;
       if (isEnclosingHeader(address, (int) (fields >> Integer.SIZE), (int) fields, end)
           && ++candidateCount <= MAX_CANDIDATE_COUNT) {
@@ -118,7 +120,7 @@ final class RangeVerifier {
         }
       }
       boolean hasUntestedCandidates = candidateCount > MAX_CANDIDATE_COUNT;
-      if (isBatchStart(address)) {
+      if (address == storedStart || isBatchStart(address)) {
         return hasUntestedCandidates ? searchForward(address, start, end) : null;
       }
       if (address <= lowestHeader && !hasUntestedCandidates) {
@@ -152,9 +154,8 @@ final class RangeVerifier {
   private boolean isBatchStart(long address) {
     int trailerBytes = FrameFormat.TRAILER_BYTES;
     return address == format.alignDown(address)
-        && (address == manifest.startPosition()
-            || format.decodeTrailer(address, readBytes(address - trailerBytes, trailerBytes), 0)
-                != null);
+        && format.decodeTrailer(address, readBytes(address - trailerBytes, trailerBytes), 0)
+            != null;
   }
 
   /** Returns the frame at {@code headerAddress}, if it is intact and reaches {@code minEnd}. */

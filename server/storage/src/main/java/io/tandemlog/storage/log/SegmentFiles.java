@@ -1,6 +1,8 @@
 package io.tandemlog.storage.log;
 
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
@@ -65,7 +67,8 @@ final class SegmentFiles {
   static void createManifest(BlockDirectory directory, int segmentBytes, long salt) {
     // The first block stays unused, so that 0 is never a record's position.
     long start = directory.getBlockBytes();
-    Manifest manifest = new Manifest(salt, segmentBytes, start, 0, 0, start, List.of());
+    LogRanges ranges = LogRanges.copyOf(List.of(new LogRange(start, Long.MAX_VALUE)));
+    Manifest manifest = new Manifest(salt, segmentBytes, ranges, 0, 0, start, List.of());
     RedundantFile.create(
         directory, Manifest.FILE_NAME, getMaxManifestBytes(directory), manifest.encode());
   }
@@ -95,7 +98,7 @@ final class SegmentFiles {
 
   long getAllocatedBytes() {
     Manifest current = manifest;
-    return (current.endSegment() - current.getStartSegment()) * current.segmentBytes();
+    return current.countSegments() * current.segmentBytes();
   }
 
   /** Makes sure that the segments below {@code position} exist durably. */
@@ -107,7 +110,7 @@ final class SegmentFiles {
 
   /** Notes a failed read. Returns whether it is the first one of a segment that is not released. */
   synchronized boolean markUnreadable(long segment) {
-    return segment >= manifest.getStartSegment() && unreadableSegments.add(segment);
+    return !manifest.isSegmentReleased(segment) && unreadableSegments.add(segment);
   }
 
   /** Rewrites the manifest if one of its copies is damaged. */
@@ -150,17 +153,26 @@ final class SegmentFiles {
     runChange(() -> createSegmentFile(getFileName(segment)));
   }
 
-  /** Moves the start to the batch boundary {@code position}, and pools the segments below it. */
-  synchronized void releaseBefore(long position) {
-    long firstReleased = manifest.getStartSegment();
-    updateManifest(current -> current.withStartPosition(position));
-    for (long segment = firstReleased; segment < manifest.getStartSegment(); segment++) {
+  /**
+   * Releases the range between the batch boundaries {@code start} and {@code end}, and pools the
+   * segments that this frees. If there are none, it changes nothing and returns false.
+   */
+  synchronized boolean releaseRange(long start, long end) {
+    Manifest changed = manifest.withReleasedRange(start, end);
+    long[] segments = manifest.streamSegments().filter(changed::isSegmentReleased).toArray();
+    if (segments.length > 0) {
+      // A manifest that outgrows its file needs free space.
+      reserveFiles.releaseIfFull();
+      updateManifest(_ -> changed);
+    }
+    for (long segment : segments) {
       if (unreadableSegments.remove(segment)) {
         directory.deleteFile(getFileName(segment));
       } else {
         pool.add(getFileName(segment));
       }
     }
+    return segments.length > 0;
   }
 
   /** Deletes surplus pooled files and samples the free space. */
@@ -279,7 +291,7 @@ final class SegmentFiles {
 
   private void checkFiles() {
     NavigableMap<String, Long> sizes = directory.listFiles();
-    for (long segment = manifest.getStartSegment(); segment < manifest.endSegment(); segment++) {
+    for (long segment : manifest.streamSegments().toArray()) {
       String name = getFileName(segment);
       Long size = sizes.remove(name);
       if (size == null || size != manifest.segmentBytes()) {

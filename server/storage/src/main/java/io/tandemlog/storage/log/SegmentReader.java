@@ -156,6 +156,24 @@ final class SegmentReader implements AutoCloseable {
     return -1;
   }
 
+  /** Returns the first batch boundary from {@code lowest} to {@code highest}, or -1. */
+  long findFirstBatchBoundary(long lowest, long highest) {
+    int blockBytes = format.blockBytes();
+    ByteBuffer blocks = ByteBuffer.allocate(BLOCKS_PER_READ * blockBytes);
+    for (long end = format.alignUp(lowest); end <= highest; ) {
+      long start = end - blockBytes;
+      int length = (int) Math.min(blocks.capacity(), format.alignDown(highest) - start);
+      readRange(start, length, blocks.clear()::put);
+      for (; end <= start + length; end += blockBytes) {
+        int index = (int) (end - start) - FrameFormat.TRAILER_BYTES;
+        if (format.decodeTrailer(end, blocks, index) != null) {
+          return end;
+        }
+      }
+    }
+    return -1;
+  }
+
   /** Closes the files of released segments, whose space a descriptor would keep allocated. */
   synchronized void closeReleasedFiles() {
     for (var iterator = openFiles.entrySet().iterator(); iterator.hasNext(); ) {
@@ -209,6 +227,6 @@ final class SegmentReader implements AutoCloseable {
   }
 
   private boolean isCacheable(long segment) {
-    return !isClosed && segment >= files.getManifest().getStartSegment();
+    return !isClosed && !files.getManifest().isSegmentReleased(segment);
   }
 }

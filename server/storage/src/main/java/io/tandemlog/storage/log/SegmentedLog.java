@@ -3,6 +3,7 @@ package io.tandemlog.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
+import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.Verifier;
@@ -279,6 +280,21 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   }
 
   @Override
+  public List<LogRange> listStoredRanges() {
+    return files.getManifest().storedRanges().listRanges();
+  }
+
+  @Override
+  public boolean isReleased(long position) {
+    return files.getManifest().isReleased(position);
+  }
+
+  @Override
+  public int getSegmentBytes() {
+    return files.getManifest().segmentBytes();
+  }
+
+  @Override
   public boolean hasReleasedRecords() {
     return files.getManifest().getStartSegment() > 0;
   }
@@ -365,18 +381,49 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   }
 
   @Override
-  public void releaseBefore(long position) {
+  public LogRange extendToBatches(long start, long end) {
+    return new LogRange(findPreviousBoundary(start), findNextBoundary(end));
+  }
+
+  @Override
+  public boolean releaseRange(long start, long end) {
     synchronized (releaseLock) {
-      Manifest manifest = files.getManifest();
       // The log starts on a batch boundary, where a recovery from position 0 can begin to parse.
-      long nextSegmentStart = (manifest.getStartSegment() + 1) * manifest.segmentBytes();
-      long start = reader.findBatchBoundary(nextSegmentStart, Math.min(position, syncedPosition));
-      if (start > 0) {
-        files.releaseBefore(start);
+      boolean hasFreedSegment =
+          files.releaseRange(
+              findNextBoundary(start), findPreviousBoundary(Math.min(end, syncedPosition)));
+      if (hasFreedSegment) {
         reader.closeReleasedFiles();
         files.refreshFreeSpace();
       }
+      return hasFreedSegment;
     }
+  }
+
+  /** Returns the last position up to {@code position} that is not inside a stored batch. */
+  private long findPreviousBoundary(long position) {
+    LogRange range = files.getManifest().storedRanges().findRange(position);
+    return range == null
+        ? position
+        : Math.max(
+            range.start(), reader.findBatchBoundary(range.start() + format.blockBytes(), position));
+  }
+
+  /** Returns the first position from {@code position} on that is not inside a stored batch. */
+  private long findNextBoundary(long position) {
+    LogRange range = files.getManifest().storedRanges().findRange(position);
+    if (range == null || position == range.start()) {
+      return position;
+    }
+    long limit = Math.min(range.end(), syncedPosition);
+    long boundary = reader.findFirstBatchBoundary(position, limit);
+    return boundary < 0 ? Math.max(position, limit) : boundary;
+  }
+
+  @Override
+  public double getSpacePressure() {
+    long targetBytes = Math.max(settings.reserveBytes(), files.getAllocatedBytes() / 8);
+    return Math.max(0, 1 - (double) getHeadroomBytes() / Math.max(1, targetBytes));
   }
 
   @Override
@@ -457,7 +504,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   /** Reads the payload range into {@code output}, and the bytes before it into {@code header}. */
   private boolean readFrame(long position, ByteBuffer header, int length, ByteBuf output) {
-    if (position < getStartPosition()) {
+    if (isReleased(position)) {
       return false;
     }
     long end = position + FrameFormat.HEADER_BYTES + length;
@@ -492,13 +539,13 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     try {
       diskRead.run();
     } catch (CorruptionException e) {
-      if (position >= getStartPosition()) {
+      if (!isReleased(position)) {
         output.writerIndex(writerIndex);
         throw e;
       }
     }
     // The segment may have been released and overwritten during the read.
-    if (position < getStartPosition()) {
+    if (isReleased(position)) {
       output.writerIndex(writerIndex);
       return false;
     }

@@ -37,9 +37,9 @@ class RedundantFileTest {
     SplittableRandom random = new SplittableRandom(1);
     MemoryDirectory directory = new MemoryDirectory();
     RedundantFile file = RedundantFile.create(directory, "value", VALUE_BYTES, new byte[0]);
-    for (int round = 0; round < 2000; round++) {
+    for (int round = 0; round < 4000; round++) {
       byte[] oldValue = file.getValue();
-      byte[] newValue = new byte[VALUE_BYTES];
+      byte[] newValue = new byte[VALUE_BYTES * (round < 2000 ? 1 : 1 + random.nextInt(3))];
       random.nextBytes(newValue);
       directory.failAfter(random.nextInt(5));
       try {

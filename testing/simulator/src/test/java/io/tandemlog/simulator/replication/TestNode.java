@@ -153,7 +153,12 @@ final class TestNode {
   }
 
   long getLowestUsedPosition() {
-    return Math.min(replication.getLowestNeededPosition(), replication.getLowestReadPosition());
+    boolean hasExport = replication.getLowestExportEpoch() != Long.MAX_VALUE;
+    return hasExport
+        ? storage.getLog().getStartPosition()
+        : Math.min(
+            Math.min(replication.getRecoveryPosition(), replication.getLowestNeededPosition()),
+            replication.getLowestReadPosition());
   }
 
   Loop getLoop(int groupId) {

@@ -10,11 +10,16 @@ import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a node frees log space: after a checkpoint has stored trims, and while its disk is
- * nearly full. Without either it does nothing, so by default no byte of the log is deleted.
+ * short of space. Without either it does nothing, so by default no byte of the log is deleted.
  */
 public final class Cleaner {
   private static final MessageType<MessageType.Empty> GARBAGE_NOTICE =
@@ -38,20 +43,26 @@ public final class Cleaner {
   private boolean hasNewGarbage;
 
   /**
-   * Where a damaged record has stopped the last run. Runs repeat until it is repaired or trimmed.
+   * The damaged records that the last run has met. Runs repeat until they are repaired or trimmed.
    */
-  private long damagePosition = CleanerRun.NO_DAMAGE;
+  private Long2LongMap damagePositions = Long2LongMaps.EMPTY_MAP;
 
   /** The user of the log's recent part. */
   public interface LogOwner {
-    /** Returns the position below which the node needs only what its index refers to. */
+    /** Returns the position below which the node needs only what its store refers to. */
     long getLowestNeededPosition();
 
-    /** Returns the lowest position that is being read for a peer, or {@link Long#MAX_VALUE}. */
+    /** Returns ranges that cover what is needed but in no partition's tables. Blocks. */
+    List<LogRange> listUnappliedRanges();
+
+    /** Returns the lowest position of an entry that a peer waits for, or {@link Long#MAX_VALUE}. */
     long getLowestReadPosition();
 
-    /** Announces that a new view of the store refers to no record below {@code position}. */
-    void setUnreferencedPosition(long position);
+    /** Returns the view epoch of the oldest snapshot export, or {@link Long#MAX_VALUE}. */
+    long getLowestExportEpoch();
+
+    /** Returns a new epoch, above that of every view of the store that an export has opened. */
+    long startViewEpoch();
 
     /** Starts a checkpoint of every group, which raises the lowest needed position. */
     void checkpointNode(Runnable onDurable);
@@ -145,9 +156,16 @@ public final class Cleaner {
   }
 
   private void runIfDue() {
-    if (context.log().isNearlyFull()) {
+    SharedLog log = context.log();
+    // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
+    boolean isShortOfSpace = log.getSpacePressure() > 0;
+    if (log.isNearlyFull()
+        || (isShortOfSpace
+            && log.getEndPosition() - logOwner.getLowestNeededPosition()
+                > log.getHeadroomBytes())) {
       logOwner.checkpointNode(this::run);
-    } else if (hasNewGarbage
+    } else if (isShortOfSpace
+        || hasNewGarbage
         || (scannedPosition < garbageEndPosition
             && logOwner.getLowestNeededPosition() > scannedPosition)) {
       run();
@@ -159,13 +177,28 @@ public final class Cleaner {
   private void run() {
     hasNewGarbage = false;
     scannedPosition = logOwner.getLowestNeededPosition();
-    CleanerRun.Listener listener =
-        (chunkCount, hasMoreToFree, newDamagePosition) -> {
-          damagePosition = newDamagePosition;
-          hasNewGarbage |= hasMoreToFree || damagePosition != CleanerRun.NO_DAMAGE;
-          scheduleCheck(hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
-        };
-    new CleanerRun(context, releaser, scannedPosition, maxCopyBytes, damagePosition, listener)
+    new CleanerRun(
+            context,
+            logOwner,
+            releaser,
+            scannedPosition,
+            maxCopyBytes,
+            damagePositions,
+            this::finishRun)
         .start();
+  }
+
+  private void finishRun(
+      long chunkCount,
+      boolean needsRepeat,
+      boolean hasMoreToFree,
+      Long2LongMap newDamagePositions) {
+    damagePositions = newDamagePositions;
+    hasNewGarbage |= needsRepeat || hasMoreToFree;
+    if (hasMoreToFree && context.log().getSpacePressure() > 0) {
+      runIfDue();
+    } else {
+      scheduleCheck(hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
+    }
   }
 }

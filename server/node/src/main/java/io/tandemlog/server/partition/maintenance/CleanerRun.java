@@ -3,81 +3,107 @@ package io.tandemlog.server.partition.maintenance;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecordLocation;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
+import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One run of the cleaner: scans every partition's index and drops its trimmed chunks, moves the few
- * untrimmed records out of the log's oldest part, and releases that part. A record that fails its
- * verification stays, and so does the log from there on: the read error may pass, or the file may
+ * One run of the cleaner: scans every partition's index and drops its trimmed chunks, moves the
+ * untrimmed records out of the segments that have the fewest, and releases those. A record that
+ * fails its verification stays, and so does its segment: the read error may pass, or the file may
  * be restored, and no other replica need have the record.
+ *
+ * <p>A position passes from an unapplied entry to an unpublished payload and then to the index. The
+ * scan follows that order, so it misses none that passes on meanwhile.
  */
 final class CleanerRun {
-  static final long NO_DAMAGE = Long.MAX_VALUE;
-
-  /** A byte is moved only if that frees this many, so that copying adds little to the writes. */
-  private static final int COPY_COST = 8;
-
-  private static final int COPY_COST_WHEN_FULL = 2;
-  private static final int MAX_PAGE_COPY_BYTES = 4 << 20;
-
   /** Copies take space before any is freed, and the log buffer needs the rest of the reserve. */
-  private static final int FREE_BYTES_PER_COPIED_BYTE = 8;
+  private static final int FREE_BYTES_PER_TARGET_BYTE = 8;
+
+  /** The hard limit, for a single segment or for large batches at the edges of the segments. */
+  private static final int FREE_BYTES_PER_COPIED_BYTE = 2;
 
   private final LoopContext context;
+  private final SharedLog log;
+  private final Cleaner.LogOwner logOwner;
   private final LogReleaser releaser;
   private final long maxCopyBytes;
   private final Listener listener;
   private final LogUsage usage;
   private final List<byte[]> trimmedChunkKeys = new ArrayList<>();
-  private long releasePosition;
+
   private long chunkCount;
-  private long pageCopyBytes;
   private boolean hasMoreToFree;
 
-  /** The position of the damaged record that has limited the preceding run. */
-  private final long previousDamagePosition;
+  /** The unapplied entries and the unpublished payloads, which cannot be moved. */
+  private final LogRanges unindexedRanges = new LogRanges();
 
-  /** The lowest position of a record that has failed its verification in this run. */
-  private long damagePosition = NO_DAMAGE;
+  private boolean hasPinnedGarbage;
 
+  /** The {@link #damagePositions} of the preceding run. */
+  private final Long2LongMap previousDamagePositions;
+
+  /** By segment, the position of one record that has failed its verification in this run. */
+  private final Long2LongMap damagePositions = new Long2LongOpenHashMap();
+
+  private long damageStartPosition = Long.MAX_VALUE;
   private long damageEndPosition;
-  private final ByteBuf record = Unpooled.buffer();
 
   interface Listener {
-    void onFinished(long chunkCount, boolean hasMoreToFree, long damagePosition);
+    /**
+     * Reports the end of a run.
+     *
+     * @param needsRepeat whether a pin has kept garbage, and may end without another trim
+     * @param hasMoreToFree whether the run has freed segments, and its copy limit has left others
+     */
+    void onFinished(
+        long chunkCount, boolean needsRepeat, boolean hasMoreToFree, Long2LongMap damagePositions);
   }
 
   CleanerRun(
       LoopContext context,
+      Cleaner.LogOwner logOwner,
       LogReleaser releaser,
-      long lowestNeededPosition,
+      long endPosition,
       long maxCopyBytes,
-      long previousDamagePosition,
+      Long2LongMap previousDamagePositions,
       Listener listener) {
-    this.previousDamagePosition = previousDamagePosition;
+    this.previousDamagePositions = previousDamagePositions;
     this.context = context;
+    this.log = context.log();
+    this.logOwner = logOwner;
     this.releaser = releaser;
     this.maxCopyBytes = maxCopyBytes;
     this.listener = listener;
-    usage = new LogUsage(releaser.getUnreferencedPosition(), lowestNeededPosition);
+    usage = new LogUsage(releaser.listReferencedRanges(endPosition), log.getSegmentBytes());
+    usage.pinRange(endPosition, Long.MAX_VALUE);
   }
 
   void start() {
-    scanPartition(0);
+    runJob(
+        logOwner::listUnappliedRanges,
+        ranges -> {
+          ranges.forEach(range -> unindexedRanges.addRange(range.start(), range.end()));
+          scanPartition(0);
+        });
   }
 
   private void scanPartition(int partitionId) {
     if (partitionId == context.cluster().getPartitionCount()) {
-      chooseRelease();
+      runLogJob(this::selectRanges, this::evacuateRanges);
       return;
     }
     IndexWalk walk =
@@ -85,15 +111,12 @@ final class CleanerRun {
             context.store(),
             partitionId,
             (name, chunk, live) -> scanChunk(partitionId, name, chunk, live));
-    // Payloads come first: one that is published meanwhile then shows up in the walk.
     runJob(() -> pinPayloads(partitionId), _ -> scanPages(partitionId, walk));
   }
 
   private boolean pinPayloads(int partitionId) {
     for (PayloadLocation payload : PayloadLocation.load(context.store(), partitionId)) {
-      if (payload.length() > 0) {
-        usage.pin(payload.position());
-      }
+      unindexedRanges.addRange(payload.position(), payload.position() + payload.length());
     }
     return true;
   }
@@ -123,98 +146,101 @@ final class CleanerRun {
       trimmedChunkKeys.add(PartitionKeys.getChunkKey(partitionId, name, chunk.getEndOffset()));
     }
     for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
-      usage.addRecord(chunk.getPosition(offset), chunk.getLength(offset));
-      // Otherwise every run would move the later records again, and free nothing.
-      if (chunk.getPosition(offset) == previousDamagePosition
-          && !readRecord(chunk.getLocation(offset))) {
-        usage.pin(previousDamagePosition);
+      long position = chunk.getPosition(offset);
+      usage.addRecord(position, chunk.getLength(offset));
+      // Otherwise every run would select the segment again, and free nothing.
+      if (!previousDamagePositions.isEmpty()
+          && previousDamagePositions.get(position / log.getSegmentBytes()) == position
+          && !readRecord(chunk.getLocation(offset), Unpooled.buffer())) {
+        usage.pinRange(position, position + 1);
       }
     }
     return true;
   }
 
-  /** Reads into {@link #record}, or notes the damage and returns false. */
-  private boolean readRecord(RecordLocation location) {
+  /** Replaces the contents of {@code record}, or notes the damage and returns false. */
+  private boolean readRecord(RecordLocation location, ByteBuf record) {
     // The log's cache may hold the result of a faulty read.
-    if (location.readRecord(context.log(), record.clear())
-        || location.readRecordUncached(context.log(), record.clear())) {
+    if (location.readRecord(log, record.clear())
+        || location.readRecordUncached(log, record.clear())) {
       return true;
     }
-    damagePosition = Math.min(damagePosition, location.position());
+    damagePositions.put(location.position() / log.getSegmentBytes(), location.position());
+    damageStartPosition = Math.min(damageStartPosition, location.position());
     damageEndPosition = Math.max(damageEndPosition, location.position() + location.length());
     return false;
   }
 
-  private void chooseRelease() {
-    long bestEnd =
-        usage.findBestEnd(context.log().isNearlyFull() ? COPY_COST_WHEN_FULL : COPY_COST);
-    releasePosition =
-        usage.limitEnd(
-            bestEnd,
-            Math.min(maxCopyBytes, context.log().getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE));
-    hasMoreToFree = releasePosition < bestEnd;
-    if (usage.hasLiveBytesBefore(releasePosition)) {
-      context.counters().increment("cleaner.moved_records");
-      movePartition(0);
-    } else {
-      release();
+  /** Returns the whole batches to evacuate, because a checksum needs all of its frame. Blocks. */
+  private List<LogRange> selectRanges() {
+    double spacePressure = log.getSpacePressure();
+    long targetBytes = Math.min(maxCopyBytes, log.getFreeBytes() / FREE_BYTES_PER_TARGET_BYTE);
+    long maxBytes = log.getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE;
+    int candidateCount = usage.listCandidates(spacePressure).size();
+    unindexedRanges.listRanges().forEach(range -> usage.pinRange(range.start(), range.end()));
+    List<Long> candidates = usage.listCandidates(spacePressure);
+    hasPinnedGarbage = candidates.size() < candidateCount;
+    List<LogRange> ranges = List.of();
+    while (ranges.isEmpty() && !candidates.isEmpty()) {
+      List<Long> selected = usage.limitCandidates(candidates, targetBytes, maxBytes);
+      candidates =
+          selected.isEmpty() ? List.of() : candidates.subList(selected.size(), candidates.size());
+      ranges = extendToBatches(usage.mergeSegments(selected), maxBytes);
     }
+    hasMoreToFree |= !candidates.isEmpty();
+    return ranges;
   }
 
-  private void movePartition(int partitionId) {
-    if (partitionId == context.cluster().getPartitionCount()) {
-      release();
+  /** Drops segments from each range until its batches are unpinned, and worth their copies. */
+  private List<LogRange> extendToBatches(List<LogRange> segmentRanges, long maxBytes) {
+    LogRanges storedRanges = LogRanges.copyOf(log.listStoredRanges());
+    LogRanges ranges = new LogRanges();
+    long remainingBytes = maxBytes;
+    for (LogRange segments : segmentRanges) {
+      for (long start = segments.start(), end = segments.end(); start < end; ) {
+        LogRange batches = log.extendToBatches(start, end);
+        long liveBytes = usage.estimateLiveBytes(batches);
+        if (liveBytes <= remainingBytes
+            && !usage.isPinned(batches.start(), batches.end())
+            && usage.isWorthEvacuating(batches, storedRanges)) {
+          ranges.addRange(batches.start(), batches.end());
+          remainingBytes -= liveBytes;
+          break;
+        }
+        hasMoreToFree |= liveBytes > remainingBytes;
+        if (getEdgeCost(batches.start(), start) > getEdgeCost(end, batches.end())) {
+          start += log.getSegmentBytes();
+        } else {
+          end -= log.getSegmentBytes();
+        }
+      }
+    }
+    return ranges.listRanges();
+  }
+
+  private long getEdgeCost(long start, long end) {
+    return start < end && usage.isPinned(start, end)
+        ? Long.MAX_VALUE
+        : usage.estimateLiveBytes(new LogRange(start, end));
+  }
+
+  private void evacuateRanges(List<LogRange> ranges) {
+    if (ranges.stream().allMatch(range -> usage.estimateLiveBytes(range) == 0)) {
+      releaseRanges(ranges);
       return;
     }
-    RecordMover mover = new RecordMover(context, partitionId);
-    PartitionMove move = new PartitionMove(mover);
-    movePages(partitionId, new IndexWalk(context.store(), partitionId, move::moveChunk), mover);
+    Evacuation evacuation = new Evacuation(context, ranges, this::readRecord);
+    evacuation.moveRecords(() -> releaseRanges(evacuation.listEvacuatedRanges()));
   }
 
-  private void movePages(int partitionId, IndexWalk walk, RecordMover mover) {
-    pageCopyBytes = 0;
-    runJob(
-        walk::visitPage,
-        hasMore ->
-            mover.commit(
-                hasMore
-                    ? () -> movePages(partitionId, walk, mover)
-                    : () -> movePartition(partitionId + 1)));
-  }
-
-  private final class PartitionMove {
-    private final RecordMover mover;
-
-    PartitionMove(RecordMover mover) {
-      this.mover = mover;
-    }
-
-    boolean moveChunk(StreamName name, IndexChunk chunk, long liveOffset) {
-      for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
-        long position = chunk.getPosition(offset);
-        if (position >= releasePosition || position < context.log().getStartPosition()) {
-          continue;
-        }
-        RecordLocation location = chunk.getLocation(offset);
-        if (pageCopyBytes >= MAX_PAGE_COPY_BYTES
-            || (readRecord(location) && !mover.appendCopy(name, location, record))) {
-          return false;
-        }
-        pageCopyBytes += chunk.getLength(offset);
-      }
-      return true;
-    }
-  }
-
-  private void release() {
-    if (damagePosition != NO_DAMAGE) {
+  private void releaseRanges(List<LogRange> ranges) {
+    if (!damagePositions.isEmpty()) {
       context.counters().increment("cleaner.stopped_at_damage");
-      Scrubber.reportDamage(context, damagePosition, damageEndPosition);
-      releasePosition = Math.min(releasePosition, damagePosition);
+      Scrubber.reportDamage(context, damageStartPosition, damageEndPosition);
     }
-    Runnable finish = () -> listener.onFinished(chunkCount, hasMoreToFree, damagePosition);
-    if (releasePosition <= releaser.getUnreferencedPosition()) {
-      finish.run();
+    boolean needsRepeat = hasPinnedGarbage || !damagePositions.isEmpty();
+    if (ranges.isEmpty()) {
+      listener.onFinished(chunkCount, needsRepeat, /* hasMoreToFree= */ false, damagePositions);
       return;
     }
     runJob(
@@ -222,10 +248,18 @@ final class CleanerRun {
           context.store().flush();
           return true;
         },
-        _ -> releaser.releaseBefore(releasePosition, finish));
+        _ ->
+            releaser.releaseRanges(
+                ranges,
+                () ->
+                    listener.onFinished(chunkCount, needsRepeat, hasMoreToFree, damagePositions)));
   }
 
-  private void runJob(Supplier<Boolean> work, Consumer<Boolean> completion) {
+  private <T> void runJob(Supplier<T> work, Consumer<T> completion) {
     context.loop().runInStoreOrder(work, completion);
+  }
+
+  private <T> void runLogJob(Supplier<T> work, Consumer<T> completion) {
+    context.loop().runBlocking(Priority.MAINTENANCE, work, completion);
   }
 }

@@ -1,21 +1,29 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Releases the part of the log that the store no longer refers to, as soon as no snapshot export or
- * lagging follower reads it. Those readers may hold at most as many bytes as remain free above the
- * reserve. Beyond that they lose their data and start again, so no peer can fill this disk.
+ * Releases the ranges of the log that the store no longer refers to, as soon as no snapshot export
+ * or lagging follower reads them. Those readers may hold at most as many bytes as remain free above
+ * the reserve. Beyond that they lose their data and start again, so no peer can fill this disk.
  */
 final class LogReleaser {
   private final LoopContext context;
   private final Cleaner.LogOwner logOwner;
   private final long intervalNanos;
 
-  private long unreferencedPosition;
-  private long releasedPosition;
+  /** The unreferenced ranges that are not released yet, oldest first. */
+  private final List<PendingRange> pendingRanges = new ArrayList<>();
+
   private boolean isRetryScheduled;
+
+  /** No view of the store from {@code viewEpoch} on refers to {@code range}. */
+  private record PendingRange(LogRange range, long viewEpoch) {}
 
   LogReleaser(LoopContext context, Cleaner.LogOwner logOwner, long intervalNanos) {
     this.context = context;
@@ -23,56 +31,79 @@ final class LogReleaser {
     this.intervalNanos = intervalNanos;
   }
 
-  /** Returns the position below which the store refers to no untrimmed record. */
-  long getUnreferencedPosition() {
-    return Math.max(unreferencedPosition, context.log().getStartPosition());
+  /** Returns the stored ranges below {@code endPosition} that the store may refer to. */
+  List<LogRange> listReferencedRanges(long endPosition) {
+    LogRanges ranges = LogRanges.copyOf(context.log().listStoredRanges());
+    ranges.removeRange(endPosition, Long.MAX_VALUE);
+    pendingRanges.forEach(each -> ranges.removeRange(each.range.start(), each.range.end()));
+    return ranges.listRanges();
   }
 
-  /** Releases the log below {@code position}, to which the flushed store no longer refers. */
-  void releaseBefore(long position, Runnable onDone) {
-    unreferencedPosition = Math.max(unreferencedPosition, position);
-    logOwner.setUnreferencedPosition(unreferencedPosition);
+  /** Releases the whole batches in {@code ranges}, to which the flushed store no longer refers. */
+  void releaseRanges(List<LogRange> ranges, Runnable onDone) {
+    long viewEpoch = logOwner.startViewEpoch();
+    ranges.forEach(range -> pendingRanges.add(new PendingRange(range, viewEpoch)));
     releaseUnpinned(onDone);
   }
 
   private void releaseUnpinned(Runnable onDone) {
-    SharedLog log = context.log();
-    long pinnedPosition = Math.min(unreferencedPosition, logOwner.getLowestReadPosition());
-    long position = Math.max(pinnedPosition, unreferencedPosition - log.getHeadroomBytes());
-    if (position <= releasedPosition) {
-      finishRelease(onDone);
-      return;
+    long readPosition = logOwner.getLowestReadPosition();
+    long exportEpoch = logOwner.getLowestExportEpoch();
+    long headroomBytes = context.log().getHeadroomBytes();
+    LogRanges released = new LogRanges();
+    boolean releasesPinnedRange = false;
+    List<PendingRange> candidates = List.copyOf(pendingRanges);
+    pendingRanges.clear();
+    for (PendingRange pending : candidates.reversed()) {
+      LogRange range = pending.range;
+      long pinnedStart =
+          exportEpoch < pending.viewEpoch
+              ? range.start()
+              : Math.clamp(readPosition, range.start(), range.end());
+      long retainedStart = Math.max(pinnedStart, range.end() - headroomBytes);
+      headroomBytes -= range.end() - retainedStart;
+      releasesPinnedRange |= retainedStart > pinnedStart;
+      released.addRange(range.start(), retainedStart);
+      if (retainedStart < range.end()) {
+        pendingRanges.addFirst(pending);
+      }
     }
-    releasedPosition = position;
-    long startPosition = log.getStartPosition();
+    releaseInLog(released.listRanges(), releasesPinnedRange, onDone);
+  }
+
+  private void releaseInLog(List<LogRange> ranges, boolean hasPinnedRange, Runnable onDone) {
+    SharedLog log = context.log();
     context
         .loop()
         .runInStoreOrder(
             () -> {
-              log.releaseBefore(position);
-              return log.getStartPosition();
+              boolean hasFreedSegment = false;
+              for (LogRange range : ranges) {
+                hasFreedSegment |= log.releaseRange(range.start(), range.end());
+              }
+              return hasFreedSegment;
             },
-            newStartPosition -> {
-              if (newStartPosition > startPosition) {
+            hasFreedSegment -> {
+              if (hasFreedSegment) {
                 context.counters().increment("cleaner.released_log");
               }
-              if (newStartPosition > Math.max(startPosition, pinnedPosition)) {
+              if (hasFreedSegment && hasPinnedRange) {
                 context.counters().increment("cleaner.released_pinned_log");
               }
-              finishRelease(onDone);
+              scheduleRetry();
+              onDone.run();
             });
   }
 
-  private void finishRelease(Runnable onDone) {
-    if (releasedPosition < unreferencedPosition && !isRetryScheduled) {
+  private void scheduleRetry() {
+    if (!pendingRanges.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;
       context.loop().schedule(intervalNanos, () -> releaseUnpinned(this::finishRetry));
     }
-    onDone.run();
   }
 
   private void finishRetry() {
     isRetryScheduled = false;
-    finishRelease(() -> {});
+    scheduleRetry();
   }
 }

@@ -1,73 +1,166 @@
 package io.tandemlog.server.partition.maintenance;
 
-import java.util.Arrays;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
 
-/** The untrimmed bytes in each part of the log, and from that the prefix that is worth freeing. */
+/** The untrimmed bytes in each segment of the log, and from that the segments to free. */
 final class LogUsage {
-  private static final int BUCKET_COUNT = 16_384;
+  /** The frame header and the type byte of a moved record. */
+  private static final int COPY_OVERHEAD_BYTES = 13;
 
-  private final long startPosition;
-  private final long bucketBytes;
-  private final long[] liveBytes;
-  private long limitPosition;
+  /** With enough free space a byte is moved only to free eight, which adds little to the writes. */
+  private static final double MIN_LIVE_FRACTION = 1.0 / 8;
 
-  LogUsage(long startPosition, long limitPosition) {
-    this.startPosition = startPosition;
-    this.limitPosition = limitPosition;
-    long length = Math.max(0, limitPosition - startPosition);
-    bucketBytes = Math.max(4096, Math.ceilDiv(length, BUCKET_COUNT));
-    liveBytes = new long[(int) (length / bucketBytes)];
+  /** Beyond this, the padding of the copies' batches could exceed the garbage that is freed. */
+  private static final double MAX_LIVE_FRACTION = 31.0 / 32;
+
+  /**
+   * A gap in the log forces snapshots on the replicas that are behind it. So with enough free
+   * space, one byte of recent garbage stays for this many live bytes in front of it.
+   */
+  private static final int LIVE_BYTES_PER_RETAINED_BYTE = 8;
+
+  private final int segmentBytes;
+  private final List<Long> segments;
+  private final Long2LongOpenHashMap liveBytes = new Long2LongOpenHashMap();
+  private final LogRanges pins = new LogRanges();
+
+  /** Considers the segments that overlap {@code ranges}, which are bounded and ascend. */
+  LogUsage(List<LogRange> ranges, int segmentBytes) {
+    this.segmentBytes = segmentBytes;
+    segments =
+        ranges.stream()
+            .flatMapToLong(
+                range ->
+                    LongStream.range(
+                        range.start() / segmentBytes, Math.ceilDiv(range.end(), segmentBytes)))
+            .distinct()
+            .boxed()
+            .toList();
   }
 
   /** Marks a record that can be moved. */
   void addRecord(long position, int length) {
-    long bucket = (position - startPosition) / bucketBytes;
-    if (position >= startPosition && bucket < liveBytes.length) {
-      liveBytes[(int) bucket] += length;
+    long end = position + length + COPY_OVERHEAD_BYTES;
+    for (long segment = position / segmentBytes; segment * segmentBytes < end; segment++) {
+      long start = segment * segmentBytes;
+      liveBytes.addTo(segment, Math.min(end, start + segmentBytes) - Math.max(position, start));
     }
   }
 
-  /** Marks a position that cannot be freed. */
-  void pin(long position) {
-    limitPosition = Math.min(limitPosition, position);
+  /** Marks the positions from {@code start} to {@code end} (exclusive) as not releasable. */
+  void pinRange(long start, long end) {
+    pins.addRange(start, end);
+  }
+
+  boolean isPinned(long start, long end) {
+    return pins.overlaps(start, end);
   }
 
   /**
-   * Returns the end of the prefix with the highest gain: its length, less {@code copyCost} for each
-   * byte that has to be moved out of it.
+   * Returns the segments that are worth freeing, those with the fewest live bytes first.
+   *
+   * @param spacePressure see {@link io.tandemlog.storage.SharedLog#getSpacePressure}
    */
-  long findBestEnd(int copyCost) {
-    long bestEnd = startPosition;
-    long bestGain = 0;
-    long gain = 0;
-    for (int bucket = 0; bucket < liveBytes.length && getEnd(bucket) <= limitPosition; bucket++) {
-      gain += bucketBytes - copyCost * liveBytes[bucket];
+  List<Long> listCandidates(double spacePressure) {
+    double maxLiveFraction =
+        MIN_LIVE_FRACTION + spacePressure * (MAX_LIVE_FRACTION - MIN_LIVE_FRACTION);
+    List<Long> candidates = new ArrayList<>();
+    long skippedLiveBytes = 0;
+    long retainedCount = 0;
+    int prefixLength = findPrefixLength();
+    candidates.addAll(segments.subList(0, prefixLength));
+    for (long segment : segments.subList(prefixLength, segments.size())) {
+      if (getLiveBytes(segment) > maxLiveFraction * segmentBytes || isSegmentPinned(segment)) {
+        skippedLiveBytes += getLiveBytes(segment);
+      } else {
+        candidates.add(segment);
+        long maxRetainedCount = skippedLiveBytes / LIVE_BYTES_PER_RETAINED_BYTE / segmentBytes;
+        retainedCount = spacePressure > 0 ? 0 : Math.min(retainedCount + 1, maxRetainedCount);
+      }
+    }
+    return candidates.stream()
+        .limit(candidates.size() - retainedCount)
+        .sorted(Comparator.comparingLong(this::getLiveBytes))
+        .toList();
+  }
+
+  /**
+   * Returns the first {@code candidates}, up to the one that reaches {@code targetBytes} to move.
+   * They never have more than {@code maxBytes}.
+   */
+  List<Long> limitCandidates(List<Long> candidates, long targetBytes, long maxBytes) {
+    long totalBytes = 0;
+    int count = 0;
+    for (long segment : candidates) {
+      if (totalBytes > targetBytes || totalBytes + getLiveBytes(segment) > maxBytes) {
+        break;
+      }
+      totalBytes += getLiveBytes(segment);
+      count++;
+    }
+    return candidates.subList(0, count);
+  }
+
+  /** Returns the ranges that {@code selectedSegments} cover. */
+  List<LogRange> mergeSegments(List<Long> selectedSegments) {
+    LogRanges ranges = new LogRanges();
+    selectedSegments.forEach(
+        segment -> ranges.addRange(segment * segmentBytes, (segment + 1) * segmentBytes));
+    return ranges.listRanges();
+  }
+
+  /** Returns an upper bound of the bytes to move out of the whole batches in {@code range}. */
+  long estimateLiveBytes(LogRange range) {
+    long totalBytes = 0;
+    for (long start = range.start(); start < range.end(); ) {
+      long end = Math.min(range.end(), (start / segmentBytes + 1) * segmentBytes);
+      long segmentLiveBytes = getLiveBytes(start / segmentBytes);
+      totalBytes +=
+          end - start < segmentBytes ? Math.min(end - start, segmentLiveBytes) : segmentLiveBytes;
+      start = end;
+    }
+    return totalBytes;
+  }
+
+  /**
+   * Returns whether evacuating {@code range} reduces the stored bytes, or else the allocated ones.
+   * Large batches can make that false although its segments have garbage, and runs would then copy
+   * the same records for ever.
+   */
+  boolean isWorthEvacuating(LogRange range, LogRanges storedRanges) {
+    long wholeSegmentCount = range.end() / segmentBytes - Math.ceilDiv(range.start(), segmentBytes);
+    long gainedBytes =
+        Math.max(
+            storedRanges.countBytes(range.start(), range.end()), wholeSegmentCount * segmentBytes);
+    return estimateLiveBytes(range) <= MAX_LIVE_FRACTION * gainedBytes;
+  }
+
+  /** Returns the number of oldest segments that are worth freeing together, which leaves no gap. */
+  private int findPrefixLength() {
+    int bestLength = 0;
+    double bestGain = 0;
+    double gain = 0;
+    for (int index = 0; index < segments.size() && !isSegmentPinned(segments.get(index)); index++) {
+      gain += segmentBytes - getLiveBytes(segments.get(index)) / MIN_LIVE_FRACTION;
       if (gain > bestGain) {
         bestGain = gain;
-        bestEnd = getEnd(bucket);
+        bestLength = index + 1;
       }
     }
-    return bestEnd;
+    return bestLength;
   }
 
-  /** Shortens the prefix until it has about {@code maxLiveBytes} to move. */
-  long limitEnd(long endPosition, long maxLiveBytes) {
-    long total = 0;
-    for (int bucket = 0; bucket < liveBytes.length && getEnd(bucket) < endPosition; bucket++) {
-      total += liveBytes[bucket];
-      if (total >= maxLiveBytes) {
-        return getEnd(bucket);
-      }
-    }
-    return endPosition;
+  private boolean isSegmentPinned(long segment) {
+    return isPinned(segment * segmentBytes, (segment + 1) * segmentBytes);
   }
 
-  boolean hasLiveBytesBefore(long endPosition) {
-    int bucketCount = (int) ((endPosition - startPosition) / bucketBytes);
-    return Arrays.stream(liveBytes, 0, bucketCount).anyMatch(bytes -> bytes > 0);
-  }
-
-  private long getEnd(int bucket) {
-    return startPosition + (bucket + 1) * bucketBytes;
+  private long getLiveBytes(long segment) {
+    return liveBytes.get(segment);
   }
 }

@@ -73,7 +73,7 @@ public final class Scrubber {
   /** Tells this node's scrub, from any loop, that a range of the log has failed a verification. */
   public static void reportDamage(LoopContext context, long startPosition, long endPosition) {
     // A read also fails if the cleaner has moved its record meanwhile.
-    if (startPosition >= context.log().getStartPosition()) {
+    if (!context.log().isReleased(startPosition)) {
       context
           .messenger()
           .send(

@@ -121,8 +121,8 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   }
 
   private void checkNotReleased(long position) {
-    if (position < log.getStartPosition()) {
-      throw new LogReleasedException(position, log.getStartPosition());
+    if (log.isReleased(position)) {
+      throw new LogReleasedException(position);
     }
   }
 

@@ -2,41 +2,71 @@ package io.tandemlog.server.partition.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.storage.LogRange;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LogUsageTest {
-  private static final int BLOCK = 4096;
+  private static final int SEGMENT = 4096;
 
-  private static void fill(LogUsage usage, int firstBlock, int endBlock) {
-    for (int block = firstBlock; block < endBlock; block++) {
-      usage.addRecord((long) block * BLOCK, BLOCK);
-    }
-  }
+  private final LogUsage usage = new LogUsage(List.of(createRange(0, 100)), SEGMENT);
 
   @Test
   void stopsAtTheEdgeOfTheLiveRegion() {
-    LogUsage usage = new LogUsage(0, 1000 * BLOCK);
-    fill(usage, 900, 1000);
+    fillSegments(90, 100, 0.99);
 
-    assertThat(usage.findBestEnd(8)).isEqualTo(900 * BLOCK);
-    assertThat(usage.hasLiveBytesBefore(900 * BLOCK)).isFalse();
+    assertThat(listRanges(0)).containsExactly(createRange(0, 90));
+    assertThat(listRanges(1)).containsExactly(createRange(0, 90));
+    assertThat(usage.estimateLiveBytes(createRange(0, 90))).isZero();
   }
 
   @Test
-  void movesOldRecordsOnlyWhenThatFreesEnough() {
-    LogUsage usage = new LogUsage(0, 100 * BLOCK);
-    fill(usage, 0, 20);
+  void movesOldRecordsOnlyWhenSpaceIsShort() {
+    fillSegments(0, 100, 0.75);
 
-    assertThat(usage.findBestEnd(8)).isZero();
-    assertThat(usage.findBestEnd(2)).isEqualTo(100 * BLOCK);
-    assertThat(usage.limitEnd(100 * BLOCK, 5 * BLOCK)).isEqualTo(5 * BLOCK);
+    assertThat(listRanges(0)).isEmpty();
+    assertThat(listRanges(0.5)).isEmpty();
+    assertThat(listRanges(0.9)).containsExactly(createRange(0, 100));
   }
 
   @Test
-  void neverPassesAPinnedPosition() {
-    LogUsage usage = new LogUsage(0, 100 * BLOCK);
-    usage.pin(10 * BLOCK + 1);
+  void selectsTheEmptiestSegmentsWithinTheCopyLimits() {
+    fillSegments(0, 98, 0.75);
+    fillSegments(98, 99, 0.25);
+    List<Long> candidates = usage.listCandidates(1);
 
-    assertThat(usage.findBestEnd(8)).isEqualTo(10 * BLOCK);
+    assertThat(usage.limitCandidates(candidates, SEGMENT / 2, 9 * SEGMENT))
+        .containsExactly(99L, 98L, 0L);
+    assertThat(usage.limitCandidates(candidates, SEGMENT / 2, SEGMENT / 2))
+        .containsExactly(99L, 98L);
+  }
+
+  @Test
+  void keepsTheNewestGarbageBehindLiveSegmentsUnlessSpaceIsShort() {
+    fillSegments(10, 51, 0.99);
+
+    assertThat(listRanges(0)).containsExactly(createRange(0, 10), createRange(51, 95));
+    assertThat(listRanges(0.1)).containsExactly(createRange(0, 10), createRange(51, 100));
+  }
+
+  @Test
+  void neverSelectsAPinnedPosition() {
+    usage.pinRange(10 * SEGMENT + 1, 10 * SEGMENT + 2);
+
+    assertThat(listRanges(0)).containsExactly(createRange(0, 10), createRange(11, 100));
+  }
+
+  private void fillSegments(int firstSegment, int endSegment, double liveFraction) {
+    for (int segment = firstSegment; segment < endSegment; segment++) {
+      usage.addRecord((long) segment * SEGMENT, (int) (liveFraction * SEGMENT));
+    }
+  }
+
+  private List<LogRange> listRanges(double spacePressure) {
+    return usage.mergeSegments(usage.listCandidates(spacePressure));
+  }
+
+  private static LogRange createRange(long firstSegment, long endSegment) {
+    return new LogRange(firstSegment * SEGMENT, endSegment * SEGMENT);
   }
 }

@@ -1,0 +1,252 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.storage.SharedLog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Garbage is freed wherever it is in the log, and whatever else the log has to keep. */
+class LogCleanerTest {
+  private static final int RECORD_BYTES = 5000;
+  private static final int SMALL_RECORD_BYTES = 2500;
+  private static final long QUOTA_BYTES = 12 << 20;
+  private static final long RESERVE_BYTES = 2 << 20;
+  private static final int QUOTA_RECORD_COUNT = (int) (QUOTA_BYTES / RECORD_BYTES);
+  private static final List<String> STREAMS =
+      IntStream.range(0, 48).mapToObj(index -> "stream-" + index).toList();
+
+  private final Map<String, Long> firstOffsets = new HashMap<>();
+  private final Map<String, Long> nextOffsets = new HashMap<>();
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private TandemClient client;
+
+  @Test
+  void garbageBehindALivePrefixIsFreedBeforeWritesAreRefused() {
+    startCluster(3, 3, 3);
+    appendRecords(List.of("permanent"), QUOTA_RECORD_COUNT * 6 / 10);
+
+    appendAndTrim("temporary", 2 * QUOTA_RECORD_COUNT);
+
+    assertThat(scenario.getCount("commit.refused_by_leader.DISK_FULL")).isZero();
+    assertRecordsOnEveryNode();
+  }
+
+  @Test
+  void addedNodeFreesTheDisksOfAFullCluster() {
+    startCluster(3, 3, 12);
+    for (int round = 0; round < 10; round++) {
+      appendUntilNearlyFull();
+      scenario.runFor(5 * SECOND);
+    }
+    scenario.runFor(20 * SECOND);
+    long writtenBytes = cluster.getNode(0).getDisk().getStorage().getDiskUsage().writtenBytes();
+    scenario.runFor(20 * SECOND);
+    // Without garbage the cleaner copies nothing, whatever the size of the batches.
+    assertThat(cluster.getNode(0).getDisk().getStorage().getDiskUsage().writtenBytes())
+        .isLessThan(writtenBytes + 50_000);
+
+    cluster.addNode().start();
+
+    cluster.waitUntil(
+        "free space", () -> cluster.getNodes().stream().noneMatch(LogCleanerTest::isNearlyFull));
+    appendRecords(STREAMS, QUOTA_RECORD_COUNT / 10);
+    assertRecords();
+  }
+
+  @Test
+  void snapshotsReplaceAllReplicasOfANodeThatIsThreeQuartersFull() {
+    startCluster(3, 3, 12);
+    appendRecords(STREAMS, QUOTA_RECORD_COUNT * 6 / 10);
+    SimulatedNode node = cluster.getNode(2);
+    node.kill();
+    appendAndTrim("temporary", QUOTA_RECORD_COUNT / 2);
+    appendRecords(STREAMS, STREAMS.size());
+    appendAndTrim("temporary", QUOTA_RECORD_COUNT / 2);
+
+    node.start();
+    cluster.waitUntilReplicated();
+    cluster.waitUntilQuiescent();
+
+    assertThat(scenario.getCount("replication.snapshot_installed")).isGreaterThanOrEqualTo(12);
+    appendRecords(STREAMS, STREAMS.size());
+    assertRecordsOnEveryNode();
+  }
+
+  @Test
+  void replicasWithLostTablesAreRebuiltOnADiskThatIsOverHalfFull() {
+    startCluster(3, 3, 12);
+    appendAndTrim("temporary", 100);
+    scenario.runFor(10 * SECOND);
+    appendRecords(STREAMS, QUOTA_RECORD_COUNT * 6 / 10);
+    scenario.runFor(10 * SECOND);
+    SimulatedNode node = cluster.getNode(2);
+
+    node.damageStore(StoreKeys.getTableStart(0, 0), StoreKeys.getTableStart(12, 0), false);
+    scenario.restartNode(node);
+    cluster.waitUntil("lost tables", () -> scenario.getCount("replication.tables_lost") >= 12);
+    cluster.waitUntilReplicated();
+    cluster.waitUntilQuiescent();
+
+    appendRecords(STREAMS, STREAMS.size());
+    assertRecordsOnEveryNode();
+  }
+
+  @Test
+  void transactionInDoubtPinsOnlyItsOwnSegment() {
+    startCluster(3, 1, 3);
+    SimulatedNode node = cluster.getNode(0);
+    SimulatedNode other = cluster.getNode(1);
+    String temporary = scenario.findStream(node, "temporary");
+    String[] streams = {scenario.findStream(node, "a"), scenario.findStream(other, "b")};
+    scenario.holdMessages(other, node);
+    scenario.holdMessages(other, cluster.getNode(2));
+    var commit = client.commit(appendToAll("in doubt", streams).build(), Duration.ofHours(1));
+
+    appendAndTrim(temporary, 2 * QUOTA_RECORD_COUNT);
+
+    assertThat(commit).isNotDone();
+    scenario.network.heal();
+    cluster.waitFor(commit);
+    assertThat(scenario.readTexts(streams)).containsExactly("in doubt", "in doubt");
+  }
+
+  @Test
+  void powerLossAfterEachStepOfARunLosesNoRecord() {
+    int stepCount = 0;
+    for (boolean isFinished = false; !isFinished; stepCount++) {
+      startCluster(1, 1, 2);
+      appendRecords(List.of("dense"), 40);
+      for (int round = 0; round < 12; round++) {
+        appendRecords(List.of("small-" + round), 1);
+        appendRecords(List.of("temporary"), 5);
+      }
+      SimulatedNode node = cluster.getNode(0);
+      trimStream("temporary");
+      long trimPosition = node.getDisk().getStorage().getLog().getEndPosition();
+      Scheduler scheduler = cluster.getScheduler();
+      SharedLog log = node.getDisk().getStorage().getLog();
+      // The first copies. Other entries take less than two records.
+      scheduler.runUntil(
+          () -> log.getEndPosition() > trimPosition + 2 * SMALL_RECORD_BYTES, 10 * SECOND);
+      assertThat(log.getEndPosition()).isGreaterThan(trimPosition + 2 * SMALL_RECORD_BYTES);
+      long releaseCount = scenario.getCount("cleaner.released_log");
+      long eventCount = scheduler.getEventCount() + stepCount;
+      scheduler.runUntil(() -> scheduler.getEventCount() >= eventCount, 10 * SECOND);
+      assertThat(stepCount).isLessThan(200);
+      isFinished = scenario.getCount("cleaner.released_log") > releaseCount;
+
+      node.powerOff();
+      node.start();
+      cluster.waitUntilReplicated();
+      scenario.runFor(5 * SECOND);
+      assertThat(node.getDisk().getStorage().getLog().listStoredRanges()).hasSizeGreaterThan(1);
+      assertRecords();
+    }
+    assertThat(stepCount).isGreaterThan(10);
+  }
+
+  private void startCluster(int nodeCount, int replicaCount, int partitionCount) {
+    ClusterSettings settings =
+        ClusterSettings.createDefault(nodeCount, partitionCount)
+            .withReplication(ReplicationSettings.createTiny());
+    scenario =
+        new Scenario(
+            1,
+            Scenario.changeSettings(
+                settings,
+                replicaCount,
+                settings.storage().withDiskLimits(RESERVE_BYTES, QUOTA_BYTES)));
+    cluster = scenario.cluster;
+    client = scenario.connectClient(cluster.getNode(0));
+    firstOffsets.clear();
+    nextOffsets.clear();
+  }
+
+  private void appendRecords(List<String> streams, int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      String stream = streams.get(index % streams.size());
+      long offset = nextOffsets.merge(stream, 1L, Long::sum) - 1;
+      scenario.commit(client, appendToAll(createText(stream, offset), stream));
+    }
+  }
+
+  private void appendUntilNearlyFull() {
+    for (int index = 0;
+        cluster.getNodes().stream().noneMatch(LogCleanerTest::isNearlyFull);
+        index++) {
+      String stream = STREAMS.get(index % STREAMS.size());
+      long offset = nextOffsets.getOrDefault(stream, 0L);
+      var commit =
+          client.commit(
+              appendToAll(createText(stream, offset), stream).build(), Duration.ofSeconds(1));
+      if (cluster.waitFor(commit.handle((_, error) -> error == null))) {
+        nextOffsets.put(stream, offset + 1);
+      }
+    }
+  }
+
+  /** Writes 250 KB a second, and trims them each second. */
+  private void appendAndTrim(String stream, int recordCount) {
+    for (int count = 0; count < recordCount; count += 50) {
+      appendRecords(List.of(stream), 50);
+      trimStream(stream);
+      scenario.runFor(SECOND);
+    }
+  }
+
+  private void trimStream(String stream) {
+    firstOffsets.put(stream, nextOffsets.get(stream));
+    cluster.waitFor(client.trim(stream, nextOffsets.get(stream)));
+  }
+
+  private void assertRecordsOnEveryNode() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      scenario.restartNode(node);
+      cluster.waitUntilReplicated();
+      assertRecords();
+    }
+  }
+
+  private void assertRecords() {
+    nextOffsets.forEach(
+        (stream, nextOffset) ->
+            assertThat(cluster.waitFor(client.readAll(List.of(stream), Position.earliest())))
+                .map(StreamRecord::getText)
+                .isEqualTo(
+                    LongStream.range(firstOffsets.getOrDefault(stream, 0L), nextOffset)
+                        .mapToObj(offset -> createText(stream, offset))
+                        .toList()));
+    assertThat(scenario.getCount("record.damaged")).isZero();
+    assertThat(scenario.getCount("scrub.damaged_record")).isZero();
+  }
+
+  private static boolean isNearlyFull(SimulatedNode node) {
+    return node.getDisk().getStorage().getLog().isNearlyFull();
+  }
+
+  private static String createText(String stream, long offset) {
+    String prefix = stream + "@" + offset;
+    return prefix
+        + "."
+            .repeat(
+                (stream.startsWith("small") ? SMALL_RECORD_BYTES : RECORD_BYTES) - prefix.length());
+  }
+}
