@@ -35,6 +35,7 @@ class ErrorCode(IntEnum):
     CLIENT_CLOSED = 20
     HISTORY_CHANGED = 21
     STREAM_NOT_FOUND = 22
+    RECORD_DAMAGED = 23
 
     @classmethod
     def _missing_(cls, value: object) -> ErrorCode:

@@ -33,6 +33,8 @@ public enum ErrorCode {
   HISTORY_CHANGED(21, false),
   /** The stream to delete has never had a record or a cursor. */
   STREAM_NOT_FOUND(22, false),
+  /** No running replica has an intact copy of the next record. */
+  RECORD_DAMAGED(23, false),
   /** A code that this version does not know. */
   UNKNOWN(0, false);
 

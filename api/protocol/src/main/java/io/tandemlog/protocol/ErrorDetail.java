@@ -35,6 +35,13 @@ public record ErrorDetail(
         ErrorCode.OFFSET_TRIMMED, message + firstOffset, stream, "", firstOffset);
   }
 
+  public static ErrorDetail ofDamaged(String stream, long offset) {
+    String message =
+        "offset %d of stream \"%s\" is damaged on every running replica; start any stopped one, or continue at offset %d"
+            .formatted(offset, stream, offset + 1);
+    return new ErrorDetail(ErrorCode.RECORD_DAMAGED, message, stream, "", offset);
+  }
+
   public static ErrorDetail ofDeleted(String stream) {
     return new ErrorDetail(
         ErrorCode.STREAM_DELETED, "stream \"" + stream + "\" is deleted", stream, "", 0);

@@ -31,7 +31,11 @@ public record RequestResponder<R>(
 
   /** Sends an error. The gateway repeats the request later if the code is retryable. */
   public void sendError(ErrorCode code, String message) {
-    beginResponse(Response.TYPE.getLane(), ErrorDetail.of(code, message));
+    sendError(ErrorDetail.of(code, message));
+  }
+
+  public void sendError(ErrorDetail error) {
+    beginResponse(Response.TYPE.getLane(), error);
     messenger.end();
   }
 

@@ -29,7 +29,7 @@ public abstract class UpstreamRequest<B, R> {
    * Called after a retryable error. If it returns true, only a route reset sends the request again,
    * and its owner must cancel it.
    */
-  protected boolean tryHandleRefusal() {
+  protected boolean tryHandleRefusal(ErrorDetail error) {
     return false;
   }
 

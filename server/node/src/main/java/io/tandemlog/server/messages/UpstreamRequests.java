@@ -109,7 +109,7 @@ public final class UpstreamRequests {
       context.counters().increment("gateway.request_retried");
       Route route = routes.get(partitionId);
       UpstreamRequest<?, ?> refused = route == null ? null : route.sent.get(token);
-      if (refused != null && !refused.tryHandleRefusal()) {
+      if (refused != null && !refused.tryHandleRefusal(error)) {
         context.loop().schedule(RETRY_DELAY_NANOS, () -> resend(partitionId, token));
       }
       return;

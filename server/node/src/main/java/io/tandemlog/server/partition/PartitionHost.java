@@ -100,7 +100,12 @@ public final class PartitionHost
         new UndoQueue(
             context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));
     timelineVerifier = new TimelineVerifier(context);
-    fetches = new FetchServer(context, leaderSettings.deliveryBudgetBytes(), this::onDamagedRecord);
+    fetches =
+        new FetchServer(
+            context,
+            leaderSettings.deliveryBudgetBytes(),
+            this::onDamagedRecord,
+            this::isIrreparable);
   }
 
   public void start() {
@@ -287,6 +292,11 @@ public final class PartitionHost
   public void onDamagedRecord(int partitionId, StreamName name, RecordLocation location) {
     Scrubber.reportDamage(context, location.position(), location.position() + location.length());
     repairRecord(partitionId, name, location, () -> {});
+  }
+
+  private boolean isIrreparable(int partitionId, StreamName name, long offset) {
+    PartitionMachine machine = machines.get(partitionId);
+    return machine != null && repair.isIrreparable(machine.replica, name, offset);
   }
 
   public void repairRecord(

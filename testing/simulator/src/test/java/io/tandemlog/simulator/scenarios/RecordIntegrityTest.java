@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No faulty disk, cleaner or repair changes or loses the record at a stream's offset. */
@@ -98,6 +99,37 @@ class RecordIntegrityTest {
     scenario.runFor(2 * PASS_NANOS);
     assertReadNeedsNoRepair();
     assertThat(storage.getLog().getStartPosition()).isGreaterThan(endPosition);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, true, true", "3, 3, true, true", "3, 2, false, true", "3, 2, true, false"})
+  void followEndsOnlyAtARecordThatIsDamagedOnEveryRunningReplica(
+      int nodeCount, int damagedCount, boolean areOthersRunning, boolean isErrorExpected) {
+    startCluster(nodeCount);
+    appendRecords(20);
+    appendFillerRecords();
+    List<SimulatedNode> nodes = new ArrayList<>(scenario.listOtherNodes(leader));
+    nodes.addFirst(leader);
+    for (SimulatedNode node : nodes.subList(0, damagedCount)) {
+      node.getDisk()
+          .getStorage()
+          .damageLog(findLastCopy(node, texts.get(10)), /* isUnreadable= */ false);
+    }
+    if (!areOthersRunning) {
+      nodes.subList(damagedCount, nodeCount).forEach(SimulatedNode::kill);
+    }
+
+    FollowEvents events = FollowEvents.followStream(client, STREAM, Position.offset(0));
+    scenario.runFor(PASS_NANOS);
+
+    if (isErrorExpected) {
+      assertThat(events.texts).isEqualTo(texts.subList(0, 10));
+      assertThat(events.error).hasMessageContaining("offset 10 of stream \"stream\" is damaged");
+      FollowEvents.followStream(client, STREAM, Position.offset(11))
+          .awaitTexts(scenario, texts.subList(11, 20));
+    } else {
+      events.awaitTexts(scenario, texts);
+    }
   }
 
   @Test

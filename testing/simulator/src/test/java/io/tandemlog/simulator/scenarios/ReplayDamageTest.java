@@ -368,7 +368,7 @@ class ReplayDamageTest {
             Scenario.getTexts(cluster.waitFor(client.readAll(List.of(STREAM), Position.offset(7)))))
         .isEqualTo(texts.subList(7, 11));
     assertThat(scenario.awaitError(client.readAll(List.of(STREAM), Position.offset(6))).getCode())
-        .isEqualTo(ErrorCode.TIMEOUT);
+        .isEqualTo(ErrorCode.RECORD_DAMAGED);
     checkpointAlone(second);
     damageText(second, 1, false);
     assertRepairedAfterStart();

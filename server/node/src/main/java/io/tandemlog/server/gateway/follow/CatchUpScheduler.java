@@ -4,6 +4,7 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.messages.FetchRefusal;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.StoredRecord;
@@ -231,7 +232,11 @@ final class CatchUpScheduler {
      * follow then queues again, so that a stream that is always refused blocks no other.
      */
     @Override
-    protected boolean tryHandleRefusal() {
+    protected boolean tryHandleRefusal(ErrorDetail error) {
+      if (error.equals(FetchRefusal.IRREPARABLE) && follow.nextOffset == offset) {
+        follow.owner.end(follow, ErrorDetail.ofDamaged(subscription.toString(), offset));
+        return true;
+      }
       backoffLevelsByPartition.put(
           subscription.partitionId, Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL));
       context.loop().schedule(MIN_BACKOFF_NANOS << backoffLevel, this::endBackoff);

@@ -1,11 +1,13 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.messages.FetchRefusal;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.StoredRecord;
@@ -40,6 +42,7 @@ public final class RecordRepair {
 
   private final LoopContext context;
   private final UpstreamRequests upstream;
+  private final RepairFailures<Address> failures;
   private final Map<Address, RepairAttempt> inProgress = new HashMap<>();
 
   /**
@@ -118,7 +121,10 @@ public final class RecordRepair {
     }
 
     @Override
-    protected boolean tryHandleRefusal() {
+    protected boolean tryHandleRefusal(ErrorDetail error) {
+      if (error.equals(FetchRefusal.DAMAGED) || error.equals(FetchRefusal.IRREPARABLE)) {
+        failures.recordDamagedPeer(address, peerId);
+      }
       hasFailed = true;
       return true;
     }
@@ -149,6 +155,7 @@ public final class RecordRepair {
   public RecordRepair(LoopContext context, UpstreamRequests upstream) {
     this.context = context;
     this.upstream = upstream;
+    failures = new RepairFailures<>(context);
     context
         .messenger()
         .addListener(
@@ -179,6 +186,7 @@ public final class RecordRepair {
             : peers[context.loop().getRandom().nextInt(peers.length)];
     RepairAttempt attempt = new RepairAttempt(replica, address, location, peerId, onFinished);
     inProgress.put(address, attempt);
+    failures.recordAttempt(address);
     LOGGER.warn(
         "Offset {} of stream \"{}\" is unreadable here; asking {} other replicas",
         location.offset(),
@@ -200,6 +208,11 @@ public final class RecordRepair {
             });
   }
 
+  /** Returns whether the recent attempts have shown that no running replica has an intact copy. */
+  public boolean isIrreparable(Replica replica, StreamName name, long offset) {
+    return failures.isIrreparable(new Address(name, offset), replica.getPeerVoters());
+  }
+
   /** Returns whether {@code result} has the record, and the log has taken it. */
   private boolean storeCopy(RepairAttempt attempt, FetchResult result) {
     Replica replica = attempt.replica;
@@ -210,6 +223,7 @@ public final class RecordRepair {
     if (!cursor.advance() || !cursor.hasRecord()) {
       return false;
     }
+    failures.forgetRecord(attempt.address);
     ByteBuf record = result.records().readSlice(cursor.getLength());
     RecordMover mover = new RecordMover(context, replica.getGroupId());
     if (!attempt.location.matchesRecord(record)

@@ -6,10 +6,12 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.FetchRefusal;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StoredRecord;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.RecordLocation;
@@ -31,9 +33,20 @@ public final class FetchServer {
   private final LoopContext context;
   private final long budgetBytes;
   private final DamageListener damageListener;
+  private final RepairStatus repairStatus;
   private final DiskFetchQueue diskFetches;
 
-  public FetchServer(LoopContext context, long budgetBytes, DamageListener damageListener) {
+  /** Knows the results of the attempts to repair a record. */
+  public interface RepairStatus {
+    boolean isIrreparable(int partitionId, StreamName name, long offset);
+  }
+
+  public FetchServer(
+      LoopContext context,
+      long budgetBytes,
+      DamageListener damageListener,
+      RepairStatus repairStatus) {
+    this.repairStatus = repairStatus;
     this.budgetBytes = budgetBytes;
     diskFetches = new DiskFetchQueue(context, budgetBytes, this::sendFromDisk);
     this.context = context;
@@ -160,6 +173,11 @@ public final class FetchServer {
       }
     } else if (fetch.offset < fetch.state.firstOffset()) {
       sendTrimmed(fetch);
+    } else if (damaged != null) {
+      fetch.responder.sendError(
+          repairStatus.isIrreparable(fetch.responder.partitionId(), fetch.name, fetch.offset)
+              ? FetchRefusal.IRREPARABLE
+              : FetchRefusal.DAMAGED);
     } else {
       fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
     }

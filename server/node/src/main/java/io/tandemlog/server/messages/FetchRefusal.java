@@ -1,0 +1,22 @@
+package io.tandemlog.server.messages;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+
+/**
+ * The refusals of a fetch whose first record is unreadable. They are retryable, because the
+ * gateways of earlier releases accept no other error for a fetch.
+ */
+public final class FetchRefusal {
+  /** This replica's copy has failed its verification. */
+  public static final ErrorDetail DAMAGED = createRefusal("damaged");
+
+  /** So have the copies of all other running replicas. */
+  public static final ErrorDetail IRREPARABLE = createRefusal("irreparable");
+
+  private FetchRefusal() {}
+
+  private static ErrorDetail createRefusal(String condition) {
+    return new ErrorDetail(ErrorCode.UNAVAILABLE, "the record is " + condition, "", condition, 0);
+  }
+}
