@@ -162,6 +162,7 @@ final class CatchUpScheduler {
     if (subscription != null) {
       // Without a leader the follow stays idle. The subscription's renewal advances it.
       follow.setPhase(Follow.Phase.IDLE);
+      subscription.resumeFollow(follow);
       if (follow.nextOffset >= subscription.tailOffset) {
         follow.owner.advanceFollow(follow);
       }
@@ -269,6 +270,7 @@ final class CatchUpScheduler {
       }
       if (follow.getPhase() == Follow.Phase.FETCHING) {
         follow.setPhase(Follow.Phase.IDLE);
+        subscription.resumeFollow(follow);
         if (follow.nextOffset < subscription.tailOffset && isNextTurnUrgent()) {
           enqueue(follow, /* isUrgent= */ true);
         } else {

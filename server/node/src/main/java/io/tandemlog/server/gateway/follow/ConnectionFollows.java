@@ -249,7 +249,11 @@ public final class ConnectionFollows {
 
   private void advanceFollow(Follow follow, boolean isUrgent) {
     Subscription subscription = follow.subscription;
-    if (subscription == null || isClosed || subscription.tailOffset == Subscription.UNKNOWN_TAIL) {
+    if (subscription == null || isClosed) {
+      return;
+    }
+    subscription.resumeFollow(follow);
+    if (subscription.tailOffset == Subscription.UNKNOWN_TAIL) {
       return;
     }
     if (follow.nextOffset == Follow.UNRESOLVED) {

@@ -20,6 +20,7 @@ final class Follow extends FollowId {
   private static final int CAUGHT_UP_FLAG = 1;
   private static final int SNAPSHOT_FLAG = 2;
   private static final int STARTING_FLAG = 4;
+  private static final int SUSPENDED_FLAG = 8;
   private static final int PHASE_BITS = 3;
   private static final int PHASE_MASK = (1 << PHASE_BITS) - 1;
   private static final int MAX_STORED_RECORD_BYTES =
@@ -94,6 +95,15 @@ final class Follow extends FollowId {
   /** Returns whether it still gets records that were trimmed after its start was resolved. */
   boolean acceptsTrimmed() {
     return (flags & (SNAPSHOT_FLAG | STARTING_FLAG)) != 0;
+  }
+
+  /** Returns whether its subscription skips it when the stream grows. */
+  boolean isSuspended() {
+    return (flags & SUSPENDED_FLAG) != 0;
+  }
+
+  void setSuspended(boolean isSuspended) {
+    flags = (byte) (isSuspended ? flags | SUSPENDED_FLAG : flags & ~SUSPENDED_FLAG);
   }
 
   boolean hasCredit() {

@@ -159,10 +159,12 @@ public final class FollowService {
     }
     long offset = live.getOffset();
     ByteBuf record = live.getStoredRecord();
-    for (Follow follow = subscription.firstFollow; follow != null; follow = follow.next) {
+    for (Follow follow = subscription.firstFollow;
+        follow != null && !follow.isSuspended();
+        follow = follow.next) {
       follow.owner.offerRecord(follow, offset, live.getTimestamp(), record, record.readableBytes());
     }
-    subscription.updateTail(offset + 1, false);
+    applyPushedTail(subscription, offset + 1, /* isDeleted= */ false);
   }
 
   private void onTail(int sourceNodeId, TailChange change) {
@@ -171,8 +173,14 @@ public final class FollowService {
         findOrUnsubscribe(sourceNodeId, change.partitionId(), change.name());
     if (subscription != null
         && acceptPush(subscription, change.tail().timelineId(), change.tail().epoch())) {
-      subscription.updateTail(change.tail().nextOffset(), change.tail().isDeleted());
+      applyPushedTail(subscription, change.tail().nextOffset(), change.tail().isDeleted());
     }
+  }
+
+  /** No record below {@code nextOffset} will be pushed any more. */
+  private void applyPushedTail(Subscription subscription, long nextOffset, boolean isDeleted) {
+    subscription.updateTail(nextOffset, isDeleted);
+    subscription.suspendFollowsBelow(nextOffset, context.counters());
   }
 
   private void onLagQuery(int sourceNodeId, LagQuery query) {

@@ -1,13 +1,21 @@
 package io.tandemlog.server.gateway.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.CacheWarmer;
+import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.messages.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's interest in a stream, shared by all its follows of that stream. Its fields are sized
  * to fit 32 bytes; a cluster has at most 16,384 partitions.
+ *
+ * <p>A follow that has missed a push can take no later one until it has fetched. It is
+ * <em>suspended</em> until its credit, its position or its phase changes, and a new record does not
+ * visit it. The list has the suspended follows last, and the first follow's {@code previous} is the
+ * last follow.
  */
 final class Subscription extends StreamName implements CacheWarmer.Source {
   static final long UNKNOWN_TAIL = -1;
@@ -27,25 +35,38 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
 
   void link(Follow follow) {
     follow.subscription = this;
-    follow.next = firstFollow;
-    if (firstFollow != null) {
-      firstFollow.previous = follow;
-    }
-    firstFollow = follow;
+    insertFirst(follow);
   }
 
   void unlink(Follow follow) {
-    if (follow.previous == null) {
-      firstFollow = follow.next;
-    } else {
-      follow.previous.next = follow.next;
-    }
-    if (follow.next != null) {
-      follow.next.previous = follow.previous;
-    }
+    remove(follow);
     follow.subscription = null;
-    follow.previous = null;
-    follow.next = null;
+  }
+
+  /** Makes new records visit {@code follow} again. */
+  void resumeFollow(Follow follow) {
+    if (follow.isSuspended()) {
+      follow.setSuspended(false);
+      remove(follow);
+      insertFirst(follow);
+    }
+  }
+
+  /** Suspends the follows that have not taken the pushes below {@code nextOffset}. */
+  void suspendFollowsBelow(long nextOffset, Counters counters) {
+    Follow follow = firstFollow;
+    while (follow != null && !follow.isSuspended()) {
+      Follow next = follow.next;
+      // Only advanceFollows queues a follow that has stayed idle for lack of a leader.
+      boolean awaitsLeader = follow.getPhase() == Follow.Phase.IDLE && follow.hasCredit();
+      if (follow.nextOffset < nextOffset && !awaitsLeader) {
+        follow.setSuspended(true);
+        remove(follow);
+        insertLast(follow);
+        counters.increment("follow.missed_push");
+      }
+      follow = next;
+    }
   }
 
   boolean isEnded() {
@@ -68,7 +89,7 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
     return true;
   }
 
-  /** Records what a replica reported. On a change it advances every follow, and returns true. */
+  /** Records what a replica reported. On a change it advances the follows, and returns true. */
   boolean updateTail(long nextOffset, boolean isNowDeleted) {
     if (nextOffset > tailOffset || (isNowDeleted && !isDeleted)) {
       tailOffset = Math.max(tailOffset, nextOffset);
@@ -99,13 +120,48 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
     }
   }
 
+  /** Advances the follows that are not suspended, and all follows of a deleted stream. */
   void advanceFollows() {
     Follow follow = firstFollow;
-    while (follow != null) {
+    while (follow != null && (isDeleted || !follow.isSuspended())) {
       Follow next = follow.next; // A follow that ends unlinks itself.
       follow.owner.advanceFollow(follow);
       follow = next;
     }
+  }
+
+  private void insertFirst(Follow follow) {
+    follow.next = firstFollow;
+    follow.previous = firstFollow == null ? follow : firstFollow.previous;
+    if (firstFollow != null) {
+      firstFollow.previous = follow;
+    }
+    firstFollow = follow;
+  }
+
+  private void insertLast(Follow follow) {
+    if (firstFollow == null) {
+      insertFirst(follow);
+    } else {
+      follow.previous = firstFollow.previous;
+      requireNonNull(follow.previous).next = follow;
+      firstFollow.previous = follow;
+    }
+  }
+
+  private void remove(Follow follow) {
+    Follow previous = requireNonNull(follow.previous);
+    if (previous.next == null) {
+      firstFollow = follow.next;
+    } else {
+      previous.next = follow.next;
+    }
+    Follow successor = follow.next != null ? follow.next : firstFollow;
+    if (successor != null) {
+      successor.previous = previous;
+    }
+    follow.previous = null;
+    follow.next = null;
   }
 
   @Override
