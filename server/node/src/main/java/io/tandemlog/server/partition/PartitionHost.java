@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition;
 
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -12,6 +11,7 @@ import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.CommittedPrepares;
+import io.tandemlog.server.partition.commit.LeaderBudgets;
 import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PeerWatermarks;
@@ -88,14 +88,12 @@ public final class PartitionHost
             settings.maintenanceInterval().toNanos());
     int partitionCount = context.cluster().getPartitionCount();
     leaders = new PartitionLeader[partitionCount];
-    long transactionBytes = settings.memory().transactionBytes() / loopCount;
     leaderServices =
         new LeaderServices(
             leaderSettings,
             new PeerWatermarks(partitionCount),
             new CommittedPrepares(context.loop()),
-            Budget.createRoot(transactionBytes, /* reserveBytes= */ transactionBytes / 4),
-            Budget.createRoot(transactionBytes, /* reserveBytes= */ transactionBytes / 4));
+            new LeaderBudgets(settings.memory().transactionBytes() / loopCount));
     undoQueue =
         new UndoQueue(
             context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));

@@ -183,7 +183,13 @@ class SocketSessionTest {
           sendHello(createPeerHandshake(sourceNodeId++, 2).toHello(CLUSTER_ID, SECRET, 0));
       assertThat(readFrame(socket).readUnsignedByte()).isEqualTo((short) PeerFrames.ACCEPT);
       socket.getOutputStream().write(ByteBufUtil.getBytes(input));
-      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      // Until it closes the session, the node may use it as a relay to redial an earlier id.
+      ByteBuf frames = Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes());
+      while (frames.isReadable()) {
+        ByteBuf frame = frames.readSlice(frames.readInt());
+        assertThat(frame.readUnsignedByte())
+            .isEqualTo((short) (PeerFrames.MESSAGES + PeerFrames.getIndex(Relay.LANE)));
+      }
     }
     assertSessionWorks();
     assertThat(second.resetNodeIds).contains(9).doesNotContain(1);

@@ -46,6 +46,22 @@ class LargeTransactionMemoryTest {
   }
 
   @Test
+  void partsOfAWideTransactionDoNotExcludeEachOther() {
+    ClusterSettings defaults = ClusterSettings.createDefault(1, 24);
+    Scenario wide = new Scenario(1, Scenario.changeSettings(defaults, 1, defaults.storage()));
+    Transaction.Builder builder = Transaction.builder();
+    for (int index = 0; index < 1024; index++) {
+      builder.append("stream-" + index, new byte[4000]);
+    }
+
+    var result = wide.connectClient().commit(builder.build());
+    wide.runFor(SECOND);
+
+    assertThat(result).isCompleted();
+    assertThat(wide.getCount("commit.refused_by_leader.OVERLOADED")).isZero();
+  }
+
+  @Test
   void silentSenderKeepsTheMemoryOnlyUntilItsTimeout() {
     List<SimulatedNode> gateways =
         scenario.listOtherNodes(leader).stream()

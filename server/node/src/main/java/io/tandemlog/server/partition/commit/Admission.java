@@ -187,7 +187,7 @@ final class Admission {
     if (refusal != null) {
       return createRefusal(ErrorCode.UNAVAILABLE, refusal);
     }
-    if (!overlay.memory.canAdmit(prepare)) {
+    if (!overlay.memory.tryAdmit(prepare)) {
       return createRefusal(ErrorCode.OVERLOADED, "its leader's queue is full");
     }
     if (isAnyDiskFull()) {

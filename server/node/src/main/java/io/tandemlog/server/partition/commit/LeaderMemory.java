@@ -20,25 +20,28 @@ final class LeaderMemory {
   /** The messages that wait, and the entries that the replica has not accepted. */
   final Budget queueBudget;
 
-  private final Budget loopHeapBudget;
+  private final LeaderBudgets loopBudgets;
   private final Budget heapBudget;
 
   LeaderMemory(LeaderServices services) {
-    loopHeapBudget = services.heapBudget();
-    heapBudget = loopHeapBudget.createChild(loopHeapBudget.getLimitBytes() / MINIMUM_SHARE_DIVISOR);
+    loopBudgets = services.budgets();
+    long shareBytes = loopBudgets.heap.getLimitBytes() / MINIMUM_SHARE_DIVISOR;
+    heapBudget = loopBudgets.heap.createChild(shareBytes);
     long maxQueuedBytes = services.settings().maxQueuedBytes();
-    long queueShareBytes = services.queueBudget().getLimitBytes() / MINIMUM_SHARE_DIVISOR;
     queueBudget =
-        services
-            .queueBudget()
-            .createChild(Math.min(queueShareBytes, maxQueuedBytes), maxQueuedBytes);
+        loopBudgets.queue.createChild(Math.min(shareBytes, maxQueuedBytes), maxQueuedBytes);
   }
 
-  boolean canAdmit(Prepare prepare) {
+  boolean tryAdmit(Prepare prepare) {
     int encodedBytes = prepare.getEncoded().length;
-    return queueBudget.canAdmit((long) encodedBytes + prepare.payloadBytes)
-        && heapBudget.canAdmit(
-            TransactionHeap.estimateBytes(1, encodedBytes, prepare.writeCount, 0));
+    int heapBytes = TransactionHeap.estimateBytes(1, encodedBytes, prepare.writeCount, 0);
+    if (queueBudget.canAdmit((long) encodedBytes + prepare.payloadBytes)
+        && heapBudget.canAdmit(heapBytes)) {
+      loopBudgets.recordAdmission(prepare);
+      return true;
+    }
+    return loopBudgets.mayExceedLimits(prepare)
+        && queueBudget.getUsedBytes() < queueBudget.getLimitBytes();
   }
 
   /**
@@ -47,8 +50,8 @@ final class LeaderMemory {
    */
   boolean isQueueFull(Stream stream, long nowNanos) {
     PendingWrite first = stream.getFirstPending();
-    long shareBytes = loopHeapBudget.getLimitBytes() / BLOCKED_SHARE_DIVISOR;
-    if (first == null || loopHeapBudget.getUsedBytes() < shareBytes) {
+    long shareBytes = loopBudgets.heap.getLimitBytes() / BLOCKED_SHARE_DIVISOR;
+    if (first == null || loopBudgets.heap.getUsedBytes() < shareBytes) {
       return false;
     }
     Attempt attempt = (Attempt) first.transaction;
