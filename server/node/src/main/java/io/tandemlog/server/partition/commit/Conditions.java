@@ -11,10 +11,8 @@ import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamOverlay;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,25 +23,14 @@ final class Conditions {
   /** Bounds the queue behind a transaction in doubt. */
   private static final int MAX_PENDING_PER_STREAM = 100_000;
 
-  /** Longer than a client's backoff, so that the retry of a refused set finds its intent. */
-  private static final long INTENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private static final String OFFSET_CONDITION = "expected_offset";
 
   /** By stream, the number of deletes that wait for pending writes, or for their row to commit. */
   final Map<StreamName, Integer> deletingStreams = new HashMap<>();
 
-  /**
-   * When a set of each cursor last clashed with a check, oldest first. Until that expires, plain
-   * checks of the cursor are refused.
-   */
-  private final LinkedHashMap<Intent, Long> intents = new LinkedHashMap<>();
-
   private final ContendedValues contendedValues = new ContendedValues();
 
   private final LeaderMemory memory;
-
-  private record Intent(StreamName stream, String cursorName) {}
 
   Conditions(LeaderMemory memory) {
     this.memory = memory;
@@ -51,34 +38,26 @@ final class Conditions {
 
   /** Returns why {@code writes} cannot be prepared, or null. A final reason has precedence. */
   @Nullable ErrorDetail checkWrites(PendingWrite[] writes, long nowNanos) {
-    while (!intents.isEmpty() && nowNanos - intents.firstEntry().getValue() > INTENT_NANOS) {
-      intents.pollFirstEntry();
-    }
     contendedValues.dropExpired(nowNanos);
     ErrorDetail error = null;
     for (int i = 0; error == null && i < writes.length; i++) {
       error = findFailure(writes[i].stream, writes[i].conditions);
     }
-    for (int i = 0; error == null && i < writes.length; i++) {
-      error = findConflict(writes[i], nowNanos);
-    }
-    for (PendingWrite write : writes) {
-      if (write.conditions != null && error == null) {
-        clearIntents(write.stream, write.conditions);
-        contendedValues.recordWin(write, nowNanos);
-      } else if (write.conditions != null) {
-        contendedValues.recordLoss(write, nowNanos);
+    if (error != null) {
+      for (PendingWrite write : writes) {
+        contendedValues.recordFailure(write, nowNanos);
       }
+      return error;
+    }
+    // Every write is examined, so that one attempt claims all the values on which it clashes.
+    for (PendingWrite write : writes) {
+      ErrorDetail conflict = findConflict(write, nowNanos);
+      error = error != null ? error : conflict;
+    }
+    for (int i = 0; error == null && i < writes.length; i++) {
+      contendedValues.recordSuccess(writes[i], nowNanos);
     }
     return error;
-  }
-
-  private void clearIntents(Stream stream, WriteConditions conditions) {
-    if (!intents.isEmpty()) {
-      conditions.cursors().stream()
-          .filter(CursorChange::isSet)
-          .forEach(cursor -> intents.remove(new Intent(stream, cursor.name())));
-    }
   }
 
   /** A mismatch is final only if no open write changes the value. */
@@ -130,19 +109,23 @@ final class Conditions {
     if (!deletingStreams.isEmpty() && deletingStreams.containsKey(stream)) {
       return createError(ErrorCode.ABORTED, stream, "is being deleted", "", 0);
     }
-    if (write.recordCount > 0 && overlay.hasOpenOffsetCheck()) {
-      return createConflict(stream, OFFSET_CONDITION);
-    }
     WriteConditions conditions = write.conditions;
-    if (conditions == null) {
-      return null;
-    }
-    if (conditions.checksOffset() && overlay.hasOpenAppend()) {
-      return createConflict(stream, OFFSET_CONDITION);
-    }
+    boolean hasOffsetClash =
+        overlay.hasOpenOffsetCheck()
+            || (conditions != null && conditions.checksOffset() && overlay.hasOpenAppend());
     ErrorDetail conflict = null;
+    if (write.recordCount > 0
+        && contendedValues.detectConflict(write, null, hasOffsetClash, nowNanos)) {
+      conflict = createConflict(stream, OFFSET_CONDITION);
+    }
+    if (conditions == null) {
+      return conflict;
+    }
     for (CursorChange cursor : conditions.cursors()) {
-      if (detectCursorConflict(stream, cursor, nowNanos) && conflict == null) {
+      StreamOverlay.CursorUses uses = overlay.getCursorUses(cursor.name());
+      boolean hasClash =
+          (cursor.isSet() && uses.hasOpenCheck()) || (cursor.isCheck() && uses.hasOpenSet());
+      if (contendedValues.detectConflict(write, cursor, hasClash, nowNanos) && conflict == null) {
         conflict = createConflict(stream, getConditionName(cursor));
       }
     }
@@ -151,21 +134,7 @@ final class Conditions {
             > Limits.MAX_CURSORS_PER_STREAM) {
       return createConflict(stream, "cursor count");
     }
-    if (conflict == null && contendedValues.mustYield(write, nowNanos)) {
-      return createError(ErrorCode.CONFLICT, stream, "is contended by other clients", "", 0);
-    }
     return conflict;
-  }
-
-  /** Also records the intent of a set that clashes with a check. */
-  private boolean detectCursorConflict(Stream stream, CursorChange cursor, long nowNanos) {
-    StreamOverlay.CursorUses uses = stream.getOverlay().getCursorUses(cursor.name());
-    if (cursor.isSet() && uses.hasOpenCheck()) {
-      intents.putLast(new Intent(stream, cursor.name()), nowNanos);
-      return true;
-    }
-    return (cursor.isCheck() && uses.hasOpenSet())
-        || (!cursor.isSet() && intents.containsKey(new Intent(stream, cursor.name())));
   }
 
   /** Returns 0 unless {@code conditions} add a cursor. */
@@ -196,7 +165,7 @@ final class Conditions {
   }
 
   private static ErrorDetail createConflict(Stream stream, String condition) {
-    String problem = "has an unpublished transaction that clashes on " + condition;
+    String problem = "has an unpublished or waiting transaction that clashes on " + condition;
     return createError(ErrorCode.CONFLICT, stream, problem, condition, 0);
   }
 

@@ -1,145 +1,131 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.state.PendingWrite;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Shares a cursor or a next offset among the clients that compete to compare and set it.
- *
- * <p>A winner knows the new value before the others, and so would win every time. It is therefore
- * refused, retryably, until each client that has lost has won too. An uncontended value has no
- * state.
+ * The {@link ClaimQueue}s of the cursors and next offsets on which transactions have recently
+ * clashed. An uncontended value has no state.
  */
 final class ContendedValues {
-  /**
-   * Enough for a competitor's backoff, its failure that reports the value, and its next attempt.
-   */
-  private static final long YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** How long nobody yields after a yield has timed out. It limits the cost of those to 10%. */
-  private static final long SUSPENSION_NANOS = 9 * YIELD_NANOS;
-
-  private static final int MAX_VALUE_COUNT = 256;
-  private static final int MAX_CLIENTS_PER_ROUND = 1024;
+  private static final int MAX_VALUE_COUNT = 1024;
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** In order of {@code lastLossNanos}. */
-  private final LinkedHashMap<Value, Contention> contentions = new LinkedHashMap<>();
+  /** In order of {@link ClaimQueue#getLastClaimNanos}. */
+  private final LinkedHashMap<Value, ClaimQueue> queues = new LinkedHashMap<>();
 
   /** {@code cursorName} is empty for the stream's next offset. */
   private record Value(StreamName stream, String cursorName) {}
 
-  /** One value's current round, in which each client wins at most once. */
-  private static final class Contention {
-    final LongSet winners = new LongOpenHashSet(2);
+  private record Access(Value value, ClaimQueue.Claimant claimant) {}
 
-    /** The clients that have lost or yielded since their last win. */
-    final LongSet competitors = new LongOpenHashSet(2);
-
-    /** The number of {@code competitors} that are not {@code winners}. */
-    int waitingCount;
-
-    long lastLossNanos;
-    long yieldEndNanos;
-    long suspensionEndNanos;
-
-    Contention(long nowNanos) {
-      suspensionEndNanos = nowNanos;
+  /**
+   * Returns whether {@code write} must be refused because of one value, and if so records a claim.
+   *
+   * @param cursor null for the stream's next offset
+   * @param hasOpenClash whether it clashes with an open write on that value
+   */
+  boolean detectConflict(
+      PendingWrite write, @Nullable CursorChange cursor, boolean hasOpenClash, long nowNanos) {
+    if (!hasOpenClash && queues.isEmpty()) {
+      return false;
     }
-
-    void recordLoss(long clientId, long nowNanos) {
-      if (nowNanos - suspensionEndNanos >= 0
-          && competitors.size() < MAX_CLIENTS_PER_ROUND
-          && competitors.add(clientId)
-          && !winners.contains(clientId)
-          && waitingCount++ == 0) {
-        yieldEndNanos = nowNanos + YIELD_NANOS;
-      }
+    Access access = createAccess(write, cursor);
+    ClaimQueue queue = queues.get(access.value);
+    if (!hasOpenClash && (queue == null || queue.tryAccess(access.claimant, nowNanos))) {
+      return false;
     }
+    addClaim(access, ClaimQueue.Cause.CONFLICT, nowNanos);
+    return true;
+  }
 
-    boolean mustYield(long clientId, long nowNanos) {
-      return waitingCount > 0 && winners.contains(clientId) && nowNanos - yieldEndNanos < 0;
-    }
-
-    void recordWin(long clientId, long nowNanos) {
-      boolean isFirstWin = winners.add(clientId);
-      if (waitingCount > 0 && (!isFirstWin || winners.size() > MAX_CLIENTS_PER_ROUND)) {
-        // The waiting clients did not try again in time.
-        competitors.clear();
-        waitingCount = 0;
-        suspensionEndNanos = nowNanos + SUSPENSION_NANOS;
-      } else if (competitors.remove(clientId)) {
-        waitingCount--;
+  /** Reports that the transaction of {@code write} has a failed condition. */
+  void recordFailure(PendingWrite write, long nowNanos) {
+    for (Access access : listAccesses(write)) {
+      if (access.claimant.isCheck() && access.claimant.isSet()) {
+        addClaim(access, ClaimQueue.Cause.FAILURE, nowNanos);
+      } else {
+        endTurn(access, nowNanos);
       }
-      if (waitingCount == 0) {
-        winners.clear();
-        waitingCount = competitors.size();
-      }
-      yieldEndNanos = nowNanos + YIELD_NANOS;
     }
   }
 
-  /** Reports that the transaction of {@code write} has failed, conflicted or yielded. */
-  void recordLoss(PendingWrite write, long nowNanos) {
-    for (Value value : listComparedAndSetValues(write)) {
-      Contention contention = contentions.computeIfAbsent(value, _ -> new Contention(nowNanos));
-      contentions.putLast(value, contention);
-      contention.lastLossNanos = nowNanos;
-      contention.recordLoss(write.transaction.getClientId(), nowNanos);
+  /**
+   * Reports that {@code write} has passed its checks. Its turns end with its transaction, unless
+   * that has a conflict in another partition: the retry needs all its turns at once.
+   */
+  void recordSuccess(PendingWrite write, long nowNanos) {
+    if (queues.isEmpty()) {
+      return;
     }
-  }
-
-  boolean mustYield(PendingWrite write, long nowNanos) {
-    for (Contention contention : listContentions(write)) {
-      if (contention.mustYield(write.transaction.getClientId(), nowNanos)) {
-        return true;
+    Attempt attempt = (Attempt) write.transaction;
+    for (Access access : listAccesses(write)) {
+      if (queues.containsKey(access.value)) {
+        attempt.addListener(
+            () -> {
+              if (!isAbortedByConflict(attempt)) {
+                endTurn(access, nowNanos);
+              }
+            });
       }
-    }
-    return false;
-  }
-
-  void recordWin(PendingWrite write, long nowNanos) {
-    for (Contention contention : listContentions(write)) {
-      contention.recordWin(write.transaction.getClientId(), nowNanos);
     }
   }
 
   void dropExpired(long nowNanos) {
-    while (contentions.size() > MAX_VALUE_COUNT
-        || (!contentions.isEmpty()
-            && nowNanos - contentions.firstEntry().getValue().lastLossNanos > EXPIRY_NANOS)) {
-      contentions.pollFirstEntry();
+    while (queues.size() > MAX_VALUE_COUNT
+        || (!queues.isEmpty()
+            && nowNanos - queues.firstEntry().getValue().getLastClaimNanos() > EXPIRY_NANOS)) {
+      queues.pollFirstEntry();
     }
   }
 
-  private List<Contention> listContentions(PendingWrite write) {
-    return contentions.isEmpty()
-        ? List.of()
-        : listComparedAndSetValues(write).stream()
-            .filter(contentions::containsKey)
-            .map(contentions::get)
-            .toList();
+  private void addClaim(Access access, ClaimQueue.Cause cause, long nowNanos) {
+    ClaimQueue queue = queues.computeIfAbsent(access.value, _ -> new ClaimQueue());
+    queues.putLast(access.value, queue);
+    queue.addClaim(access.claimant, cause, nowNanos);
   }
 
-  private static List<Value> listComparedAndSetValues(PendingWrite write) {
-    List<Value> values = new ArrayList<>();
+  private void endTurn(Access access, long nowNanos) {
+    ClaimQueue queue = queues.get(access.value);
+    if (queue != null) {
+      queue.endTurn(access.claimant, nowNanos);
+    }
+  }
+
+  private static boolean isAbortedByConflict(Attempt attempt) {
+    return attempt.abortReason instanceof AbortReason.Refusal refusal
+        && refusal.error().code() == ErrorCode.CONFLICT;
+  }
+
+  private static List<Access> listAccesses(PendingWrite write) {
+    List<Access> accesses = new ArrayList<>(1);
+    if (write.recordCount > 0) {
+      accesses.add(createAccess(write, null));
+    }
     if (write.conditions != null) {
-      if (write.conditions.checksOffset()) {
-        values.add(new Value(write.stream, ""));
-      }
-      for (CursorChange cursor : write.conditions.cursors()) {
-        if (cursor.isCheck() && cursor.isSet()) {
-          values.add(new Value(write.stream, cursor.name()));
-        }
-      }
+      write.conditions.cursors().forEach(cursor -> accesses.add(createAccess(write, cursor)));
     }
-    return values;
+    return accesses;
+  }
+
+  /** An append sets the next offset, and an expected offset checks it. */
+  private static Access createAccess(PendingWrite write, @Nullable CursorChange cursor) {
+    long clientId = write.transaction.getClientId();
+    if (cursor != null) {
+      return new Access(
+          new Value(write.stream, cursor.name()),
+          new ClaimQueue.Claimant(clientId, cursor.isCheck(), cursor.isSet()));
+    }
+    boolean isCheck = write.conditions != null && write.conditions.checksOffset();
+    return new Access(
+        new Value(write.stream, ""), new ClaimQueue.Claimant(clientId, isCheck, /* isSet= */ true));
   }
 }
