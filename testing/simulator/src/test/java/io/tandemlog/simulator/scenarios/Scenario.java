@@ -81,7 +81,7 @@ final class Scenario {
     return changeSettings(base, replicaCount, storage, base.sessions());
   }
 
-  private static ClusterSettings changeSettings(
+  static ClusterSettings changeSettings(
       ClusterSettings base, int replicaCount, StorageSettings storage, SessionSettings sessions) {
     return new ClusterSettings(
         base.nodeCount(),

@@ -7,7 +7,6 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.kernel.CacheWarmer;
-import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
@@ -16,7 +15,6 @@ import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.FollowMessages.LagQuery;
 import io.tandemlog.server.messages.FollowMessages.LagReport;
 import io.tandemlog.server.messages.FollowMessages.TailChange;
-import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.LiveRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
@@ -33,6 +31,7 @@ public final class FollowService {
   final CatchUpScheduler catchUp;
   final FollowMemory memory;
   final ReplayThrottle throttle;
+  private final UnsubscribeQueue unsubscribes;
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
 
@@ -46,7 +45,9 @@ public final class FollowService {
     this.upstream = upstream;
     throttle = new ReplayThrottle(context);
     catchUp = new CatchUpScheduler(context, upstream, outputMonitor);
+    unsubscribes = new UnsubscribeQueue(context, memory);
     Messenger messenger = context.messenger();
+    messenger.addListener(unsubscribes);
     messenger.register(LiveRecord.TYPE, (source, _, live) -> onLiveRecord(source, live));
     messenger.registerWarmer(LiveRecord.TYPE, (_, body, warmer) -> warmPush(body, warmer));
     messenger.register(TailChange.TYPE, (source, _, change) -> onTail(source, change));
@@ -59,7 +60,7 @@ public final class FollowService {
 
   /** Subscribes again to all streams of a partition whose leader may have forgotten them. */
   public void onRouteReset(int partitionId) {
-
+    unsubscribes.sendWaiting(partitionId);
     PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions != null) {
       subscriptions.discardHistoryIfRecovered();
@@ -78,6 +79,7 @@ public final class FollowService {
     Subscription subscription = subscriptions.find(name);
     if (subscription == null) {
       subscription = new Subscription(name, partitionId);
+      unsubscribes.remove(partitionId, name);
       subscriptions.add(subscription);
     }
     subscription.link(follow);
@@ -95,7 +97,7 @@ public final class FollowService {
     if (subscriptions.isEmpty()) {
       subscriptionsByPartition.remove(partitionId);
     }
-    unsubscribe(context.cluster().getLeader(partitionId), partitionId, subscription);
+    unsubscribes.add(partitionId, subscription);
   }
 
   /** Returns the subscriptions among which {@code subscription}, which has not been removed, is. */
@@ -122,24 +124,13 @@ public final class FollowService {
     return subscriptions == null ? null : subscriptions.find(name);
   }
 
-  private void unsubscribe(int nodeId, int partitionId, StreamName name) {
-    if (nodeId != ClusterView.NO_NODE) {
-      context
-          .messenger()
-          .send(
-              nodeId,
-              partitionId,
-              Unsubscribe.TYPE,
-              new Unsubscribe(context.loop().getIndex(), name));
-    }
-  }
-
   /** Finds a push's subscription, and cancels it at its source if it has ended here. */
   private @Nullable Subscription findOrUnsubscribe(
       int sourceNodeId, int partitionId, StreamName name) {
     Subscription subscription = find(partitionId, name);
     if (subscription == null) {
-      unsubscribe(sourceNodeId, partitionId, name);
+      // If the session is congested, the next push repeats this.
+      unsubscribes.trySend(sourceNodeId, partitionId, name);
     }
     return subscription;
   }
