@@ -407,6 +407,11 @@ public final class Node {
     }
 
     @Override
+    public void onLogCleaned() {
+      replication.onLogCleaned();
+    }
+
+    @Override
     public long startViewEpoch() {
       return replication.startViewEpoch();
     }

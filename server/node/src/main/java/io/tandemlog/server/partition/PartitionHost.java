@@ -207,6 +207,7 @@ public final class PartitionHost
     return new PartitionExporter(
         groupId,
         store,
+        context.store(),
         log,
         (partitionId, name, location) ->
             context.loop().execute(() -> onDamagedRecord(partitionId, name, location)));

@@ -19,6 +19,16 @@ record RetentionAdapter(
   }
 
   @Override
+  public long getClock() {
+    return state.getClock();
+  }
+
+  @Override
+  public long pollLowestPublishedTimestamp() {
+    return state.pollLowestPublishedTimestamp();
+  }
+
+  @Override
   public long getBatchBudgetBytes() {
     return batchBudgetBytes;
   }

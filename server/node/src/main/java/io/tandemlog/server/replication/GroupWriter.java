@@ -64,6 +64,11 @@ final class GroupWriter {
     return !isLow;
   }
 
+  /** Like {@link #hasDiskSpace}, for a command that may use the reserve. */
+  boolean hasReserveSpace() {
+    return !host.node.isCleanerBehind() || hasDiskSpace();
+  }
+
   /** Writes the hard state in a record of {@code type}: at once, or before any later record. */
   void writeHardState(int type) {
     if (unwrittenStateType == NO_RECORD || type != RecordType.VOTE) {

@@ -322,7 +322,10 @@ final class LocalReplica implements Replica {
   }
 
   private boolean hasProposalCapacity() {
-    if (!isActiveLeader() || !raft.canPropose() || member.group.writer.isWaitingForCapacity()) {
+    if (!isActiveLeader()
+        || !raft.canPropose()
+        || member.group.writer.isWaitingForCapacity()
+        || !member.group.writer.hasReserveSpace()) {
       return false;
     }
     EntryLocations locations = state.entries.locations;

@@ -73,6 +73,9 @@ final class ReceivedEntries implements EntryBatch {
     if (!host.log.isReserveLow()) {
       return true;
     }
+    if (parsed.type() == RecordType.COMMAND && !group.writer.hasReserveSpace()) {
+      return false;
+    }
     long backlogBytes = Math.max(1, leaderCommitIndex + 1 - index) * record.readableBytes();
     long allowedBytes = host.log.getFreeBytes() / FREE_BYTES_PER_BACKLOG_BYTE;
     if (parsed.type() != RecordType.COMMAND

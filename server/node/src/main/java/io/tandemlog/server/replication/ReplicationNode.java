@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class ReplicationNode {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationNode.class);
 
+  private static final int FREE_BYTES_PER_UNCLEANED_BYTE = 4;
+
   final ReplicationSettings settings;
   final CheckpointRounds rounds;
   final TransferBudget transferBudget;
@@ -42,6 +44,10 @@ public final class ReplicationNode {
   private final LostReplicas lostReplicas;
   private boolean hasReplayedDamage;
   private final KeyValueStore store;
+
+  /** The end of the log when the cleaner last had nothing more to free. */
+  private volatile long cleanedPosition = Long.MAX_VALUE;
+
   private final AtomicLong viewEpoch = new AtomicLong();
   private volatile @Nullable Continuity continuity;
   private volatile @Nullable ForkArchive forkArchive;
@@ -238,6 +244,22 @@ public final class ReplicationNode {
   /** Returns a new epoch, whose views show all earlier writes to the store. Thread-safe. */
   public long startViewEpoch() {
     return viewEpoch.incrementAndGet();
+  }
+
+  /** Lets commands use another part of the disk reserve. Thread-safe. */
+  public void onLogCleaned() {
+    cleanedPosition = log.getEndPosition();
+  }
+
+  /**
+   * Returns whether commands must wait for the cleaner. Each trim takes a block of the reserve,
+   * which only a run frees again, so a client could otherwise use it up between two runs.
+   * Thread-safe.
+   */
+  boolean isCleanerBehind() {
+    return log.isReserveLow()
+        && log.getEndPosition() - cleanedPosition
+            > log.getFreeBytes() / FREE_BYTES_PER_UNCLEANED_BYTE;
   }
 
   long getViewEpoch() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.simulator.cluster.SimulatedClient;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,31 @@ class DiskReserveTest extends TwoPartitionFixture {
                   scenario.awaitError(client.commit(transaction, Duration.ofMillis(100))).getCode())
               .isIn(ErrorCode.CONDITION_FAILED, ErrorCode.DISK_FULL, ErrorCode.TIMEOUT);
         });
+  }
+
+  @Test
+  void lostResultIsRepeatedWhileTheDiskIsFull() {
+    SimulatedClient caller =
+        cluster.addClient(builder -> builder.servers(gateway.getAddress()).pinGateway(true));
+    cluster.waitFor(caller.client().whenConnected());
+    scenario.network.cutOneWay(gateway.getHost(), caller.process().getHost());
+    var result = startCommit(caller.client(), appendToAll("once", receiver));
+    scenario.runFor(Scenario.STEP_NANOS);
+    participant.getDisk().setNearlyFull(true);
+    // Every loop of the gateway learns of the full disk.
+    for (int count = 0; count < 4; count++) {
+      scenario.awaitError(
+          scenario
+              .connectClient(gateway)
+              .commit(appendToAll("", receiver).build(), Duration.ofMillis(100)));
+    }
+    assertThat(result).isNotDone();
+
+    scenario.network.resetConnections(gateway.getHost(), caller.process().getHost());
+    scenario.network.heal();
+
+    assertThat(cluster.waitFor(result).getOffset(0)).isZero();
+    assertThat(scenario.readTexts(receiver)).containsExactly("once");
   }
 
   /** The first repetitions may log, and an idle partition logs an age mark every 10 s. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -14,6 +15,7 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -129,6 +131,92 @@ class LogCleanerTest {
   }
 
   @Test
+  void transactionInDoubtDelaysOnlyTheExpiryOfItsOwnRecords() {
+    startCluster(3, 1, 3);
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"\",\"max_age_s\":20}"));
+    SimulatedNode node = cluster.getNode(0);
+    SimulatedNode other = cluster.getNode(1);
+    String unrelated = scenario.findStream(node, "unrelated");
+    String blocked = scenario.findStream(node, "blocked");
+    Transaction transaction = appendToAll("late", blocked, scenario.findStream(other, "b")).build();
+    scenario.listOtherNodes(other).forEach(peer -> scenario.holdMessages(other, peer));
+    var commit = client.commit(transaction, Duration.ofHours(1));
+    scenario.runFor(SECOND);
+    appendRecords(List.of(unrelated), 5);
+
+    scenario.runFor(19 * SECOND);
+    assertThat(cluster.waitFor(client.stat(unrelated)).firstOffset()).isZero();
+    scenario.runFor(15 * SECOND);
+    assertThat(cluster.waitFor(client.stat(unrelated)).firstOffset()).isEqualTo(5);
+
+    assertThat(commit).isNotDone();
+    scenario.network.heal();
+    cluster.waitFor(commit);
+    scenario.runFor(18 * SECOND);
+    assertThat(scenario.readTexts(blocked)).containsExactly("late");
+    scenario.runFor(15 * SECOND);
+    assertThat(scenario.readTexts(blocked)).isEmpty();
+  }
+
+  @Test
+  void tinyTrimsDoNotUseUpTheReserve() {
+    // The trims come faster than the cleaner's runs, and take twice the free space.
+    startCluster(3, 3, 1);
+    Transaction.Builder builder = Transaction.builder();
+    IntStream.range(0, 3000).forEach(_ -> builder.append("queue", ""));
+    scenario.commit(client, builder);
+    for (SimulatedNode node : cluster.getNodes()) {
+      MemoryStorage storage = node.getDisk().getStorage();
+      storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + (192 << 10));
+    }
+
+    for (int offset = 1; offset <= 3000; offset++) {
+      cluster.waitFor(client.trim("queue", offset));
+    }
+
+    assertThat(cluster.getNodes()).allMatch(SimulatedNode::isServing);
+  }
+
+  @Test
+  void exportFindsTheRecordsThatTheCleanerMovesMeanwhile() {
+    ReplicationSettings tiny = ReplicationSettings.createTiny();
+    startCluster(
+        3,
+        3,
+        2,
+        new ReplicationSettings(
+            tiny.checkpointBytes(),
+            tiny.checkpointInterval(),
+            tiny.unappliedBytes(),
+            tiny.followerWindowBytes(),
+            tiny.operationsBytes(),
+            50_000,
+            tiny.chunkBytes(),
+            tiny.recentEntryCount()));
+    String kept = findStreamOfPartition(0);
+    String temporary = findStreamOfPartition(1);
+    appendAndTrim(kept, 100);
+    scenario.runFor(10 * SECOND);
+    appendRecords(List.of(kept, temporary), 400);
+    SimulatedNode replaced = scenario.listOtherNodes(scenario.findLeader(kept)).getLast();
+    replaced.wipe();
+    replaced.start();
+    cluster.waitUntil("the exports", () -> scenario.getCount("replication.snapshot_started") >= 2);
+
+    for (SimulatedNode peer : scenario.listOtherNodes(replaced)) {
+      MemoryStorage storage = peer.getDisk().getStorage();
+      storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + RESERVE_BYTES * 3 / 4);
+    }
+    trimStream(temporary);
+    cluster.waitUntil("the release", () -> scenario.getCount("cleaner.released_pinned_log") > 0);
+    cluster.waitUntilReplicated();
+
+    // Only the export of the trimmed records starts again.
+    assertThat(scenario.getCount("replication.snapshot_log_released")).isLessThanOrEqualTo(1);
+    assertRecordsOnEveryNode();
+  }
+
+  @Test
   void powerLossAfterEachStepOfARunLosesNoRecord() {
     int stepCount = 0;
     for (boolean isFinished = false; !isFinished; stepCount++) {
@@ -164,9 +252,13 @@ class LogCleanerTest {
   }
 
   private void startCluster(int nodeCount, int replicaCount, int partitionCount) {
+    startCluster(nodeCount, replicaCount, partitionCount, ReplicationSettings.createTiny());
+  }
+
+  private void startCluster(
+      int nodeCount, int replicaCount, int partitionCount, ReplicationSettings replication) {
     ClusterSettings settings =
-        ClusterSettings.createDefault(nodeCount, partitionCount)
-            .withReplication(ReplicationSettings.createTiny());
+        ClusterSettings.createDefault(nodeCount, partitionCount).withReplication(replication);
     scenario =
         new Scenario(
             1,
@@ -178,6 +270,13 @@ class LogCleanerTest {
     client = scenario.connectClient(cluster.getNode(0));
     firstOffsets.clear();
     nextOffsets.clear();
+  }
+
+  private String findStreamOfPartition(int partitionId) {
+    return STREAMS.stream()
+        .filter(stream -> cluster.getPartitionId(stream) == partitionId)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void appendRecords(List<String> streams, int recordCount) {

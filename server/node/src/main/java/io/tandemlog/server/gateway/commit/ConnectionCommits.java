@@ -50,6 +50,7 @@ public final class ConnectionCommits {
 
   private final LoopContext context;
   private final FullPartitions fullPartitions;
+  private final long startMicros;
   private final CommitFrame frame;
   private final boolean survivesFailure;
   private final ClientOutput output;
@@ -65,6 +66,7 @@ public final class ConnectionCommits {
 
   private @Nullable Finish unforwardedFinish;
   private long highestSequence;
+  private long highestResentSequence;
   private long inFlightBytes;
   private long grantedWindowBytes;
 
@@ -93,6 +95,7 @@ public final class ConnectionCommits {
     this.access = access;
     this.context = context;
     this.fullPartitions = fullPartitions;
+    startMicros = context.cluster().getClusterMicros();
     this.output = output;
     this.budget = budget;
     this.clientId = clientId;
@@ -116,7 +119,7 @@ public final class ConnectionCommits {
       sampledFrameBytes += frameBytes;
       sampledChargedBytes += chargedBytes;
       InvalidRequestException.throwIfRefusingWrites(context.cluster());
-      InvalidRequestException.throwIfPresent(findRefusal(partitions, chargedBytes));
+      InvalidRequestException.throwIfPresent(findRefusal(sequence, partitions, chargedBytes));
       if (isFarAhead(frame.getSubmitMicros())) {
         checkClusterTimeConfirmed();
         context.counters().increment("commit.submit_time_ahead");
@@ -269,7 +272,12 @@ public final class ConnectionCommits {
     return Math.max(1, (long) (windowBytes * ratio));
   }
 
-  private @Nullable ErrorDetail findRefusal(int[] partitions, int chargedBytes) {
+  private @Nullable ErrorDetail findRefusal(long sequence, int[] partitions, int chargedBytes) {
+    // Only the leaders know the outcome of a sequence that an earlier transmission may have
+    // reached.
+    // They log at most one fence for it, after which the client uses a new sequence.
+    boolean mayHaveOutcome =
+        frame.getSubmitMicros() < startMicros || sequence <= highestResentSequence;
     ClusterView cluster = context.cluster();
 
     for (int partitionId : partitions) {
@@ -279,7 +287,7 @@ public final class ConnectionCommits {
         return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
       }
       ErrorDetail diskError = fullPartitions.findRefusal(partitionId);
-      if (diskError != null) {
+      if (diskError != null && !mayHaveOutcome) {
         return diskError;
       }
     }
@@ -371,6 +379,7 @@ public final class ConnectionCommits {
     context.counters().increment(counterName);
     inFlight.remove(transaction.sequence);
     addInFlightBytes(-transaction.chargedBytes);
+    highestResentSequence = Math.max(highestResentSequence, transaction.sequence);
     beginResult(transaction.sequence).writeByte(CommitStatus.RESEND);
     output.endFrame();
   }

@@ -64,6 +64,12 @@ public final class Cleaner {
     /** Returns a new epoch, above that of every view of the store that an export has opened. */
     long startViewEpoch();
 
+    /**
+     * Announces that the cleaner has freed what it can for now. On a disk with under half of its
+     * reserve, the log then takes a limited amount of commands until the next call.
+     */
+    void onLogCleaned();
+
     /** Starts a checkpoint of every group, which raises the lowest needed position. */
     void checkpointNode(Runnable onDurable);
   }
@@ -152,6 +158,7 @@ public final class Cleaner {
   }
 
   private void scheduleCheck(long pauseNanos) {
+    logOwner.onLogCleaned();
     context.loop().schedule(intervalNanos + pauseNanos, this::runIfDue);
   }
 

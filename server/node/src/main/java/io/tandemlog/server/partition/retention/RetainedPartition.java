@@ -9,6 +9,15 @@ public interface RetainedPartition {
   /** Returns the highest timestamp that is certainly {@code ageMicros} old, or 0. */
   long getExpiredTimestamp(long ageMicros);
 
+  /** Returns a timestamp at or above that of every applied record. */
+  long getClock();
+
+  /**
+   * Returns the lowest timestamp of the records applied since the last call, or {@link
+   * Long#MAX_VALUE}.
+   */
+  long pollLowestPublishedTimestamp();
+
   /** Returns the heap that a pass may use to sort expired streams. */
   long getBatchBudgetBytes();
 

@@ -70,6 +70,7 @@ public final class RetentionEnforcer {
 
     private final ArrayDeque<RetentionPass> runningPasses = new ArrayDeque<>();
     private final Map<NameRange, RetentionPass> passes = new HashMap<>();
+    private final PublicationAges publicationAges = new PublicationAges();
     private @Nullable SizeMeter meter;
     private SizeMeter.Measurement measurement = SizeMeter.Measurement.EMPTY;
     private long measuredChangeCount = -1;
@@ -96,13 +97,23 @@ public final class RetentionEnforcer {
     }
 
     void startPasses(Map<String, Long> sizeCutoffs) {
+      if (!publicationAges.recordPublications(partition.pollLowestPublishedTimestamp())) {
+        close();
+        return;
+      }
+      long nowMicros = context.loop().readClockNanos() / 1000;
+      publicationAges.addSample(nowMicros, partition.getClock(), partition.getExpiredTimestamp(0));
       if (!runningPasses.isEmpty()) {
         return;
       }
       for (SizeMeter.BuiltRange range : measurement.ranges()) {
         RetentionRule rule = range.rule();
         long ageCutoff =
-            rule.maxAgeMicros() > 0 ? partition.getExpiredTimestamp(rule.maxAgeMicros()) : 0;
+            rule.maxAgeMicros() > 0
+                ? Math.max(
+                    partition.getExpiredTimestamp(rule.maxAgeMicros()),
+                    publicationAges.findCutoff(nowMicros - rule.maxAgeMicros()))
+                : 0;
         long cutoff = Math.max(ageCutoff, sizeCutoffs.getOrDefault(rule.prefix(), 0L));
         RetentionPass pass = passes.get(range.names());
         if (pass != null && pass.range.equals(range)) {
@@ -169,7 +180,8 @@ public final class RetentionEnforcer {
         runNextPage();
         return;
       }
-      if (!context.cluster().isAcceptingWrites()) {
+      if (!context.cluster().isAcceptingWrites()
+          || !publicationAges.recordPublications(partition.pollLowestPublishedTimestamp())) {
         // The pass counts the page as trimmed, so a later epoch must select it again.
         close();
         return;

@@ -15,6 +15,8 @@ import io.tandemlog.server.replication.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Turns a partition's checkpoint into values, and items of log data, that hold no position of this
@@ -29,6 +31,10 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
 
   private final int partitionId;
   private final KeyValueReader store;
+
+  /** Unlike {@link #store}, it has the positions of the records that were moved since. */
+  private final KeyValueReader currentStore;
+
   private final SharedLog log;
   private final DamageListener damageListener;
   private final ArrayDeque<PayloadLocation> payloads;
@@ -39,7 +45,12 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private long resumeOffset;
 
   public PartitionExporter(
-      int partitionId, KeyValueReader store, SharedLog log, DamageListener damageListener) {
+      int partitionId,
+      KeyValueReader store,
+      KeyValueReader currentStore,
+      SharedLog log,
+      DamageListener damageListener) {
+    this.currentStore = currentStore;
     this.partitionId = partitionId;
     this.store = store;
     this.log = log;
@@ -111,13 +122,31 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private void readRecord(
       StreamName name, IndexChunk chunk, long offset, ByteBuf output, SnapshotPart part) {
     RecordLocation location = chunk.getLocation(offset);
-    if (!location.readRecord(log, output)) {
+    if (!location.readRecord(log, output)
+        && !readMovedRecord(name, chunk, offset, output.clear())) {
       checkNotReleased(location.position());
       damageListener.onDamagedRecord(partitionId, name, location);
       part.reportDamage("offset " + offset + " of stream \"" + name + "\" is damaged");
       // The receiver's index takes this checksum, so a copy that turns up later can repair it.
       output.setZero(0, location.length()).setInt(0, location.checksum());
     }
+  }
+
+  /** Otherwise the cleaner of a full disk would end every export that takes longer than a run. */
+  private boolean readMovedRecord(StreamName name, IndexChunk chunk, long offset, ByteBuf output) {
+    RecordLocation location = chunk.getLocation(offset);
+    List<IndexChunk> found = new ArrayList<>();
+    PartitionKeys.scanChunks(
+        currentStore, partitionId, name, offset, current -> !found.add(current));
+    return found.stream()
+        .anyMatch(
+            current ->
+                offset >= current.getFirstOffset()
+                    && current.getTimestamp(offset) == chunk.getTimestamp(offset)
+                    && current.getLength(offset) == location.length()
+                    && current.getPosition(offset) != location.position()
+                    && current.getLocation(offset).readRecord(log, output)
+                    && location.matchesRecord(output));
   }
 
   private void checkNotReleased(long position) {

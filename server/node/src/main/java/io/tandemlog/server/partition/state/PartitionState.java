@@ -48,6 +48,7 @@ public final class PartitionState {
 
   private PartitionObserver observer = PartitionObserver.NONE;
   private long publishedCount;
+  private long lowestPublishedTimestamp = Long.MAX_VALUE;
   private long leaderRecordCount;
 
   public PartitionState(int partitionId, StreamCache streams, BlockPool blocks) {
@@ -190,6 +191,17 @@ public final class PartitionState {
       streams.addTimelineStart(stream, timelineNumber);
     }
     publishedCount++;
+    lowestPublishedTimestamp = Math.min(lowestPublishedTimestamp, timestamp);
+  }
+
+  /**
+   * Returns the lowest timestamp of the records appended since the last call, or {@link
+   * Long#MAX_VALUE}.
+   */
+  public long pollLowestPublishedTimestamp() {
+    long timestamp = lowestPublishedTimestamp;
+    lowestPublishedTimestamp = Long.MAX_VALUE;
+    return timestamp;
   }
 
   void trimStream(Stream stream, long firstOffset) {
