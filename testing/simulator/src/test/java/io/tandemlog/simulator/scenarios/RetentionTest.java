@@ -75,6 +75,18 @@ class RetentionTest {
   }
 
   @Test
+  void sizeLimitsBeyondOneRoundTakeTurns() {
+    List<String> streams = IntStream.range(0, 300).mapToObj(tenant -> tenant + "/log").toList();
+    for (String stream : streams) {
+      setRule("{'prefix':'" + stream + "','max_age_s':86400,'max_bytes':1500}");
+      appendRecords(stream, 3);
+    }
+    scenario.runFor(2 * SETTLE_NANOS);
+
+    assertThat(cluster.waitFor(client.stat(streams))).allMatch(state -> state.firstOffset() == 1);
+  }
+
+  @Test
   void unavailablePartitionOnlyDelaysASizeLimit() {
     String older = scenario.findStream(secondNode, "logs/");
     appendRecords(older, 100);

@@ -42,6 +42,11 @@ record IndexTable(KeyValueReader store, int partitionId) {
   /** The offset under an {@link #EXPIRY} key that has a block's oldest timestamp and its name. */
   private static final long BLOCK_OFFSET = -1;
 
+  /** The sum of the resolutions of all summaries, which bounds the memory that they take. */
+  private static final int TOTAL_RESOLUTION = 128 * SizeHistogram.RESOLUTION;
+
+  private static final int MIN_RESOLUTION = 32;
+
   /** Receives single streams and blocks, in order of their oldest record. */
   interface ExpiryVisitor {
     /** Returns whether to continue. */
@@ -71,12 +76,17 @@ record IndexTable(KeyValueReader store, int partitionId) {
   }
 
   Summaries readSummaries() {
+    int[] rangeCount = {0};
+    store.scan(getPrefix(SUMMARY, 0), getPrefix(SUMMARY + 1, 0), (_, _) -> ++rangeCount[0] > 0);
+    int resolution =
+        SizeHistogram.divideResolution(TOTAL_RESOLUTION, rangeCount[0], MIN_RESOLUTION);
     NavigableMap<byte[], RangeSummary> byStart = new TreeMap<>(Arrays::compareUnsigned);
     store.scan(
         getPrefix(SUMMARY, 0),
         getPrefix(SUMMARY + 1, 0),
         (_, value) -> {
           RangeSummary summary = RangeSummary.decode(value);
+          summary.sizes.limitBuckets(resolution);
           byStart.put(summary.range.start().getBytes(), summary);
           return true;
         });

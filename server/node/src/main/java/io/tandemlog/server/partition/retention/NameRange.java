@@ -10,10 +10,13 @@ import io.tandemlog.server.messages.StreamName;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 
 /**
  * Consecutive stream names that one rule governs. It has only the limit that its index depends on,
@@ -25,10 +28,18 @@ record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
   /** Above every byte of UTF-8, so a prefix followed by it is above all names with the prefix. */
   private static final byte END_BYTE = (byte) 0xFF;
 
+  /** Lets all partitions share one copy of the ranges. */
+  private static final Map<List<RetentionRule>, Map<NameRange, RetentionRule>> RANGES_BY_RULES =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   /** Returns the ranges of the rules that have a limit, in order of name. */
   static Map<NameRange, RetentionRule> listRanges(RetentionPolicy policy) {
+    return RANGES_BY_RULES.computeIfAbsent(policy.rules(), NameRange::computeRanges);
+  }
+
+  private static Map<NameRange, RetentionRule> computeRanges(List<RetentionRule> rules) {
     NavigableMap<byte[], RetentionRule> boundaries = new TreeMap<>(Arrays::compareUnsigned);
-    for (RetentionRule rule : policy.rules()) {
+    for (RetentionRule rule : rules) {
       byte[] prefix = rule.prefix().getBytes(UTF_8);
       boundaries.put(prefix, rule);
       boundaries.put(
@@ -51,7 +62,7 @@ record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
       }
       start = end;
     }
-    return ranges;
+    return Collections.unmodifiableMap(ranges);
   }
 
   static NameRange read(ByteBuf input) {

@@ -13,7 +13,7 @@ final class RangeSummary {
   final int id;
 
   final NameRange range;
-  final SizeHistogram sizes;
+  SizeHistogram sizes;
 
   /** Rises with every stored change. */
   long revision;

@@ -8,13 +8,15 @@ import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.partition.retention.RetentionMessages.Report;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,29 +34,39 @@ public final class RetentionCoordinator {
   /** Lengthens the interval of a large cluster, so that the rate of messages is bounded. */
   private static final long INTERVAL_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(3);
 
+  private static final int BUCKET_BYTES = 2 * Long.BYTES;
+
   private final LoopContext context;
   private final PolicyStore store;
   private final long intervalNanos;
 
-  /** Each partition's last report, so that unchanged sizes are not sent again. */
-  private final Map<Integer, Report> latestReports = new HashMap<>();
+  /** Bounds the histograms of one round. Further rules that exceed their limit take turns. */
+  private final long histogramBudgetBytes;
 
   /** The partitions that have reported under {@code polledVersion}. */
   private final BitSet confirmedPartitions = new BitSet();
+
+  /** By prefix, the latest cutoffs under {@code polledVersion} of the rules that exceed a limit. */
+  private final Map<String, Long> sizeCutoffs = new LinkedHashMap<>();
 
   private @Nullable PendingPoll pendingPoll;
   private long polledVersion = -1;
   private long nextRoundNanos;
 
-  /** A poll of {@code leaderCount} partitions, with their reports by partition id. */
+  /** The index of the rule whose turn is next, if its size exceeds its limit. */
+  private int nextRuleIndex;
+
+  /** A poll of {@code leaderCount} partitions, with their reduced reports by partition id. */
   private record PendingPoll(
       long id,
       long deadlineNanos,
       int leaderCount,
+      UnaryOperator<Report> reducer,
       Map<Integer, Report> reports,
       Consumer<Map<Integer, Report>> onFinished) {}
 
-  public RetentionCoordinator(LoopContext context, PolicyStore store, long minIntervalNanos) {
+  public RetentionCoordinator(LoopContext context, PolicyStore store, long minIntervalNanos, long histogramBudgetBytes) {
+    this.histogramBudgetBytes = histogramBudgetBytes;
     this.context = context;
     this.store = store;
     intervalNanos =
@@ -99,15 +111,15 @@ public final class RetentionCoordinator {
     if (policy == null || !needsRounds(policy)) {
       pendingPoll = null;
       polledVersion = -1;
-      latestReports.clear();
     } else if (policy.version() != polledVersion
         || (pendingPoll == null && nowNanos - nextRoundNanos >= 0)) {
       if (policy.version() != polledVersion) {
         polledVersion = policy.version();
         confirmedPartitions.clear();
+        sizeCutoffs.clear();
       }
       nextRoundNanos = nowNanos + intervalNanos;
-      pollPartitions(policy, reports -> onFirstPoll(policy, reports));
+      pollTotals(policy);
     } else if (pendingPoll != null && nowNanos - pendingPoll.deadlineNanos >= 0) {
       finishPoll(pendingPoll);
     }
@@ -119,7 +131,22 @@ public final class RetentionCoordinator {
         || policy.rules().stream().anyMatch(RetentionRule::hasLimit);
   }
 
-  private void onFirstPoll(RetentionPolicy policy, Map<Integer, Report> reports) {
+  private void pollTotals(RetentionPolicy policy) {
+    long[] totalBytes = new long[policy.rules().size()];
+    pollPartitions(
+        policy,
+        IntStream.range(0, context.cluster().getPartitionCount()).boxed().toList(),
+        List.of(),
+        report -> {
+          for (int i = 0; i < Math.min(totalBytes.length, report.totalBytes().length); i++) {
+            totalBytes[i] += report.totalBytes()[i];
+          }
+          return report.toCompact();
+        },
+        reports -> onTotals(policy, reports, totalBytes));
+  }
+
+  private void onTotals(RetentionPolicy policy, Map<Integer, Report> reports, long[] totalBytes) {
     if (!policy.isMigrated()) {
       // Release 0.1.0 listed the rules of partition 0. Another partition can have different ones.
       Report report = reports.get(0);
@@ -134,40 +161,59 @@ public final class RetentionCoordinator {
       store.replacePolicy(policy, policy.toConfirmed());
     }
 
-    List<RetentionRule> exceededRules = listExceededRules(policy, reports);
+    for (int i = 0; i < totalBytes.length; i++) {
+      if (totalBytes[i] <= policy.rules().get(i).maxBytes()) {
+        sizeCutoffs.remove(policy.rules().get(i).prefix());
+      }
+    }
+    List<RetentionRule> exceededRules = selectExceededRules(policy, totalBytes);
     if (exceededRules.isEmpty()) {
-      sendPermits(policy, reports, Map.of());
+      sendPermits(policy, reports);
       return;
     }
+    List<String> prefixes = exceededRules.stream().map(RetentionRule::prefix).toList();
     pollPartitions(
         policy,
-        secondReports -> {
-          Map<String, Long> cutoffs = new LinkedHashMap<>();
-          exceededRules.forEach(
-              rule -> cutoffs.put(rule.prefix(), findSizeCutoff(rule, reports, secondReports)));
-          sendPermits(policy, secondReports, cutoffs);
-        });
+        reports.keySet(),
+        prefixes,
+        Report::toCompact,
+        firstReports ->
+            pollPartitions(
+                policy,
+                firstReports.keySet(),
+                prefixes,
+                UnaryOperator.identity(),
+                secondReports -> {
+                  for (RetentionRule rule : exceededRules) {
+                    sizeCutoffs.put(rule.prefix(), findSizeCutoff(rule, firstReports, secondReports));
+                  }
+                  secondReports.replaceAll((_, report) -> report.toCompact());
+                  sendPermits(policy, secondReports);
+                }));
   }
 
-  private static List<RetentionRule> listExceededRules(
-      RetentionPolicy policy, Map<Integer, Report> reports) {
-    Map<String, Long> totalBytes = new HashMap<>();
-    for (Report report : reports.values()) {
-      report
-          .sizes()
-          .forEach(
-              (prefix, size) ->
-                  totalBytes.merge(prefix, size.histogram().getTotalBytes(), Long::sum));
+  /** Returns the next rules that exceed their limit, as far as their histograms fit the budget. */
+  private List<RetentionRule> selectExceededRules(RetentionPolicy policy, long[] totalBytes) {
+    long ruleBytes =
+        (2L * RuleSizes.getResolution(policy) + 1)
+            * BUCKET_BYTES
+            * context.cluster().getPartitionCount();
+    long maxCount = Math.max(1, histogramBudgetBytes / ruleBytes);
+    List<RetentionRule> selected = new ArrayList<>();
+    for (int i = 0; i < totalBytes.length && selected.size() < maxCount; i++) {
+      int index = nextRuleIndex % totalBytes.length;
+      nextRuleIndex = index + 1;
+      RetentionRule rule = policy.rules().get(index);
+      if (rule.maxBytes() > 0 && totalBytes[index] > rule.maxBytes()) {
+        selected.add(rule);
+      }
     }
-    return policy.rules().stream()
-        .filter(
-            rule ->
-                rule.maxBytes() > 0 && totalBytes.getOrDefault(rule.prefix(), 0L) > rule.maxBytes())
-        .toList();
+    return selected;
   }
 
   private void sendPermits(
-      RetentionPolicy policy, Map<Integer, Report> reports, Map<String, Long> sizeCutoffs) {
+      RetentionPolicy policy, Map<Integer, Report> reports) {
+    Map<String, Long> cutoffs = new LinkedHashMap<>(sizeCutoffs);
     store.readPolicy(
         current -> {
           if (current.version() != policy.version()) {
@@ -177,7 +223,7 @@ public final class RetentionCoordinator {
             int leaderId = context.cluster().getLeader(report.partitionId());
             if (leaderId != ClusterView.NO_NODE) {
               RetentionMessages.Permit permit =
-                  new RetentionMessages.Permit(report.epoch(), sizeCutoffs);
+                  new RetentionMessages.Permit(report.epoch(), cutoffs);
               context
                   .messenger()
                   .send(leaderId, report.partitionId(), RetentionMessages.Permit.TYPE, permit);
@@ -186,16 +232,20 @@ public final class RetentionCoordinator {
         });
   }
 
-  private void pollPartitions(RetentionPolicy policy, Consumer<Map<Integer, Report>> onFinished) {
+  private void pollPartitions(
+      RetentionPolicy policy,
+      Collection<Integer> partitionIds,
+      List<String> prefixes,
+      UnaryOperator<Report> reducer,
+      Consumer<Map<Integer, Report>> onFinished) {
     long pollId = context.loop().getRandom().nextLong();
     int leaderCount = 0;
-    for (int partitionId = 0; partitionId < context.cluster().getPartitionCount(); partitionId++) {
+    for (int partitionId : partitionIds) {
       int leaderId = context.cluster().getLeader(partitionId);
       if (leaderId != ClusterView.NO_NODE) {
-        Report latest = latestReports.get(partitionId);
         RetentionMessages.Poll poll =
             new RetentionMessages.Poll(
-                pollId, policy.version(), latest == null ? 0 : latest.measurementId());
+                pollId, policy.version(), prefixes);
         context.messenger().send(leaderId, partitionId, RetentionMessages.Poll.TYPE, poll);
         leaderCount++;
       }
@@ -204,7 +254,7 @@ public final class RetentionCoordinator {
     pendingPoll =
         leaderCount == 0
             ? null
-            : new PendingPoll(pollId, deadlineNanos, leaderCount, new TreeMap<>(), onFinished);
+            : new PendingPoll(pollId, deadlineNanos, leaderCount, reducer, new TreeMap<>(), onFinished);
   }
 
   private void onReport(Report received) {
@@ -212,13 +262,7 @@ public final class RetentionCoordinator {
     if (poll == null || received.pollId() != poll.id) {
       return;
     }
-    Report latest = latestReports.get(received.partitionId());
-    Report report =
-        latest != null && latest.measurementId() == received.measurementId()
-            ? received.withSizes(latest.sizes())
-            : received;
-    latestReports.put(report.partitionId(), report);
-    poll.reports.put(report.partitionId(), report);
+    poll.reports.computeIfAbsent(received.partitionId(), _ -> poll.reducer.apply(received));
     if (poll.reports.size() == poll.leaderCount) {
       finishPoll(poll);
     }

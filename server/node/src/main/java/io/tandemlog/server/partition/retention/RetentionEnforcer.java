@@ -115,6 +115,9 @@ public final class RetentionEnforcer {
                     publicationAges.findCutoff(nowMicros - rule.maxAgeMicros()))
                 : 0;
         long cutoff = Math.max(ageCutoff, sizeCutoffs.getOrDefault(rule.prefix(), 0L));
+        if (cutoff == 0 && rule.maxStreamBytes() == 0) {
+          continue;
+        }
         RetentionPass pass = passes.get(range.names());
         if (pass != null && pass.range.equals(range)) {
           // A size cutoff rises with every partition's checkpoint. A leader that waits for its own
@@ -148,14 +151,13 @@ public final class RetentionEnforcer {
     }
 
     private void sendReport(int nodeId, RetentionMessages.Poll poll) {
-      long measurementId = id + measuredChangeCount;
       RetentionMessages.Report report =
           new RetentionMessages.Report(
               poll.pollId(),
               index.partitionId,
               id,
-              measurementId,
-              measurementId == poll.knownMeasurementId() ? Map.of() : measurement.sizes(),
+              poll.prefixes().isEmpty() ? measurement.sizes().sumBytesByRule() : new long[0],
+              measurement.sizes().selectSizes(poll.prefixes()),
               policyVersion == RetentionPolicy.UNMIGRATED.version()
                   ? partition.getLegacyRules()
                   : List.of());

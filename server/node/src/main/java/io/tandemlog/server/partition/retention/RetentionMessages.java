@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,18 +19,25 @@ public final class RetentionMessages {
   /**
    * Asks a leader to stop trimming under any version but {@code policyVersion}, and to report.
    *
-   * @param knownMeasurementId the measurement whose sizes the coordinator has, or 0
+   * @param prefixes the rules whose histograms to report, or none for the totals of all rules
    */
-  public record Poll(long pollId, long policyVersion, long knownMeasurementId) {
+  public record Poll(long pollId, long policyVersion, List<String> prefixes) {
     public static final MessageType<Poll> TYPE =
         MessageType.of(MessageId.RETENTION_POLL, Lane.DELIVERY, Poll::read, Poll::write);
 
     private static Poll read(ByteBuf input) {
-      return new Poll(input.readLong(), input.readLong(), input.readLong());
+      long pollId = input.readLong();
+      long policyVersion = input.readLong();
+      List<String> prefixes = new ArrayList<>();
+      for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+        prefixes.add(Wire.readString(input));
+      }
+      return new Poll(pollId, policyVersion, prefixes);
     }
 
     private void write(ByteBuf output) {
-      output.writeLong(pollId).writeLong(policyVersion).writeLong(knownMeasurementId);
+      Wire.writeVarint(output.writeLong(pollId).writeLong(policyVersion), prefixes.size());
+      prefixes.forEach(prefix -> Wire.writeString(output, prefix));
     }
   }
 
@@ -37,14 +45,16 @@ public final class RetentionMessages {
    * Answers a poll.
    *
    * @param epoch a random number for one leadership and one policy version
-   * @param sizes by prefix; omitted if the poll named {@code measurementId}
+   * @param totalBytes in the order of the policy's rules, or empty
+   * @param sizes of the polled prefixes
    * @param legacyRules the rules of release 0.1.0, if the polled policy is not migrated
    */
+  @SuppressWarnings("ArrayRecordComponent")
   record Report(
       long pollId,
       int partitionId,
       long epoch,
-      long measurementId,
+      long[] totalBytes,
       Map<String, RuleSize> sizes,
       List<RetentionRule> legacyRules) {
     static final MessageType<Report> TYPE =
@@ -59,7 +69,7 @@ public final class RetentionMessages {
           input.readLong(),
           input.readInt(),
           input.readLong(),
-          input.readLong(),
+          Wire.readVarints(input),
           sizes,
           RetentionPolicy.readRules(input));
     }
@@ -71,12 +81,18 @@ public final class RetentionMessages {
             Wire.writeString(output, prefix);
             size.write(output);
           });
-      output.writeLong(pollId).writeInt(partitionId).writeLong(epoch).writeLong(measurementId);
+      output.writeLong(pollId).writeInt(partitionId).writeLong(epoch);
+      Wire.writeVarints(output, totalBytes);
       RetentionPolicy.writeRules(output, legacyRules);
     }
 
-    Report withSizes(Map<String, RuleSize> knownSizes) {
-      return new Report(pollId, partitionId, epoch, measurementId, knownSizes, legacyRules);
+    /** Returns this report without its totals and histograms. */
+    Report toCompact() {
+      Map<String, RuleSize> addedSizes = new LinkedHashMap<>();
+      sizes.forEach(
+          (prefix, size) ->
+              addedSizes.put(prefix, new RuleSize(new SizeHistogram(), size.addedBytes())));
+      return new Report(pollId, partitionId, epoch, new long[0], addedSizes, legacyRules);
     }
   }
 

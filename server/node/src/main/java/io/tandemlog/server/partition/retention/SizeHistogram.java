@@ -1,6 +1,8 @@
 package io.tandemlog.server.partition.retention;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -32,6 +34,15 @@ final class SizeHistogram {
     return histogram;
   }
 
+  static SizeHistogram decode(byte[] encoded) {
+    return read(Unpooled.wrappedBuffer(encoded));
+  }
+
+  /** Returns the resolution at which {@code count} histograms share {@code totalResolution}. */
+  static int divideResolution(int totalResolution, int count, int minResolution) {
+    return Math.max(minResolution, totalResolution / Math.max(1, count));
+  }
+
   /**
    * Returns the highest timestamp above which the histograms together have at least {@code
    * keptBytes}, or 0 if they have no more than that in all.
@@ -57,6 +68,20 @@ final class SizeHistogram {
     for (int i = 0; i < timestamps.size(); i++) {
       Wire.writeVarint(output, timestamps.getLong(i) - (i == 0 ? 0 : timestamps.getLong(i - 1)));
       Wire.writeVarint(output, byteCounts.getLong(i));
+    }
+  }
+
+  /** Returns a form that takes less than half of the memory. */
+  byte[] encode() {
+    ByteBuf output = Unpooled.buffer();
+    write(output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** Like {@link #mergeBuckets}, but only if there are more buckets than that would leave. */
+  void limitBuckets(int resolution) {
+    if (timestamps.size() > 2 * resolution + 1) {
+      mergeBuckets(resolution);
     }
   }
 
@@ -134,6 +159,8 @@ final class SizeHistogram {
     }
     timestamps.size(bucketCount);
     byteCounts.size(bucketCount);
+    timestamps.trim();
+    byteCounts.trim();
   }
 
   /** Returns the index of the last bucket at or below {@code timestamp}, or -1. */

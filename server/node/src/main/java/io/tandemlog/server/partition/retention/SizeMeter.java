@@ -1,14 +1,16 @@
 package io.tandemlog.server.partition.retention;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.retention.RuleSizes.RangeSize;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Measures a partition under one policy: the stored totals, less the trims that no checkpoint has
@@ -16,47 +18,54 @@ import org.jspecify.annotations.Nullable;
  * left out, which can only lower the next cutoff. Used by one worker at a time.
  */
 final class SizeMeter {
-  /** The sum of the resolutions of a measurement's histograms, which bounds a report's size. */
-  private static final int TOTAL_RESOLUTION = 16 * SizeHistogram.RESOLUTION;
+  /** The sum of the resolutions of the histograms that a meter keeps between measurements. */
+  private static final int TOTAL_RESOLUTION = 64 * SizeHistogram.RESOLUTION;
 
-  private static final int MIN_RESOLUTION = 16;
-
+  private final RetentionPolicy policy;
   private final Map<NameRange, RetentionRule> rules;
   private final Map<StreamName, Long> subtractedOffsets = new HashMap<>();
-  private IndexTable.@Nullable Summaries summaries;
+
+  /** One for each of {@link #builtRanges} whose rule has {@code maxBytes}, in their order. */
+  private List<RangeSize> sizes = List.of();
+
   private List<BuiltRange> builtRanges = List.of();
 
-  /** The trims up to this change count are subtracted from {@link #summaries}. */
+  /** The trims up to this change count are subtracted from {@link #sizes}. */
   private long subtractedChangeCount;
 
-  /** The number of finished checkpoints when {@link #summaries} were read. */
-  private long checkpointCount;
+  /** The number of finished checkpoints when {@link #sizes} were read. */
+  private long checkpointCount = -1;
 
   /** One revision of a range whose index is complete. */
   record BuiltRange(int id, long revision, NameRange names, RetentionRule rule) {}
 
-  /** The complete ranges, and by prefix the size of each rule that has {@code maxBytes}. */
-  record Measurement(List<BuiltRange> ranges, Map<String, RuleSize> sizes) {
-    static final Measurement EMPTY = new Measurement(List.of(), Map.of());
+  /** The complete ranges that have ever had a record, and their sizes. */
+  record Measurement(List<BuiltRange> ranges, RuleSizes sizes) {
+    static final Measurement EMPTY =
+        new Measurement(List.of(), new RuleSizes(RetentionPolicy.EMPTY, List.of()));
   }
 
   SizeMeter(RetentionPolicy policy) {
+    this.policy = policy;
     rules = NameRange.listRanges(policy);
   }
 
   /** {@code table} must be an immutable view that was opened after the trims were listed. */
   Measurement measureSizes(IndexTable table, RetentionIndex.UnstoredTrims unstored) {
-    IndexTable.Summaries stored = table.readSummaries();
-    List<BuiltRange> storedRanges = listBuiltRanges(stored);
+    IndexTable.Summaries summaries = table.readSummaries();
+    List<BuiltRange> storedRanges = listBuiltRanges(summaries);
+    List<RangeSummary> measured = summaries.getAll().stream().filter(this::isMeasured).toList();
     // A cutoff may have been subtracted from a revision that a running checkpoint had stored.
-    if (summaries == null
-        || !storedRanges.equals(builtRanges)
+    if (!storedRanges.equals(builtRanges)
         || checkpointCount != unstored.listedCheckpointCount) {
       checkpointCount = unstored.listedCheckpointCount;
-      summaries = stored;
       builtRanges = storedRanges;
       subtractedOffsets.clear();
       subtractedChangeCount = 0;
+    } else {
+      for (int i = 0; i < measured.size(); i++) {
+        measured.get(i).sizes = SizeHistogram.decode(sizes.get(i).histogram());
+      }
     }
     Map<StreamName, RetentionIndex.Trim> newTrims = new LinkedHashMap<>();
     for (RetentionIndex.Trim trim : unstored.trims) {
@@ -78,7 +87,7 @@ final class SizeMeter {
     RecordScan scan = table.createRecordScan();
     for (RetentionIndex.Trim trim : newTrims.values()) {
       RangeSummary summary = summaries.findSummary(trim.name());
-      if (summary != null && findSizeRule(summary) != null) {
+      if (summary != null && isMeasured(summary)) {
         long subtractedOffset =
             subtractedOffsets.computeIfAbsent(
                 trim.name(),
@@ -87,23 +96,31 @@ final class SizeMeter {
       }
     }
     scan.visitStreams();
-    return new Measurement(builtRanges, sumByRule(summaries));
+    int resolution =
+        SizeHistogram.divideResolution(TOTAL_RESOLUTION, measured.size(), RuleSizes.MIN_RESOLUTION);
+    sizes = measured.stream().map(summary -> encodeSize(summary, resolution)).toList();
+    return new Measurement(builtRanges, new RuleSizes(policy, sizes));
   }
 
   private List<BuiltRange> listBuiltRanges(IndexTable.Summaries stored) {
     List<BuiltRange> ranges = new ArrayList<>();
-    for (RangeSummary summary : stored.getAll()) {
-      RetentionRule rule = rules.get(summary.range);
-      if (rule != null && summary.isBuilt()) {
-        ranges.add(new BuiltRange(summary.id, summary.revision, summary.range, rule));
-      }
-    }
+    rules.forEach(
+        (names, rule) -> {
+          RangeSummary summary = stored.findSummary(names.start());
+          if (summary != null && summary.range.equals(names) && hasIndexedRecords(summary)) {
+            ranges.add(new BuiltRange(summary.id, summary.revision, names, rule));
+          }
+        });
     return ranges;
   }
 
-  private @Nullable RetentionRule findSizeRule(RangeSummary summary) {
+  private static boolean hasIndexedRecords(RangeSummary summary) {
+    return summary.isBuilt() && summary.addedBytes > 0;
+  }
+
+  private boolean isMeasured(RangeSummary summary) {
     RetentionRule rule = rules.get(summary.range);
-    return rule != null && rule.maxBytes() > 0 && summary.isBuilt() ? rule : null;
+    return rule != null && rule.maxBytes() > 0 && hasIndexedRecords(summary);
   }
 
   private void addTrim(
@@ -124,23 +141,12 @@ final class SizeMeter {
     }
   }
 
-  private Map<String, RuleSize> sumByRule(IndexTable.Summaries current) {
-    Map<String, RuleSize> sizes = new LinkedHashMap<>();
-    for (RangeSummary summary : current.getAll()) {
-      RetentionRule rule = findSizeRule(summary);
-      if (rule != null && summary.addedBytes > 0) {
-        RuleSize sum = sizes.getOrDefault(rule.prefix(), new RuleSize(new SizeHistogram(), 0));
-        sum.histogram().addAll(summary.sizes);
-        sizes.put(
-            rule.prefix(), new RuleSize(sum.histogram(), sum.addedBytes() + summary.addedBytes));
-      }
-    }
-    for (RuleSize size : sizes.values()) {
-      size.histogram()
-          .mergeBuckets(
-              Math.clamp(
-                  TOTAL_RESOLUTION / sizes.size(), MIN_RESOLUTION, SizeHistogram.RESOLUTION));
-    }
-    return sizes;
+  private RangeSize encodeSize(RangeSummary summary, int resolution) {
+    summary.sizes.limitBuckets(resolution);
+    return new RangeSize(
+        requireNonNull(rules.get(summary.range)),
+        summary.sizes.encode(),
+        summary.sizes.getTotalBytes(),
+        summary.addedBytes);
   }
 }

@@ -175,9 +175,31 @@ class RetentionIndexTest {
 
     writeCheckpoint();
 
-    assertThat(new SizeMeter(policy).measureSizes(table, unstored).sizes().values())
+    assertThat(new SizeMeter(policy).measureSizes(table, unstored).sizes().selectSizes(listPrefixes(policy)).values())
         .extracting(size -> size.histogram().getTotalBytes())
         .containsExactly(2L * RECORD_BYTES);
+  }
+
+  @Test
+  void histogramsOfManyRulesShareOneResolution() {
+    RetentionPolicy policy =
+        RetentionPolicy.ofRules(
+            IntStream.range(1000, 2000)
+                .mapToObj(tenant -> new RetentionRule(tenant + "/", 0, 1 << 30, 0))
+                .toList());
+    while (!advanceBuild(policy)) {
+      assertThat(streams).isEmpty();
+    }
+    for (int i = 0; i < 200; i++) {
+      policy.rules().forEach(rule -> appendRecord(rule.prefix()));
+    }
+    writeCheckpoint();
+
+    // A bucket takes 3 bytes here, and 16 on the heap.
+    for (RangeSummary summary : table.readSummaries().getAll()) {
+      assertThat(summary.encode().length).isLessThan(300);
+    }
+    assertSizes(new SizeMeter(policy), policy);
   }
 
   @Test
@@ -350,6 +372,10 @@ class RetentionIndexTest {
     return IndexBuildStep.advanceIndex(store, PARTITION_ID, NameRange.listRanges(policy).keySet());
   }
 
+  private static List<String> listPrefixes(RetentionPolicy policy) {
+    return policy.rules().stream().map(RetentionRule::prefix).toList();
+  }
+
   private void assertSizes(SizeMeter meter, RetentionPolicy policy) {
     Map<String, Long> expectedBytes = new TreeMap<>();
     streams.forEach(
@@ -364,6 +390,7 @@ class RetentionIndexTest {
     meter
         .measureSizes(table, index.listUnstoredTrims())
         .sizes()
+        .selectSizes(listPrefixes(policy))
         .forEach((prefix, size) -> measuredBytes.put(prefix, size.histogram().getTotalBytes()));
     measuredBytes.values().removeIf(byteCount -> byteCount == 0);
     assertThat(measuredBytes).isEqualTo(expectedBytes);

@@ -101,7 +101,7 @@ class SizeLimitTest {
         0,
         partitionId,
         epoch,
-        0,
+        new long[0],
         Map.of("", new RuleSize(histogram, histogram.getTotalBytes())),
         List.of());
   }
