@@ -30,7 +30,7 @@ final class FollowTable {
 
   final ClientContext context;
   final DeliveryBudget budget;
-  private final GatewayConnection gateway;
+  final GatewayConnection gateway;
   private final StallMonitor stallMonitor;
   private final FollowRefusals refusals;
 

@@ -143,6 +143,10 @@ final class GatewayConnection {
     return isReady;
   }
 
+  boolean isReading() {
+    return isReading;
+  }
+
   boolean isWritable() {
     return isReady && getTransport().isWritable();
   }

@@ -222,7 +222,8 @@ final class SnapshotReader implements Runnable {
     void schedule() {
       SnapshotReader active = reader;
       if (active != null) {
-        active.hasProgressed = false;
+        // A period that starts or ends while the client is not reading is no wait for the cluster.
+        active.hasProgressed = !active.table.gateway.isReading();
         active.table.context.loop.schedule(timeoutNanos, this::checkProgress);
       }
     }
@@ -230,7 +231,11 @@ final class SnapshotReader implements Runnable {
     private void checkProgress() {
       SnapshotReader active = reader;
       Range range = active == null ? null : active.current;
-      if (active != null && range != null && !active.hasProgressed && active.wakeCount.get() == 0) {
+      if (active != null
+          && range != null
+          && !active.hasProgressed
+          && active.table.gateway.isReading()
+          && active.wakeCount.get() == 0) {
         range.abort(
             TandemException.ofFailure(
                 ErrorCode.TIMEOUT,

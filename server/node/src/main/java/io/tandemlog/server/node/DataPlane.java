@@ -84,7 +84,12 @@ public final class DataPlane implements PartitionMetrics {
   /** Starts to drive retention whenever this node leads the controller. Called on loop 0. */
   public void startRetentionCoordinator(PolicyStore policies) {
     LoopContext context = requireNonNull(partitions).context;
-    new RetentionCoordinator(context, policies, settings.maintenanceInterval().toNanos(), settings.clientBufferBytes() / 2).start();
+    new RetentionCoordinator(
+            context,
+            policies,
+            settings.maintenanceInterval().toNanos(),
+            settings.clientBufferBytes() / 2)
+        .start();
   }
 
   /** Makes one attempt to replace a damaged record, if its partition has a replica here. */

@@ -5,6 +5,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -79,6 +80,27 @@ class RequestIsolationTest {
 
     failingNode.start();
     assertThat(scenario.cluster.waitFor(result)).hasSize(10_000);
+  }
+
+  @Test
+  void readDoesNotTimeOutWhileItsClientIsNotReading() {
+    for (int i = 0; i < 100; i++) {
+      scenario.commit(client, appendToAll("x".repeat(100_000), healthyStream));
+    }
+    var result =
+        client.read(
+            List.of(healthyStream),
+            Position.earliest(),
+            Long.MAX_VALUE,
+            record -> {
+              if (record.getOffset() == 0) {
+                client.setReading(false);
+              }
+            });
+    scenario.runFor(100 * SECOND);
+    assertThat(result).isNotDone();
+    client.setReading(true);
+    assertThat(scenario.cluster.waitFor(result).recordCount()).isEqualTo(100);
   }
 
   private String createStreamInDoubt() {

@@ -65,7 +65,8 @@ public final class RetentionCoordinator {
       Map<Integer, Report> reports,
       Consumer<Map<Integer, Report>> onFinished) {}
 
-  public RetentionCoordinator(LoopContext context, PolicyStore store, long minIntervalNanos, long histogramBudgetBytes) {
+  public RetentionCoordinator(
+      LoopContext context, PolicyStore store, long minIntervalNanos, long histogramBudgetBytes) {
     this.histogramBudgetBytes = histogramBudgetBytes;
     this.context = context;
     this.store = store;
@@ -185,7 +186,8 @@ public final class RetentionCoordinator {
                 UnaryOperator.identity(),
                 secondReports -> {
                   for (RetentionRule rule : exceededRules) {
-                    sizeCutoffs.put(rule.prefix(), findSizeCutoff(rule, firstReports, secondReports));
+                    sizeCutoffs.put(
+                        rule.prefix(), findSizeCutoff(rule, firstReports, secondReports));
                   }
                   secondReports.replaceAll((_, report) -> report.toCompact());
                   sendPermits(policy, secondReports);
@@ -211,8 +213,7 @@ public final class RetentionCoordinator {
     return selected;
   }
 
-  private void sendPermits(
-      RetentionPolicy policy, Map<Integer, Report> reports) {
+  private void sendPermits(RetentionPolicy policy, Map<Integer, Report> reports) {
     Map<String, Long> cutoffs = new LinkedHashMap<>(sizeCutoffs);
     store.readPolicy(
         current -> {
@@ -244,8 +245,7 @@ public final class RetentionCoordinator {
       int leaderId = context.cluster().getLeader(partitionId);
       if (leaderId != ClusterView.NO_NODE) {
         RetentionMessages.Poll poll =
-            new RetentionMessages.Poll(
-                pollId, policy.version(), prefixes);
+            new RetentionMessages.Poll(pollId, policy.version(), prefixes);
         context.messenger().send(leaderId, partitionId, RetentionMessages.Poll.TYPE, poll);
         leaderCount++;
       }
@@ -254,7 +254,8 @@ public final class RetentionCoordinator {
     pendingPoll =
         leaderCount == 0
             ? null
-            : new PendingPoll(pollId, deadlineNanos, leaderCount, reducer, new TreeMap<>(), onFinished);
+            : new PendingPoll(
+                pollId, deadlineNanos, leaderCount, reducer, new TreeMap<>(), onFinished);
   }
 
   private void onReport(Report received) {

@@ -56,8 +56,7 @@ final class SizeMeter {
     List<BuiltRange> storedRanges = listBuiltRanges(summaries);
     List<RangeSummary> measured = summaries.getAll().stream().filter(this::isMeasured).toList();
     // A cutoff may have been subtracted from a revision that a running checkpoint had stored.
-    if (!storedRanges.equals(builtRanges)
-        || checkpointCount != unstored.listedCheckpointCount) {
+    if (!storedRanges.equals(builtRanges) || checkpointCount != unstored.listedCheckpointCount) {
       checkpointCount = unstored.listedCheckpointCount;
       builtRanges = storedRanges;
       subtractedOffsets.clear();

@@ -175,7 +175,12 @@ class RetentionIndexTest {
 
     writeCheckpoint();
 
-    assertThat(new SizeMeter(policy).measureSizes(table, unstored).sizes().selectSizes(listPrefixes(policy)).values())
+    assertThat(
+            new SizeMeter(policy)
+                .measureSizes(table, unstored)
+                .sizes()
+                .selectSizes(listPrefixes(policy))
+                .values())
         .extracting(size -> size.histogram().getTotalBytes())
         .containsExactly(2L * RECORD_BYTES);
   }
