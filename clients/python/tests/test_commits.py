@@ -5,7 +5,7 @@ import time
 
 from assertions import assert_error
 from fake_gateway import encode_error, wait_until
-from tandemlog import ErrorCode, Transaction, TransactionSeries
+from tandemlog import ErrorCode, Transaction, TransactionSeries, _retries
 from tandemlog._commits import ABORTED, DUPLICATE, EXPIRED, KEY_MISMATCH, REFUSED, RESEND
 
 
@@ -220,6 +220,23 @@ async def test_stays_within_the_commit_window_and_the_submission_buffer(cluster,
     first.answer_offset()
     await writable
     assert describe_commits(await cluster.take_commits(1)) == [("z", 3, 2)]
+
+
+async def test_leaves_half_of_the_buffer_to_available_partitions(
+    cluster, create_client, monkeypatch
+):
+    monkeypatch.setattr(_retries, "_OUTAGE_SECONDS", 0.0)
+    client = await create_client(submission_buffer_bytes=5000)
+    refusal = encode_error(ErrorCode.UNAVAILABLE, 3)
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, refusal)
+    futures = commit_texts(client, "0123456789")
+    await assert_error(client.commit(create_transaction("x", "b")), ErrorCode.OVERLOADED)
+
+    await wait_until(lambda: all(future.done() for future in futures[4:]), timeout=10)
+    for future in futures[4:]:
+        await assert_error(future, ErrorCode.UNAVAILABLE)
+    cluster.on_commit = lambda commit: commit.answer_offset()
+    await asyncio.gather(client.commit(create_transaction("x", "b")), *futures[:4])
 
 
 async def test_distinguishes_sent_from_unsent_transactions_on_close(cluster, client):

@@ -45,6 +45,7 @@ class PendingCommit:
         "is_cancelled",
         "is_retransmitted",
         "next",
+        "ordinal",
         "outcome",
         "owner",
         "pending_millis",
@@ -59,6 +60,8 @@ class PendingCommit:
         self.owner = owner
         self.content = content
         self.chain = chain
+        # Its index in the order of this client's submissions.
+        self.ordinal = 0
         self.state = UNSENT
         self.sequence = 0
         self.submit_micros = 0

@@ -5,7 +5,7 @@ import math
 from collections import deque
 
 from . import _wire as wire
-from ._chain import IN_FLIGHT, PendingCommit, SenderChain, Waiter
+from ._chain import IN_FLIGHT, UNSENT, PendingCommit, SenderChain, Waiter
 from ._commit_future import CommitFuture
 from ._connection import GatewayConnection
 from ._limits import COMMIT_OVERHEAD_BYTES
@@ -13,7 +13,7 @@ from ._retries import RetryScheduler
 from ._sequences import SequenceTable
 from ._wire import MalformedFrameError, Reader
 from .errors import ErrorCode, TandemError, copy_error, create_timeout_message
-from .transaction import Transaction
+from .transaction import EncodedTransaction, Transaction
 from .values import CommitResult
 
 COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED = range(7)
@@ -34,11 +34,14 @@ class CommitPipeline:
         self._gateway = gateway
         self._loop = gateway.loop
         self._sequences = SequenceTable(gateway)
-        self._retries = RetryScheduler(self._queue_to_send)
+        self._retries = RetryScheduler(self._queue_to_send, self._limit_outage_share)
         self._chains: dict[object, SenderChain] = {}
         self._send_queue: deque[SenderChain] = deque()
         self._buffer_limit_bytes = buffer_limit_bytes
         self._buffer_bytes = 0
+        self._submission_count = 0
+        # Whether a commit has been answered during an outage, or has found the buffer full.
+        self._has_other_demand = False
         self._charged_bytes = 0
         self._scan_time = math.inf
         self._close_reason: TandemError | None = None
@@ -82,11 +85,12 @@ class CommitPipeline:
         if self._close_reason:
             raise copy_error(self._close_reason, is_outcome_known=not content.is_keyed)
         if not self.writable.is_set():
+            self._has_other_demand = True
             if content.series:
                 content.series._is_stopped = True
             message = f"submission_buffer_bytes ({self._buffer_limit_bytes}) are in use"
             raise TandemError(ErrorCode.OVERLOADED, message, is_outcome_known=not content.is_keyed)
-        self._buffer_bytes += len(content.body) + COMMIT_OVERHEAD_BYTES
+        self._buffer_bytes += _get_buffer_bytes(content)
         if self._buffer_bytes >= self._buffer_limit_bytes:
             self.writable.clear()
         key = content.sender if content.is_ordered else object()
@@ -96,6 +100,8 @@ class CommitPipeline:
         commit = transaction._pending = PendingCommit(self, content, chain)
         if earlier and not (error and error.is_outcome_known):
             commit.first_call_time = earlier.first_call_time
+        commit.ordinal = self._submission_count
+        self._submission_count += 1
         chain.append_commit(commit)
         self._queue_to_send(chain)
         return commit
@@ -238,6 +244,7 @@ class CommitPipeline:
     ) -> None:
         commit.chain.window += 1
         self._retries.on_progress(commit.chain)
+        self._has_other_demand = self._retries.has_outage()
         self._finish_commit(commit, outcome)
 
     def _finish_commit(self, commit: PendingCommit, outcome: CommitResult | TandemError) -> None:
@@ -247,7 +254,7 @@ class CommitPipeline:
         commit.chain.remove_commit(commit)
         if commit.chain.head is None:
             del self._chains[commit.chain.key]
-        self._buffer_bytes -= len(commit.content.body) + COMMIT_OVERHEAD_BYTES
+        self._buffer_bytes -= _get_buffer_bytes(commit.content)
         if self._buffer_bytes < self._buffer_limit_bytes:
             self.writable.set()
         _notify_waiters(commit.waiters, outcome)
@@ -295,6 +302,28 @@ class CommitPipeline:
         if commit.is_retransmitted:
             self._gateway.statistics.resends += 1
 
+    def _limit_outage_share(self) -> None:
+        """Fails the newest unsent transactions that wait for an outage, above half the buffer.
+
+        While no other transaction needs the buffer, they may fill it and slow their producer down.
+        """
+        if not self._has_other_demand:
+            return
+        self._has_other_demand = False
+        commits = [commit for chain in self._retries.list_outage_chains() for commit in chain]
+        excess_bytes = sum(_get_buffer_bytes(commit.content) for commit in commits)
+        excess_bytes -= self._buffer_limit_bytes // 2
+        unsent = [commit for commit in commits if commit.state == UNSENT]
+        unsent.sort(key=lambda commit: commit.ordinal)
+        while excess_bytes > 0 and len(unsent) > 1:
+            commit = unsent.pop()
+            excess_bytes -= _get_buffer_bytes(commit.content)
+            message = "half of the submission buffer waits for unavailable partitions"
+            if commit.chain.last_error:
+                message += f"; the last error was: {commit.chain.last_error}"
+            error = TandemError(ErrorCode.UNAVAILABLE, message)
+            self._finish_commit(commit, commit.create_abandon_error(error))
+
     def _list_commits(self) -> list[PendingCommit]:
         return [commit for chain in self._chains.values() for commit in chain]
 
@@ -332,6 +361,10 @@ class CommitPipeline:
             message += "; it may still take effect"
             error = TandemError(ErrorCode.TIMEOUT, message, is_outcome_known=False)
         _notify_waiters(expired, error)
+
+
+def _get_buffer_bytes(content: EncodedTransaction) -> int:
+    return len(content.body) + COMMIT_OVERHEAD_BYTES
 
 
 def _notify_waiters(waiters: list[Waiter], outcome: CommitResult | TandemError) -> None:

@@ -15,6 +15,8 @@ _Cause: TypeAlias = tuple[ErrorCode, int]
 
 _PROBE_BACKOFF_LEVEL = 5
 _MAX_UNPACED_RESENDS = 10
+# No failover takes this long.
+_OUTAGE_SECONDS = 5.0
 _RELEASES_PER_SUCCESS = 4
 _RELEASES_PER_SUCCESS_UNDER_OVERLOAD = 2
 _REPEATED_RESEND: _Cause = (ErrorCode.UNKNOWN, 0)
@@ -27,10 +29,16 @@ class RetryScheduler:
     more. Retry traffic is thus small while the cause lasts, and no other cause waits behind it.
     """
 
-    def __init__(self, on_ready: Callable[[SenderChain], None]) -> None:
+    def __init__(
+        self, on_ready: Callable[[SenderChain], None], on_outage: Callable[[], None]
+    ) -> None:
+        """`on_outage` runs at intervals while `list_outage_chains` can have a chain."""
+        self._on_outage = on_outage
         self._loop = asyncio.get_running_loop()
         self._on_ready = on_ready
         self._queues: dict[_Cause, deque[SenderChain]] = {}
+        # When each queue for an unavailable partition was created, oldest first.
+        self._outage_start_times: dict[_Cause, float] = {}
 
     def suspend_chain(self, chain: SenderChain, error: TandemError | None) -> None:
         """Suspends `chain` after `error`, which is None for a RESEND."""
@@ -46,6 +54,8 @@ class RetryScheduler:
             return
         if cause not in self._queues:
             self._queues[cause] = deque()
+            if cause[0] == ErrorCode.UNAVAILABLE and cause[1] >= 0:
+                self._outage_start_times[cause] = self._loop.time()
             self._schedule_probes(cause, min(chain.failure_count, _PROBE_BACKOFF_LEVEL))
         self._queues[cause].append(chain)
 
@@ -54,6 +64,19 @@ class RetryScheduler:
         chain.failure_count = 0
         chain.last_error = None
         self._finish_probe(chain, None)
+
+    def list_outage_chains(self) -> list[SenderChain]:
+        """Returns the chains that wait for partitions that are unavailable beyond a failover."""
+        causes = filter(self._is_outage, self._outage_start_times)
+        return [chain for cause in causes for chain in self._queues[cause]]
+
+    def has_outage(self) -> bool:
+        """Returns whether a partition is unavailable for longer than its last answers take."""
+        start_time = next(iter(self._outage_start_times.values()), None)
+        return start_time is not None and self._loop.time() - start_time >= _OUTAGE_SECONDS / 5
+
+    def _is_outage(self, cause: _Cause) -> bool:
+        return self._loop.time() - self._outage_start_times.get(cause, math.inf) >= _OUTAGE_SECONDS
 
     def _finish_probe(self, chain: SenderChain, new_cause: _Cause | None) -> None:
         cause, chain.probed_cause = chain.probed_cause, None
@@ -67,10 +90,13 @@ class RetryScheduler:
 
     def _send_probes(self, cause: _Cause) -> None:
         if waiting_count := len(self._queues[cause]):
+            if self._is_outage(cause) and cause == next(iter(self._outage_start_times)):
+                self._on_outage()
             self._release_chains(cause, 1 + math.isqrt(waiting_count) // 8)
             self._schedule_probes(cause, _PROBE_BACKOFF_LEVEL)
         else:
             del self._queues[cause]
+            self._outage_start_times.pop(cause, None)
 
     def _release_chains(self, cause: _Cause, chain_count: int) -> None:
         queue = self._queues.get(cause)

@@ -54,6 +54,7 @@ final class CommitPipeline {
   private long submissionCount;
   private long windowBytes;
   private long chargedBytes;
+  private boolean hasAnswerInOutage;
   private boolean isSendDeferred;
   private boolean isScanScheduled;
   private long scanNanos;
@@ -69,7 +70,7 @@ final class CommitPipeline {
     this.gateway = gateway;
     this.buffer = buffer;
     this.sequences = new SequenceTable(loop, gateway);
-    this.retries = new RetryScheduler(context, this::queueToSend);
+    this.retries = new RetryScheduler(context, this::queueToSend, this::limitOutageShare);
   }
 
   void submit(PendingCommit commit, Waiter waiter) {
@@ -268,6 +269,7 @@ final class CommitPipeline {
     chain.growWindow();
     chain.progressNanos = loop.getNanos();
     retries.onProgress(chain);
+    hasAnswerInOutage = retries.hasOutage();
     finishCommit(commit, error);
   }
 
@@ -389,6 +391,38 @@ final class CommitPipeline {
     chargedBytes += commit.chargedBytes;
     if (commit.isRetransmitted) {
       context.statistics.increment(Counter.RESENDS);
+    }
+  }
+
+  /**
+   * Fails the newest unsent transactions that wait for an outage, if they exceed their share. While
+   * no other transaction needs the buffer, they may fill it and so slow their producer down.
+   */
+  private void limitOutageShare() {
+    if (!buffer.takeRefusal() && !hasAnswerInOutage) {
+      return;
+    }
+    hasAnswerInOutage = false;
+    long excessBytes = -buffer.getOutageShareBytes();
+    List<PendingCommit> unsent = new ArrayList<>();
+    for (SenderChain chain : retries.listOutageChains()) {
+      for (PendingCommit commit = chain.getHead(); commit != null; commit = commit.next) {
+        excessBytes += commit.content.getBufferBytes();
+        if (commit.state == State.UNSENT) {
+          unsent.add(commit);
+        }
+      }
+    }
+    unsent.sort(Comparator.comparingLong(commit -> commit.ordinal));
+    while (excessBytes > 0 && unsent.size() > 1) {
+      PendingCommit commit = unsent.remove(unsent.size() - 1);
+      excessBytes -= commit.content.getBufferBytes();
+      ErrorDetail cause = requireNonNull(commit.chain).lastError;
+      String message =
+          "half of the submission buffer waits for unavailable partitions"
+              + (cause == null ? "" : "; the last error was: " + cause.message());
+      finishCommit(
+          commit, commit.createAbandonError(ErrorDetail.of(ErrorCode.UNAVAILABLE, message)));
     }
   }
 

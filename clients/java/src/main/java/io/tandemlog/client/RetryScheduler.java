@@ -6,7 +6,10 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,10 @@ final class RetryScheduler {
   private static final int MAX_UNPACED_RESENDS = 10;
   private static final int RELEASES_PER_SUCCESS = 4;
   private static final int RELEASES_PER_SUCCESS_UNDER_OVERLOAD = 2;
+
+  /** No failover takes this long. */
+  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final Cause REPEATED_RESEND = new Cause(ErrorCode.UNKNOWN, 0);
 
   /** An error code, and the partition that the error names in its actual value. */
@@ -30,9 +37,15 @@ final class RetryScheduler {
 
   private final ClientContext context;
   private final Consumer<SenderChain> onReady;
+  private final Runnable onOutage;
   private final Map<Cause, ArrayDeque<SenderChain>> queues = new HashMap<>();
 
-  RetryScheduler(ClientContext context, Consumer<SenderChain> onReady) {
+  /** When each queue for an unavailable partition was created, oldest first. */
+  private final Map<Cause, Long> outageStartNanos = new LinkedHashMap<>();
+
+  /** {@code onOutage} runs at intervals while {@link #listOutageChains} can have a chain. */
+  RetryScheduler(ClientContext context, Consumer<SenderChain> onReady, Runnable onOutage) {
+    this.onOutage = onOutage;
     this.context = context;
     this.onReady = onReady;
   }
@@ -54,6 +67,9 @@ final class RetryScheduler {
     if (queue == null) {
       queue = new ArrayDeque<>();
       queues.put(cause, queue);
+      if (cause.code() == ErrorCode.UNAVAILABLE && cause.partition() >= 0) {
+        outageStartNanos.put(cause, context.loop.getNanos());
+      }
       scheduleProbes(cause, Math.min(chain.failureCount, PROBE_BACKOFF_LEVEL));
     }
     queue.add(chain);
@@ -69,6 +85,26 @@ final class RetryScheduler {
   /** Resumes every chain that waits for a leader of the partition, which the gateway now has. */
   void onPartitionAvailable(long partition) {
     release(new Cause(ErrorCode.UNAVAILABLE, partition), Integer.MAX_VALUE);
+  }
+
+  /** Returns the chains that wait for partitions that have been unavailable beyond a failover. */
+  List<SenderChain> listOutageChains() {
+    return outageStartNanos.keySet().stream()
+        .filter(this::isOutage)
+        .flatMap(cause -> requireNonNull(queues.get(cause)).stream())
+        .toList();
+  }
+
+  /** Returns whether a partition has been unavailable for longer than its last answers take. */
+  boolean hasOutage() {
+    return !outageStartNanos.isEmpty()
+        && context.loop.getNanos() - outageStartNanos.values().iterator().next()
+            >= OUTAGE_NANOS / 5;
+  }
+
+  private boolean isOutage(Cause cause) {
+    Long startNanos = outageStartNanos.get(cause);
+    return startNanos != null && context.loop.getNanos() - startNanos >= OUTAGE_NANOS;
   }
 
   private static @Nullable Cause getSharedCause(SenderChain chain, @Nullable ErrorDetail error) {
@@ -98,7 +134,11 @@ final class RetryScheduler {
     int waitingCount = requireNonNull(queues.get(cause)).size();
     if (waitingCount == 0) {
       queues.remove(cause);
+      outageStartNanos.remove(cause);
     } else {
+      if (isOutage(cause) && cause.equals(outageStartNanos.keySet().iterator().next())) {
+        onOutage.run();
+      }
       release(cause, 1 + (int) Math.sqrt(waitingCount) / 8);
       scheduleProbes(cause, PROBE_BACKOFF_LEVEL);
     }

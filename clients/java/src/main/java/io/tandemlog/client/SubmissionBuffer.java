@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,18 @@ final class SubmissionBuffer {
   private final ClientContext context;
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicBoolean hasRefusal = new AtomicBoolean();
   private final AtomicReference<@Nullable CompletableFuture<Void>> writable =
       new AtomicReference<>();
 
   SubmissionBuffer(ClientContext context, long limitBytes) {
     this.context = context;
     this.limitBytes = limitBytes;
+  }
+
+  /** Returns the part for the transactions that wait for unavailable partitions. */
+  long getOutageShareBytes() {
+    return limitBytes / 2;
   }
 
   boolean isWritable() {
@@ -66,7 +73,13 @@ final class SubmissionBuffer {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Returns whether a commit has failed for lack of space since the last call. */
+  boolean takeRefusal() {
+    return hasRefusal.getAndSet(false);
+  }
+
   ErrorDetail createFullError() {
+    hasRefusal.set(true);
     return ErrorDetail.of(
         ErrorCode.OVERLOADED,
         "the client's submission buffer is full (submissionBufferBytes is " + limitBytes + ")");

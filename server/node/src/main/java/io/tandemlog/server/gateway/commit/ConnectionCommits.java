@@ -165,7 +165,7 @@ public final class ConnectionCommits {
         output.endFrame();
         return;
       }
-      if (status != CommitStatus.EXPIRED) {
+      if (status != CommitStatus.EXPIRED && status != CommitStatus.RESEND) {
         upstream.observeTimestamp(body.getLong(body.readerIndex() + 1));
       }
       if (status == CommitStatus.COMMITTED) {

@@ -148,7 +148,7 @@ public final class CommitProtocol {
         ErrorDetail.read(input);
         input.skipBytes(Long.BYTES);
       }
-      case CommitStatus.EXPIRED -> {}
+      case CommitStatus.EXPIRED, CommitStatus.RESEND -> {}
       default -> throw new MalformedMessageException("unknown commit status " + status);
     }
   }

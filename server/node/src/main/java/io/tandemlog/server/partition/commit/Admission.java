@@ -335,6 +335,16 @@ final class Admission {
     if (keyRefusal != null) {
       return keyRefusal;
     }
+    int blockingPartition = overlay.findBlockingPartition(attempt);
+    if (blockingPartition >= 0) {
+      // Queued here, it would take the budgets of its client and its gateway for the whole outage.
+      overlay.countEvent("commit.refused_behind_outage");
+      String message =
+          "a stream of the transaction waits for partition %d, which has no reachable leader"
+              .formatted(blockingPartition);
+      return new AbortReason.Refusal(
+          new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", blockingPartition));
+    }
     ErrorDetail error = conditions.checkWrites(attempt.writes, overlay.getNanos());
     return error != null ? new AbortReason.Refusal(error) : attempt.votes.getAbortReason();
   }

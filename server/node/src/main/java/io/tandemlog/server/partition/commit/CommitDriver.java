@@ -268,6 +268,9 @@ public final class CommitDriver {
       // Every peer of a commit has logged its PREPARE, so this query for offsets fences nothing.
       attempt.needsQuery |= attempt.isDecided();
       driver.advanceAttempt(attempt);
+      if (overlay.findBlockingPartition(attempt) >= 0) {
+        messages.sendResend(gatewayNodeId, gatewayLoopIndex, attempt, prepare.contentDigest);
+      }
     }
   }
 

@@ -179,6 +179,12 @@ final class CommitMessages {
     messenger.end();
   }
 
+  /** Frees the gateway's budget and the client's window from a transaction that has to wait. */
+  void sendResend(int nodeId, int loopIndex, TransactionId id, int contentDigest) {
+    beginResult(nodeId, loopIndex, id, contentDigest).writeByte(CommitStatus.RESEND);
+    messenger.end();
+  }
+
   private void writeAbort(ByteBuf output, AbortReason reason) {
     reason.write(output);
     if (reason instanceof AbortReason.Refusal) {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
@@ -139,6 +140,30 @@ final class Overlay {
   /** Returns whether the attempt has a committed PREPARE, and so may vote and query. */
   boolean isPrepareCommitted(Attempt attempt) {
     return attempt.stage == Attempt.Stage.PREPARED && entries.isApplied(attempt.prepareEntry);
+  }
+
+  /**
+   * Returns a partition without a leader for which one of the attempt's streams has waited longer
+   * than a failover takes, or -1.
+   */
+  int findBlockingPartition(Attempt attempt) {
+    for (PendingWrite write : attempt.writes) {
+      PendingWrite first = write.stream.getFirstPending();
+      if (write.offset == PendingWrite.UNPUBLISHED
+          && first != null
+          && first.transaction instanceof Attempt blocker
+          && !blocker.isDecided()
+          && getNanos() - blocker.startNanos >= Timeouts.RECOVERY_NANOS) {
+        for (int i = 0; i < blocker.votes.getCount(); i++) {
+          int peer = blocker.votes.getPartition(i);
+          if (!blocker.votes.hasAnyFlag(i, PeerVotes.VOTED)
+              && context.cluster().getLeader(peer) == ClusterView.NO_NODE) {
+            return peer;
+          }
+        }
+      }
+    }
+    return -1;
   }
 
   boolean isClosed() {

@@ -1,0 +1,93 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** One client commits to healthy streams, and to streams that the participant's outage blocks. */
+class PartitionOutageTest extends TwoPartitionFixture {
+  private static final String DATA = ".".repeat(10_000);
+
+  private final List<CompletableFuture<CommitResult>> blocked = new ArrayList<>();
+
+  @Test
+  void transactionsForTheUnavailablePartitionLeaveHalfOfTheSubmissionBuffer() {
+    TandemClient shared = connectWithBuffer(2 << 20);
+    participant.kill();
+    for (int index = 0; index < 400; index++) {
+      submitBlocked(shared, appendToAll(DATA, receiver));
+      scenario.commit(shared, appendToAll(DATA, thirdStream));
+      scenario.runFor(50 * MILLISECOND);
+    }
+
+    participant.start();
+    assertThat(scenario.awaitError(blocked.get(200)).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    blocked.subList(0, 90).forEach(cluster::waitFor);
+  }
+
+  @Test
+  void producerThatOnlyWaitsForTheOutageGetsNoError() {
+    TandemClient producer = connectWithBuffer(1 << 20);
+    participant.kill();
+    while (producer.isWritable()) {
+      submitBlocked(producer, appendToAll(DATA, receiver));
+    }
+    scenario.runFor(15 * SECOND);
+
+    participant.start();
+    blocked.forEach(cluster::waitFor);
+  }
+
+  @Test
+  void transactionsBehindOneInDoubtLeaveTheWindowToHealthyStreams() {
+    scenario.holdMessages(participant, coordinator);
+    blocked.add(startCommit(otherClient, appendToAll("in doubt", sender, receiver)));
+    for (int index = 0; index < 200; index++) {
+      submitBlocked(client, appendToAll(DATA, thirdStream + index, sender).ordered(false));
+    }
+    scenario.runFor(Scenario.STEP_NANOS);
+    participant.kill();
+    scenario.runFor(4 * SECOND);
+
+    for (int index = 0; index < 100; index++) {
+      submitBlocked(client, appendToAll(DATA, sender).ordered(false));
+      var healthy = client.commit(appendToAll(DATA, thirdStream).build());
+      scenario.runFor(Scenario.STEP_NANOS);
+      assertThat(healthy).as("commit %d", index).isCompleted();
+    }
+
+    scenario.network.heal();
+    participant.start();
+    blocked.forEach(cluster::waitFor);
+    assertThat(scenario.readTexts(sender)).hasSameSizeAs(blocked);
+  }
+
+  private void submitBlocked(TandemClient submitter, Transaction.Builder builder) {
+    blocked.add(submitter.commit(builder.build(), Duration.ofMinutes(2)));
+  }
+
+  private TandemClient connectWithBuffer(int bufferBytes) {
+    TandemClient added =
+        cluster
+            .addClient(
+                builder ->
+                    builder
+                        .servers(gateway.getAddress())
+                        .pinGateway(true)
+                        .submissionBufferBytes(bufferBytes))
+            .client();
+    cluster.waitFor(added.whenConnected());
+    return added;
+  }
+}
