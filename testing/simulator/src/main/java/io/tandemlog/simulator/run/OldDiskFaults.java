@@ -60,7 +60,8 @@ final class OldDiskFaults {
     List<SimulatedNode> others = shuffleOtherNodes(original);
     SimulatedNode copy = cluster.addNode();
     copy.setZone(original.getZone());
-    copy.revertToSnapshot(original.takeSnapshot());
+    boolean wasMember = original.readNodeId() != 0;
+ copy.revertToSnapshot(original.takeSnapshot());
     for (int round = 0; round < 2; round++) {
       Collections.shuffle(others, random);
       List<SimulatedNode> side =
@@ -72,8 +73,7 @@ final class OldDiskFaults {
       runUpToSeconds(10);
     }
     cluster.retireNode(copy);
-    if (random.nextBoolean()) {
-      // The copy's disk survives instead. It moves, because other nodes join at the original's
+    if (random.nextBoolean() && wasMember) { // The copy's disk survives instead. It moves, because other nodes join at the original's
       // address.
       original.powerOff();
       original.getDisk().getStorage().restore(copy.getDisk().getStorage());

@@ -56,7 +56,8 @@ public final class RecordingClient {
 
   final TandemClient client;
   final List<OpenFollow> follows = new ArrayList<>();
-  private final SimulatedProcess process;
+  private boolean isClosed;
+ private final SimulatedProcess process;
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final History history;
@@ -186,8 +187,7 @@ public final class RecordingClient {
   void end(boolean isClosing) {
     trace(() -> isClosing ? "closes" : "crashes");
     follows.forEach(follow -> follow.log.markClosed());
-    if (isClosing) {
-      client.close();
+    if (isClosing) { isClosed = true; client.close();
     } else if (scheduler.getRandom().nextBoolean()) {
       process.crash();
     } else {
@@ -405,7 +405,9 @@ public final class RecordingClient {
         onInterrupted.run();
       } else if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
         failRun(new IllegalStateException("unexpected end of " + log + ": " + error, error));
-      }
+} else if (isClosed) {
+ // A handler has opened this follow while its client was being closed.
+ log.markClosed(); }
     }
   }
 }
