@@ -7,3 +7,5 @@ An independent tester (a model) ran 100,000 seeds at 8fe76806, and traced seven 
 | A follow that a handler opened on a closing client counted as open | It counts as closed at its `CLIENT_CLOSED`. | A follow that gets that error from a client which nobody closed |
 | The clone of a node that had not joined yet replaced the original's disk | The clone survives only if the original was a member. | Any refusal of a member's clone |
 | `recover` may also restart a group of three, but only groups of two could change their history | A group without a leader may too, if a lost node is among its voters. | `HISTORY_CHANGED` in a group that had a leader, or none of the lost nodes |
+
+Seeds 202309 and 202338 later showed a fourth. The check of `HISTORY_CHANGED` took a keyed transaction with one stream for a transaction of one partition, although its sender's partition takes part.

@@ -47,11 +47,15 @@ final class RecoveryOperator {
       }
     }
     if (!lostNodeIds.isEmpty()) {
- // The command also restarts a larger group that can elect no leader without those nodes.
- new ReplicaStatuses(cluster).listLeaderlessGroups().stream()
-   .filter(group -> group.getConfiguration().getElectorate().stream().anyMatch(lostNodeIds::contains))
-   .forEach(group -> cluster.allowHistoryChange(group.getGroupId()));
- isCommandRunning = true;
+      // The command also restarts a larger group that can elect no leader without those nodes.
+      new ReplicaStatuses(cluster)
+          .listLeaderlessGroups().stream()
+              .filter(
+                  group ->
+                      group.getConfiguration().getElectorate().stream()
+                          .anyMatch(lostNodeIds::contains))
+              .forEach(group -> cluster.allowHistoryChange(group.getGroupId()));
+      isCommandRunning = true;
       administrator.execute(
           "recover",
           Administrator.formatRecoveryArguments(lostNodeIds),

@@ -57,7 +57,7 @@ public final class RecordingClient {
   final TandemClient client;
   final List<OpenFollow> follows = new ArrayList<>();
   private boolean isClosed;
- private final SimulatedProcess process;
+  private final SimulatedProcess process;
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final History history;
@@ -187,7 +187,9 @@ public final class RecordingClient {
   void end(boolean isClosing) {
     trace(() -> isClosing ? "closes" : "crashes");
     follows.forEach(follow -> follow.log.markClosed());
-    if (isClosing) { isClosed = true; client.close();
+    if (isClosing) {
+      isClosed = true;
+      client.close();
     } else if (scheduler.getRandom().nextBoolean()) {
       process.crash();
     } else {
@@ -251,7 +253,12 @@ public final class RecordingClient {
 
   private Map<Integer, Integer> getServedEpochs(Content content) {
     Map<Integer, Integer> epochs = new TreeMap<>();
-    for (String stream : content.getStreams()) {
+    List<String> streams = new ArrayList<>(content.getStreams());
+    if (content.key() != null) {
+      // The sender's partition stores the key.
+      streams.add(content.sender());
+    }
+    for (String stream : streams) {
       epochs.computeIfAbsent(cluster.getPartitionId(stream), cluster::getServedEpoch);
     }
     return epochs;
@@ -405,9 +412,10 @@ public final class RecordingClient {
         onInterrupted.run();
       } else if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
         failRun(new IllegalStateException("unexpected end of " + log + ": " + error, error));
-} else if (isClosed) {
- // A handler has opened this follow while its client was being closed.
- log.markClosed(); }
+      } else if (isClosed) {
+        // A handler has opened this follow while its client was being closed.
+        log.markClosed();
+      }
     }
   }
 }
