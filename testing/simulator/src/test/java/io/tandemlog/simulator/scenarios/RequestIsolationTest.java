@@ -85,21 +85,23 @@ class RequestIsolationTest {
   @Test
   void readDoesNotTimeOutWhileItsClientIsNotReading() {
     for (int i = 0; i < 100; i++) {
-      scenario.commit(client, appendToAll("x".repeat(100_000), healthyStream));
+      scenario.commit(client, appendToAll("x".repeat(1000), healthyStream));
     }
+    TandemClient reader =
+        scenario.cluster.addClient(builder -> builder.deliveryBudgetBytes(4096)).client();
     var result =
-        client.read(
+        reader.read(
             List.of(healthyStream),
             Position.earliest(),
             Long.MAX_VALUE,
             record -> {
               if (record.getOffset() == 0) {
-                client.setReading(false);
+                reader.setReading(false);
               }
             });
     scenario.runFor(100 * SECOND);
     assertThat(result).isNotDone();
-    client.setReading(true);
+    reader.setReading(true);
     assertThat(scenario.cluster.waitFor(result).recordCount()).isEqualTo(100);
   }
 
