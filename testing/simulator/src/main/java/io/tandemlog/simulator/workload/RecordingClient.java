@@ -265,8 +265,8 @@ public final class RecordingClient {
   }
 
   /**
-   * Only a read or a follow names a stream. A commit must have several partitions, one of which an
-   * operator has recovered since its first call.
+   * Only a read or a follow names a stream. A commit must have several partitions, counting its sender's. An
+   * operator must have recovered one with its streams since its first call.
    */
   private boolean isAllowedHistoryChange(Object call, TandemException error) {
     if (error.getCode() != ErrorCode.HISTORY_CHANGED) {
@@ -274,7 +274,7 @@ public final class RecordingClient {
     } else if (call instanceof Content content) {
       Map<Integer, Integer> epochs = getServedEpochs(content);
       return !error.isOutcomeKnown()
-          && epochs.size() > 1
+          && (epochs.size() > 1 || !epochs.containsKey(cluster.getPartitionId(content.sender())))
           && !epochs.equals(initialEpochs.get(content));
     }
     return !error.getStream().isEmpty() && cluster.isHistoryChangeAllowed(error.getStream());
