@@ -265,8 +265,8 @@ public final class RecordingClient {
   }
 
   /**
-   * Only a read or a follow names a stream. A commit must have several partitions, counting its sender's. An
-   * operator must have recovered one with its streams since its first call.
+   * Only a read or a follow names a stream. A commit must have several partitions, counting its
+   * sender's. An operator must have recovered one with its streams since its first call.
    */
   private boolean isAllowedHistoryChange(Object call, TandemException error) {
     if (error.getCode() != ErrorCode.HISTORY_CHANGED) {

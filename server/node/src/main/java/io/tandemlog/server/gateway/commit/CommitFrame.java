@@ -70,6 +70,7 @@ public final class CommitFrame {
   private int streamCount;
   private int cursorCount;
   private long recordBytes;
+  private int payloadBytes;
 
   /** Covers all that the transmissions of one id must share. Payloads enter by their checksums. */
   private long contentDigest;
@@ -143,10 +144,6 @@ public final class CommitFrame {
   /** Returns the memory that the transaction takes: as records, or as heap if that is more. */
   int estimateMemoryBytes() {
     int encodedBytes = encodedWrites.getSize() + Integer.BYTES * streamCount;
-    int payloadBytes = 0;
-    for (int i = 0; i < streamCount; i++) {
-      payloadBytes += parts.get(i).payloadBytes;
-    }
     return Math.max(
         encodedBytes + payloadBytes,
         TransactionHeap.estimateBytes(
@@ -171,8 +168,11 @@ public final class CommitFrame {
     int end = findFirstPart(partitionId + 1);
     header.writeCount = end - start;
     header.payloadBytes = 0;
+    header.peerBytes = encodedWrites.getSize() + payloadBytes;
     for (int i = start; i < end; i++) {
-      header.payloadBytes += getSortedPart(i).payloadBytes;
+      Part part = getSortedPart(i);
+      header.payloadBytes += part.payloadBytes;
+      header.peerBytes -= part.endIndex - part.startIndex + part.payloadBytes;
     }
     if (partitionId == coordinator) {
       startCoordinatorPrepare(survivesFailure);
@@ -270,6 +270,7 @@ public final class CommitFrame {
     checksums.clear();
     cursorCount = 0;
     recordBytes = 0;
+    payloadBytes = 0;
     for (int i = 0; i < streamCount; i++) {
       if (i == parts.size()) {
         parts.add(new Part());
@@ -341,6 +342,7 @@ public final class CommitFrame {
       recordLengths.add(storedLength);
       encodedWrites.writeVarint(storedLength).writeInt(checksum);
       part.payloadBytes += storedLength;
+      payloadBytes += storedLength;
     }
   }
 

@@ -230,7 +230,8 @@ public final class ConnectionCommits {
   public void onTick(long nowNanos) {
     while (!inFlight.isEmpty()) {
       InFlight oldest = requireNonNull(inFlight.get(inFlight.firstLongKey()));
-      if (nowNanos - oldest.startNanos < RESEND_TIMEOUT_NANOS) {
+      long transferNanos = PrepareHeader.getTransferNanos(oldest.chargedBytes);
+      if (nowNanos - oldest.startNanos < RESEND_TIMEOUT_NANOS + transferNanos) {
         break;
       }
       budget.recordOverload();

@@ -6,7 +6,7 @@ import io.tandemlog.server.messages.ArrayWriter;
 /**
  * The start of a {@link Prepare}, which is all that a follower reads of it: {@code flags:u8
  * client_id:i64 sequence watermark_distance submit:i64 content_digest:i32 payload_bytes
- * write_count}. An instance can be reused.
+ * write_count}, and {@code peer_bytes} if a flag says so. An instance can be reused.
  */
 public class PrepareHeader {
   public static final int COORDINATOR_FLAG = 1;
@@ -17,6 +17,15 @@ public class PrepareHeader {
 
   /** This participant withholds its vote until it has the coordinator's. */
   public static final int VOTES_LAST_FLAG = 8;
+
+  /** The transaction's other parts have at least {@link #MIN_PEER_BYTES}. */
+  private static final int PEER_BYTES_FLAG = 16;
+
+  /** Less arrives within the fixed part of every timeout. */
+  private static final int MIN_PEER_BYTES = 200_000;
+
+  /** 1 MB/s. Much below that, the largest transaction exceeds the default timeout of clients. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 1000;
 
   public int flags;
   public long clientId;
@@ -33,6 +42,14 @@ public class PrepareHeader {
   public int payloadBytes;
   public int writeCount;
 
+  /** The size of the transaction's parts for other partitions. It is stored as 0 if small. */
+  public int peerBytes;
+
+  /** Returns the time that timeouts allow for {@code byteCount} bytes of a transaction. */
+  public static long getTransferNanos(long byteCount) {
+    return TRANSFER_NANOS_PER_BYTE * byteCount;
+  }
+
   public final void readHeader(ArrayReader input) {
     flags = input.readByte();
     clientId = input.readLong();
@@ -42,12 +59,22 @@ public class PrepareHeader {
     contentDigest = input.readInt();
     payloadBytes = input.readVarintAsInt();
     writeCount = input.readVarintAsInt();
+    peerBytes = hasFlag(PEER_BYTES_FLAG) ? input.readVarintAsInt() : 0;
   }
 
   public final void writeHeader(ArrayWriter output) {
-    output.writeByte(flags).writeLong(clientId).writeVarint(sequence);
+    output.writeByte(hasLargePeers() ? flags | PEER_BYTES_FLAG : flags);
+    output.writeLong(clientId).writeVarint(sequence);
     output.writeVarint(sequence - watermark).writeLong(submitMicros).writeInt(contentDigest);
     output.writeVarint(payloadBytes).writeVarint(writeCount);
+    if (hasLargePeers()) {
+      output.writeVarint(peerBytes);
+    }
+  }
+
+  /** Returns whether the transaction's other parts may arrive much later than this one. */
+  public final boolean hasLargePeers() {
+    return peerBytes >= MIN_PEER_BYTES;
   }
 
   /**

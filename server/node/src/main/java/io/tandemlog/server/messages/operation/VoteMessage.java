@@ -33,6 +33,9 @@ public record VoteMessage(
   /** The source has committed all its rows of the transaction. */
   public static final int DURABLE_FLAG = 2;
 
+  /** The receiver's PREPARE may be large, and so arrive long after this vote. */
+  public static final int LARGE_PREPARE_FLAG = 4;
+
   static VoteMessage read(ByteBuf input) {
     int flags = input.readUnsignedByte();
     TransactionId id = TransactionId.read(input);
@@ -77,6 +80,10 @@ public record VoteMessage(
 
   public boolean isQuery() {
     return (flags & QUERY_FLAG) != 0;
+  }
+
+  public boolean mayPrecedeLargePrepare() {
+    return (flags & LARGE_PREPARE_FLAG) != 0;
   }
 
   public boolean isDurable() {

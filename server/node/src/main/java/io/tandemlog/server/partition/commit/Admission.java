@@ -133,7 +133,11 @@ final class Admission {
               ? null
               : new KeyChecker.Lookup(attempt.getPrepare(), candidate);
       candidate.awaitsVote =
-          attempt.isLastVoter() && lateCoordinators.get(attempt.votes.getPartition(0));
+          attempt.isLastVoter()
+              && (attempt.getPrepare().hasLargePeers()
+                  || lateCoordinators.get(attempt.votes.getPartition(0)));
+      attempt.outcomeDueNanos =
+          overlay.getNanos() + Timeouts.getRecoveryNanos(attempt.getPrepare());
       loadStreams(candidate);
       if (isReady(candidate)) {
         executePrepare(candidate);
@@ -257,12 +261,15 @@ final class Admission {
       streams.pinForWrite(write.stream);
     }
     if (candidate.isPredecessorUndecided()) {
-      requireNonNull(candidate.predecessor).addListener(candidate);
-      overlay.timeouts.setDeadline(
-          attempt, overlay.getNanos() + Timeouts.getRecoveryNanos(attempt.getPrepare()));
+      Attempt predecessor = requireNonNull(candidate.predecessor);
+      predecessor.addListener(candidate);
+      attempt.outcomeDueNanos += Math.max(0, predecessor.outcomeDueNanos - attempt.outcomeDueNanos);
+      overlay.timeouts.setDeadline(attempt, attempt.outcomeDueNanos);
     } else if (candidate.isVoteMissing()) {
       overlay.countEvent("commit.held_for_late_vote");
-      overlay.timeouts.setDeadline(attempt, overlay.getNanos() + Timeouts.MAX_RECOVERY_NANOS);
+      long transferNanos = Prepare.getTransferNanos(attempt.getPrepare().peerBytes);
+      overlay.timeouts.setDeadline(
+          attempt, overlay.getNanos() + Timeouts.MAX_RECOVERY_NANOS + transferNanos);
     }
   }
 

@@ -108,6 +108,9 @@ final class Attempt extends TransactionId {
   long startNanos;
   long nextQueryNanos;
 
+  /** Until when its successors wait for its outcome. It covers its undecided predecessors. */
+  long outcomeDueNanos;
+
   /** Whether it has advanced since its PREPARE was committed, which sets the next two fields. */
   boolean isCommitHandled;
 
@@ -125,6 +128,7 @@ final class Attempt extends TransactionId {
   Attempt(TransactionId id, long nowNanos) {
     super(id);
     startNanos = nowNanos;
+    outcomeDueNanos = nowNanos;
   }
 
   void setPrepare(Prepare newPrepare, int[] peers) {

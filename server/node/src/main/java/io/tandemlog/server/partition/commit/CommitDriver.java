@@ -371,7 +371,9 @@ public final class CommitDriver {
       attempt.submitMicros = message.submitMicros();
       driver.logFence(attempt, AbortReason.UNKNOWN);
     } else {
-      overlay.timeouts.setDeadline(attempt, overlay.getNanos() + Timeouts.RECOVERY_NANOS);
+      long timeoutNanos =
+          message.mayPrecedeLargePrepare() ? Timeouts.LARGE_PREPARE_NANOS : Timeouts.RECOVERY_NANOS;
+      overlay.timeouts.setDeadline(attempt, overlay.getNanos() + timeoutNanos);
     }
   }
 

@@ -56,9 +56,11 @@ final class CommitMessages {
     if (vote.value() != Vote.UNDECIDED) {
       attempt.isVoteSent = true;
       attempt.isEndReported = hasEnded;
+      boolean hasLargePeers = attempt.prepare != null && attempt.prepare.hasLargePeers();
+      int flags = hasLargePeers ? VoteMessage.LARGE_PREPARE_FLAG : 0;
       for (int i = 0; i < attempt.votes.getCount(); i++) {
         if (!attempt.votes.hasAnyFlag(i, PeerVotes.VOTED_NO)) {
-          sendMessage(attempt.votes.getPartition(i), attempt, vote, 0, attempt.submitMicros);
+          sendMessage(attempt.votes.getPartition(i), attempt, vote, flags, attempt.submitMicros);
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.messages.operation.Prepare;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +17,9 @@ final class Timeouts {
   /** How long after its own PREPARE has committed a last voter lets other records wait. */
   static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** Allows for a large transaction's transfer at 10 MB/s. */
-  private static final long NANOS_PER_BYTE = 100;
+  /** How long a vote is kept for a large PREPARE that has not arrived. */
+  static final long LARGE_PREPARE_NANOS =
+      RECOVERY_NANOS + Prepare.getTransferNanos(Limits.MAX_TRANSACTION_BYTES);
 
   private final PriorityQueue<Timeout> queue =
       new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
@@ -36,7 +38,8 @@ final class Timeouts {
 
   /** Returns how long the parts of {@code prepare}'s transaction may take to be logged. */
   static long getRecoveryNanos(Prepare prepare) {
-    return RECOVERY_NANOS + NANOS_PER_BYTE * prepare.payloadBytes;
+    return RECOVERY_NANOS
+        + Prepare.getTransferNanos((long) prepare.payloadBytes + prepare.peerBytes);
   }
 
   /** Sets the attempt's deadline, unless it has an earlier one. */
