@@ -24,6 +24,7 @@ import io.tandemlog.server.partition.PartitionMachine;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
+import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.partition.retention.RetentionCoordinator;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
@@ -37,6 +38,7 @@ public final class DataPlane implements PartitionMetrics {
   private final DataSettings settings;
   private final Gateway gateway;
   private final FollowMemory followMemory;
+  private final RecentTrims recentTrims;
   private @Nullable PartitionHost partitions;
 
   public DataPlane(
@@ -44,7 +46,9 @@ public final class DataPlane implements PartitionMetrics {
       int loopCount,
       AdminService admin,
       DataSettings settings,
-      FollowMemory followMemory) {
+      FollowMemory followMemory,
+      RecentTrims recentTrims) {
+    this.recentTrims = recentTrims;
     this.followMemory = followMemory;
     this.loopCount = loopCount;
     this.settings = settings;
@@ -68,7 +72,8 @@ public final class DataPlane implements PartitionMetrics {
         followMemory,
         new KeyParser(settings.keyWindow(), settings.getKeyGracePeriod()));
     partitions =
-        new PartitionHost(context, loopCount, settings, new RecordRepair(context, upstream));
+        new PartitionHost(
+            context, loopCount, settings, new RecordRepair(context, upstream), recentTrims);
     partitions.start();
     return partitions;
   }
@@ -78,7 +83,9 @@ public final class DataPlane implements PartitionMetrics {
     LoopContext context = requireNonNull(partitions).context;
     // The admission budget grows with the node's memory, and so with its rate of writes.
     long maxCopyBytes = 4 * settings.admissionBytes();
-    new Cleaner(context, logOwner, settings.maintenanceInterval().toNanos(), maxCopyBytes).start();
+    new Cleaner(
+            context, logOwner, recentTrims, settings.maintenanceInterval().toNanos(), maxCopyBytes)
+        .start();
   }
 
   /** Starts to drive retention whenever this node leads the controller. Called on loop 0. */

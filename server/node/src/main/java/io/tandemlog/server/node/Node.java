@@ -26,6 +26,7 @@ import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.Scrubber;
+import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
@@ -96,12 +97,18 @@ public final class Node {
     controlLoop = loops.getFirst();
     counters = loops.stream().map(_ -> new Counters()).toList();
     followMemory = new FollowMemory(settings.data().followBytes());
+    RecentTrims recentTrims = new RecentTrims();
     dataPlanes =
         loops.stream()
             .map(
                 loop ->
                     new DataPlane(
-                        loop, loops.size(), getAdminService(), settings.data(), followMemory))
+                        loop,
+                        loops.size(),
+                        getAdminService(),
+                        settings.data(),
+                        followMemory,
+                        recentTrims))
             .toList();
     hosts = new ReplicationHost[loops.size()];
     authenticator = new TokenAuthenticator(settings.authenticator());

@@ -21,6 +21,7 @@ import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
 import io.tandemlog.server.partition.maintenance.Scrubber;
 import io.tandemlog.server.partition.read.FetchServer;
+import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.partition.read.StreamHistory;
 import io.tandemlog.server.partition.read.UndoQueue;
 import io.tandemlog.server.partition.retention.IndexBuilder;
@@ -69,7 +70,11 @@ public final class PartitionHost
   private final RecordRepair repair;
 
   public PartitionHost(
-      LoopContext context, int loopCount, DataSettings settings, RecordRepair repair) {
+      LoopContext context,
+      int loopCount,
+      DataSettings settings,
+      RecordRepair repair,
+      RecentTrims recentTrims) {
     this.repair = repair;
     this.context = context;
     this.settings = settings;
@@ -96,7 +101,9 @@ public final class PartitionHost
             new LeaderBudgets(settings.memory().transactionBytes() / loopCount));
     undoQueue =
         new UndoQueue(
-            context.loop(), Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES));
+            context.loop(),
+            Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES),
+            recentTrims);
     timelineVerifier = new TimelineVerifier(context);
     fetches =
         new FetchServer(

@@ -17,12 +17,15 @@ import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Garbage is freed wherever it is in the log, and whatever else the log has to keep. */
 class LogCleanerTest {
@@ -49,6 +52,36 @@ class LogCleanerTest {
 
     assertThat(scenario.getCount("commit.refused_by_leader.DISK_FULL")).isZero();
     assertRecordsOnEveryNode();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {250, 300})
+  void readGetsRecentlyTrimmedRecordsWhichAreFreedLater(int firstOffset) {
+    startCluster(1, 1, 1);
+    appendRecords(List.of("stream"), 300);
+    appendRecords(List.of("other"), 300);
+    TandemClient reader = scenario.connectClient();
+    List<String> texts = new ArrayList<>();
+    var read =
+        reader.read(
+            List.of("stream"),
+            Position.earliest(),
+            Long.MAX_VALUE,
+            record -> {
+              if (texts.isEmpty()) {
+                reader.setReading(false);
+              }
+              texts.add(record.getText());
+            });
+    cluster.waitUntil("the first record", () -> !texts.isEmpty());
+    cluster.waitFor(client.trim("stream", firstOffset));
+    scenario.runFor(25 * SECOND);
+    reader.setReading(true);
+
+    cluster.waitFor(read);
+    assertThat(texts).hasSize(300).last().isEqualTo(createText("stream", 299));
+    SharedLog log = cluster.getNode(0).getDisk().getStorage().getLog();
+    cluster.waitUntil("the release", log::hasReleasedRecords);
   }
 
   @Test

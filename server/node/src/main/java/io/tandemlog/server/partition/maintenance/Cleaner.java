@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -32,6 +33,7 @@ public final class Cleaner {
 
   private final LoopContext context;
   private final LogOwner logOwner;
+  private final RecentTrims recentTrims;
   private final long intervalNanos;
   private final long maxCopyBytes;
   private final LogReleaser releaser;
@@ -75,9 +77,15 @@ public final class Cleaner {
   }
 
   /** {@code maxCopyBytes} bounds what one run moves. So does the free space. */
-  public Cleaner(LoopContext context, LogOwner logOwner, long intervalNanos, long maxCopyBytes) {
+  public Cleaner(
+      LoopContext context,
+      LogOwner logOwner,
+      RecentTrims recentTrims,
+      long intervalNanos,
+      long maxCopyBytes) {
     this.context = context;
     this.logOwner = logOwner;
+    this.recentTrims = recentTrims;
     this.intervalNanos = intervalNanos;
     this.maxCopyBytes = maxCopyBytes;
     this.releaser = new LogReleaser(context, logOwner, intervalNanos);
@@ -187,6 +195,7 @@ public final class Cleaner {
     new CleanerRun(
             context,
             logOwner,
+            recentTrims,
             releaser,
             scannedPosition,
             maxCopyBytes,

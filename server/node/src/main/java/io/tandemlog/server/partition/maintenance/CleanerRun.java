@@ -10,6 +10,7 @@ import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecordLocation;
+import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
@@ -39,8 +40,10 @@ final class CleanerRun {
   private final LoopContext context;
   private final SharedLog log;
   private final Cleaner.LogOwner logOwner;
+  private final RecentTrims recentTrims;
   private final LogReleaser releaser;
   private final long maxCopyBytes;
+  private final boolean isShortOfSpace;
   private final Listener listener;
   private final LogUsage usage;
   private final List<byte[]> trimmedChunkKeys = new ArrayList<>();
@@ -52,6 +55,7 @@ final class CleanerRun {
   private final LogRanges unindexedRanges = new LogRanges();
 
   private boolean hasPinnedGarbage;
+  private boolean hasRecentlyTrimmedRecords;
 
   /** The {@link #damagePositions} of the preceding run. */
   private final Long2LongMap previousDamagePositions;
@@ -76,6 +80,7 @@ final class CleanerRun {
   CleanerRun(
       LoopContext context,
       Cleaner.LogOwner logOwner,
+      RecentTrims recentTrims,
       LogReleaser releaser,
       long endPosition,
       long maxCopyBytes,
@@ -85,7 +90,9 @@ final class CleanerRun {
     this.context = context;
     this.log = context.log();
     this.logOwner = logOwner;
+    this.recentTrims = recentTrims;
     this.releaser = releaser;
+    isShortOfSpace = log.getSpacePressure() > 0;
     this.maxCopyBytes = maxCopyBytes;
     this.listener = listener;
     usage = new LogUsage(releaser.listReferencedRanges(endPosition), log.getSegmentBytes());
@@ -110,7 +117,8 @@ final class CleanerRun {
         new IndexWalk(
             context.store(),
             partitionId,
-            (name, chunk, live) -> scanChunk(partitionId, name, chunk, live));
+            (name, chunk, live) ->
+                scanChunk(partitionId, name, chunk, getRetainedOffset(name, chunk, live)));
     runJob(() -> pinPayloads(partitionId), _ -> scanPages(partitionId, walk));
   }
 
@@ -138,6 +146,17 @@ final class CleanerRun {
             scanPartition(partitionId + 1);
           }
         });
+  }
+
+  /** Lowers {@code liveOffset} to what running reads may still fetch, unless space is short. */
+  private long getRetainedOffset(StreamName name, IndexChunk chunk, long liveOffset) {
+    if (isShortOfSpace || liveOffset == chunk.getFirstOffset()) {
+      return liveOffset;
+    }
+    long offset =
+        Math.clamp(recentTrims.getReadableOffset(name), chunk.getFirstOffset(), liveOffset);
+    hasRecentlyTrimmedRecords |= offset < liveOffset;
+    return offset;
   }
 
   private boolean scanChunk(int partitionId, StreamName name, IndexChunk chunk, long liveOffset) {
@@ -229,7 +248,8 @@ final class CleanerRun {
       releaseRanges(ranges);
       return;
     }
-    Evacuation evacuation = new Evacuation(context, ranges, this::readRecord);
+    Evacuation evacuation =
+        new Evacuation(context, ranges, this::getRetainedOffset, this::readRecord);
     evacuation.moveRecords(() -> releaseRanges(evacuation.listEvacuatedRanges()));
   }
 
@@ -238,7 +258,8 @@ final class CleanerRun {
       context.counters().increment("cleaner.stopped_at_damage");
       Scrubber.reportDamage(context, damageStartPosition, damageEndPosition);
     }
-    boolean needsRepeat = hasPinnedGarbage || !damagePositions.isEmpty();
+    boolean needsRepeat =
+        hasPinnedGarbage || hasRecentlyTrimmedRecords || !damagePositions.isEmpty();
     if (ranges.isEmpty()) {
       listener.onFinished(chunkCount, needsRepeat, /* hasMoreToFree= */ false, damagePositions);
       return;

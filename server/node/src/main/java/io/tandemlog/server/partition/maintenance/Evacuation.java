@@ -24,6 +24,7 @@ final class Evacuation {
   /** The same without the positions of damaged records, which stay. */
   private final LogRanges evacuatedRanges;
 
+  private final RetentionRule retentionRule;
   private final BiPredicate<RecordLocation, ByteBuf> recordReader;
 
   private final ArrayDeque<RecordMover> movers = new ArrayDeque<>();
@@ -32,14 +33,21 @@ final class Evacuation {
   private long uncommittedBytes;
   private boolean needsCommit;
 
+  interface RetentionRule {
+    /** Returns the first offset of {@code chunk} to move, which is at most {@code liveOffset}. */
+    long getRetainedOffset(StreamName name, IndexChunk chunk, long liveOffset);
+  }
+
   /** {@code recordReader} reads a record on a worker, and returns whether it is intact. */
   Evacuation(
       LoopContext context,
       List<LogRange> ranges,
+      RetentionRule retentionRule,
       BiPredicate<RecordLocation, ByteBuf> recordReader) {
     this.context = context;
     this.ranges = LogRanges.copyOf(ranges);
     this.evacuatedRanges = LogRanges.copyOf(ranges);
+    this.retentionRule = retentionRule;
     this.recordReader = recordReader;
   }
 
@@ -62,7 +70,8 @@ final class Evacuation {
         new IndexWalk(
             context.store(),
             partitionId,
-            (name, chunk, live) -> moveChunk(mover, name, chunk, live)),
+            (name, chunk, live) ->
+                moveChunk(mover, name, chunk, retentionRule.getRetainedOffset(name, chunk, live))),
         () -> movePartition(partitionId + 1, onDone));
   }
 

@@ -59,6 +59,9 @@ public final class FetchServer {
       RequestResponder<FetchResult> responder,
       FetchRequest request) {
     Fetch fetch = new Fetch(responder, request);
+    if (fetch.acceptsTrimmed && history != null) {
+      history.recordRead();
+    }
     StreamCache streams = partition.getStreams();
     Stream stream = streams.pin(fetch.name);
     streams.whenLoaded(

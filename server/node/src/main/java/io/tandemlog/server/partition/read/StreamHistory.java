@@ -19,10 +19,14 @@ public final class StreamHistory {
   /** A gateway ends a request after this long without progress. */
   private static final long RECORDING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** After this long without a request, a partition has no short read. */
+  private static final long READ_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** The estimated heap memory of a {@link CursorValue}, without the characters of its name. */
   private static final int CURSOR_VALUE_BYTES = 80;
 
   private final NodeLoop loop;
+  private final RecentTrims recentTrims;
   private final UndoLog<Long> firstOffsets;
   private final UndoLog<Boolean> deletedFlags;
   private final UndoLog<List<CursorValue>> cursors;
@@ -30,15 +34,25 @@ public final class StreamHistory {
   /** Commits pay for the history of cursors only until this time. */
   private long recordingEndNanos;
 
+  /** Trims hold back the cleaner only until this time. */
+  private long readEndNanos;
+
   /** {@code value} is null for a cursor that did not exist. */
   private record CursorValue(String name, @Nullable Long value) {}
 
   public StreamHistory(NodeLoop loop, UndoQueue queue, long startTimestamp) {
     this.loop = loop;
-    firstOffsets = new UndoLog<>(queue, startTimestamp);
+    recentTrims = queue.recentTrims;
+    firstOffsets = new UndoLog<>(queue, startTimestamp, recentTrims::expireOffset);
     deletedFlags = new UndoLog<>(queue, startTimestamp);
     cursors = new UndoLog<>(queue, startTimestamp);
     recordingEndNanos = loop.getNanos();
+    readEndNanos = recordingEndNanos;
+  }
+
+  /** Called for each request of a read or a starting follow, whose records a trim may take. */
+  void recordRead() {
+    readEndNanos = loop.getNanos() + READ_IDLE_NANOS;
   }
 
   /** Prepares for a snapshot whose timestamp will be at or above the partition's clock. */
@@ -48,11 +62,20 @@ public final class StreamHistory {
 
   /** Called before the first offset of {@code stream} rises. */
   public void recordTrim(Stream stream, long timestamp) {
-    firstOffsets.addChange(stream, timestamp, stream.getFirstOffset(), 2 * Long.BYTES);
+    if (firstOffsets.findNewestChange(stream) == null) {
+      // An entry of an earlier term would expire before this trim does.
+      recentTrims.removeStream(stream);
+    }
+    if (!stream.isDeleted() && loop.getNanos() - readEndNanos < 0) {
+      recentTrims.addStream(stream, stream.getFirstOffset());
+    }
+    int valueBytes = 2 * Long.BYTES + RecentTrims.ENTRY_BYTES;
+    firstOffsets.addChange(stream, timestamp, stream.getFirstOffset(), valueBytes);
   }
 
   /** Called before {@code stream} is deleted. */
   public void recordDelete(Stream stream, long timestamp) {
+    recentTrims.removeStream(stream);
     deletedFlags.addChange(stream, timestamp, false, 0);
   }
 

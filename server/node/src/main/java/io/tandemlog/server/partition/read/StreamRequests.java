@@ -62,6 +62,7 @@ public final class StreamRequests {
         responder,
         name,
         stream -> {
+          history.recordRead();
           if (request.isSnapshot()) {
             history.expectSnapshot();
           }

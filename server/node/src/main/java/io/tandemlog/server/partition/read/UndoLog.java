@@ -16,10 +16,16 @@ final class UndoLog<V> {
   private static final int CHANGE_BYTES = 160;
 
   private final UndoQueue queue;
+  private final DiscardListener<V> discardListener;
   private final Map<StreamName, Change> newestChanges = new Object2ObjectOpenHashMap<>();
 
   /** Every change with a higher timestamp is in this log. */
   private long horizonTimestamp;
+
+  interface DiscardListener<V> {
+    /** {@code nextValue} is the previous value of the stream's next change, if it has one. */
+    void onDiscarded(StreamName name, V previousValue, @Nullable V nextValue);
+  }
 
   final class Change {
     final long timestamp;
@@ -37,6 +43,7 @@ final class UndoLog<V> {
     /** Removes this change, which is the oldest of its stream. */
     void discard() {
       omitChange(timestamp);
+      discardListener.onDiscarded(name, previousValue, newer == null ? null : newer.previousValue);
       if (newer == null) {
         newestChanges.remove(name);
       } else {
@@ -47,6 +54,11 @@ final class UndoLog<V> {
 
   /** No change so far has a timestamp above {@code startTimestamp}. */
   UndoLog(UndoQueue queue, long startTimestamp) {
+    this(queue, startTimestamp, (_, _, _) -> {});
+  }
+
+  UndoLog(UndoQueue queue, long startTimestamp, DiscardListener<V> discardListener) {
+    this.discardListener = discardListener;
     this.queue = queue;
     horizonTimestamp = startTimestamp;
   }

@@ -11,6 +11,7 @@ public final class UndoQueue {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  final RecentTrims recentTrims;
   private final NodeLoop loop;
   private final long budgetBytes;
   private final ArrayDeque<Item> items = new ArrayDeque<>();
@@ -19,7 +20,8 @@ public final class UndoQueue {
 
   private record Item(UndoLog<?>.Change change, int bytes, long addedNanos) {}
 
-  public UndoQueue(NodeLoop loop, long budgetBytes) {
+  public UndoQueue(NodeLoop loop, long budgetBytes, RecentTrims recentTrims) {
+    this.recentTrims = recentTrims;
     this.loop = loop;
     this.budgetBytes = budgetBytes;
   }
