@@ -11,14 +11,14 @@ import java.util.List;
 
 /** The messages of subscriptions and live records. */
 public final class FollowMessages {
-  /** The result has one tail for each name. */
-  public static final RequestType<List<? extends StreamName>, List<Tail>> SUBSCRIBE =
+  /** The result has one element for each name. */
+  public static final RequestType<List<? extends StreamName>, List<SubscribeResult>> SUBSCRIBE =
       RequestType.of(
           MessageId.SUBSCRIBE,
           input -> Decoder.readRemaining(input, StreamName::read),
           (names, output) -> names.forEach(name -> name.writeName(output)),
-          input -> Decoder.readRemaining(input, Tail::read),
-          (tails, output) -> tails.forEach(tail -> tail.write(output)));
+          input -> Decoder.readRemaining(input, SubscribeResult::read),
+          (results, output) -> results.forEach(result -> result.write(output)));
 
   private FollowMessages() {}
 
@@ -40,6 +40,22 @@ public final class FollowMessages {
       Wire.writeVarint(output, nextOffset);
       Wire.writeVarint(output.writeBoolean(isDeleted), epoch);
       Wire.writeVarint(output, timelineId);
+    }
+  }
+
+  /**
+   * A leader's answer for one stream.
+   *
+   * @param isAccepted false if the leader has no memory for the subscription, and pushes nothing
+   */
+  public record SubscribeResult(Tail tail, boolean isAccepted) {
+    private static SubscribeResult read(ByteBuf input) {
+      return new SubscribeResult(Tail.read(input), input.readBoolean());
+    }
+
+    private void write(ByteBuf output) {
+      tail.write(output);
+      output.writeBoolean(isAccepted);
     }
   }
 

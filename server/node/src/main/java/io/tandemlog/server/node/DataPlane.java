@@ -73,7 +73,12 @@ public final class DataPlane implements PartitionMetrics {
         new KeyParser(settings.keyWindow(), settings.getKeyGracePeriod()));
     partitions =
         new PartitionHost(
-            context, loopCount, settings, new RecordRepair(context, upstream), recentTrims);
+            context,
+            loopCount,
+            settings,
+            new RecordRepair(context, upstream),
+            recentTrims,
+            followMemory.getLeaderBudget());
     partitions.start();
     return partitions;
   }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -55,6 +56,7 @@ public final class PartitionHost
   public final LoopContext context;
   final LeaderServices leaderServices;
   final UndoQueue undoQueue;
+  final Budget subscriptionBudget;
   final TimelineVerifier timelineVerifier;
   private final DataSettings settings;
   private final LeaderSettings leaderSettings;
@@ -74,7 +76,9 @@ public final class PartitionHost
       int loopCount,
       DataSettings settings,
       RecordRepair repair,
-      RecentTrims recentTrims) {
+      RecentTrims recentTrims,
+      Budget subscriptionBudget) {
+    this.subscriptionBudget = subscriptionBudget;
     this.repair = repair;
     this.context = context;
     this.settings = settings;

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.FollowMessages;
@@ -57,12 +58,14 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
       Replica replica,
       PartitionState state,
       LeaderServices services,
-      UndoQueue undoQueue) {
+      UndoQueue undoQueue,
+      Budget subscriptionBudget) {
     LeaderSettings settings = services.settings();
     this.context = context;
     this.state = state;
     commits = new CommitDriver(context, replica, state, services, this);
-    publisher = new LivePublisher(context, state, settings.deliveryBudgetBytes());
+    publisher =
+        new LivePublisher(context, state, settings.deliveryBudgetBytes(), subscriptionBudget);
     barriers =
         new StreamBarriers(
             context, state.getStreams(), commits.getClock(), settings.deliveryBudgetBytes());

@@ -112,7 +112,14 @@ public final class PartitionMachine implements StateMachine {
     if (starter == null || !starter.advanceStart()) {
       return false;
     }
-    leader = new PartitionLeader(host.context, replica, state, host.leaderServices, host.undoQueue);
+    leader =
+        new PartitionLeader(
+            host.context,
+            replica,
+            state,
+            host.leaderServices,
+            host.undoQueue,
+            host.subscriptionBudget);
     host.setLeader(state.getPartitionId(), leader);
     leader.start();
     return true;

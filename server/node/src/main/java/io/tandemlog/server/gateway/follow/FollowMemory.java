@@ -10,7 +10,8 @@ import io.tandemlog.server.messages.StreamName;
  * the loops share it. Only opening and closing a follow change its atomic counter.
  *
  * <p>A gateway also pays for the stream at its leader, because on average a node leads as many
- * followed streams as its clients follow. See {@code journal/budgets.md}.
+ * followed streams as its clients follow. Its leaders may use that half of the limit, and an eighth
+ * more. See {@code journal/budgets.md}.
  */
 public final class FollowMemory {
   /** The memory of a follow, its subscription and the leader's stream, without their names. */
@@ -22,13 +23,20 @@ public final class FollowMemory {
 
   final ErrorDetail refusal;
   private final Budget budget;
+  private final Budget leaderBudget;
 
   public FollowMemory(long limitBytes) {
     budget = Budget.createSharedRoot(limitBytes, limitBytes / RESERVE_DIVISOR);
+    leaderBudget = Budget.createSharedRoot(limitBytes / 2 + limitBytes / RESERVE_DIVISOR, 0);
     refusal =
         ErrorDetail.of(
             ErrorCode.OVERLOADED,
             "the node's follows have reached its follow-memory limit of " + limitBytes + " bytes");
+  }
+
+  /** Returns the budget for the subscribed streams of all partitions that the node leads. */
+  public Budget getLeaderBudget() {
+    return leaderBudget;
   }
 
   /** The gateway and the leader each hold a copy of {@code name}. */

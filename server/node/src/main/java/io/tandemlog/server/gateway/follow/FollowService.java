@@ -32,6 +32,7 @@ public final class FollowService {
   final FollowMemory memory;
   final ReplayThrottle throttle;
   private final UnsubscribeQueue unsubscribes;
+  private final RefusedSubscriptions refused;
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
 
@@ -45,6 +46,9 @@ public final class FollowService {
     this.upstream = upstream;
     throttle = new ReplayThrottle(context);
     catchUp = new CatchUpScheduler(context, upstream, outputMonitor);
+    refused =
+        new RefusedSubscriptions(
+            context.loop(), subscription -> getPartition(subscription).queueSend(subscription));
     unsubscribes = new UnsubscribeQueue(context, memory);
     Messenger messenger = context.messenger();
     messenger.addListener(unsubscribes);
@@ -73,7 +77,7 @@ public final class FollowService {
     int partitionId = name.getPartition(context.cluster().getPartitionCount());
     PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions == null) {
-      subscriptions = new PartitionSubscriptions(context, upstream, partitionId);
+      subscriptions = new PartitionSubscriptions(context, upstream, refused, partitionId);
       subscriptionsByPartition.put(partitionId, subscriptions);
     }
     Subscription subscription = subscriptions.find(name);
@@ -81,6 +85,9 @@ public final class FollowService {
       subscription = new Subscription(name, partitionId);
       unsubscribes.remove(partitionId, name);
       subscriptions.add(subscription);
+    } else if (refused.remove(subscription)) {
+      // A read must not wait for its turn to learn the tail.
+      subscriptions.queueSend(subscription);
     }
     subscription.link(follow);
   }

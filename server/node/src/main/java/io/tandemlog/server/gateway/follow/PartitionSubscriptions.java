@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.WarmableSet;
 import io.tandemlog.server.messages.FollowMessages;
+import io.tandemlog.server.messages.FollowMessages.SubscribeResult;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
@@ -29,6 +30,7 @@ final class PartitionSubscriptions {
 
   private final LoopContext context;
   private final UpstreamRequests upstream;
+  private final RefusedSubscriptions refused;
   private final int partitionId;
   private final WarmableSet<Subscription> subscriptions =
       new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
@@ -45,7 +47,12 @@ final class PartitionSubscriptions {
   /** The timeline in the latest result from the partition's leader. */
   private long timelineId = UNKNOWN_TIMELINE;
 
-  PartitionSubscriptions(LoopContext context, UpstreamRequests upstream, int partitionId) {
+  PartitionSubscriptions(
+      LoopContext context,
+      UpstreamRequests upstream,
+      RefusedSubscriptions refused,
+      int partitionId) {
+    this.refused = refused;
     this.context = context;
     this.upstream = upstream;
     this.partitionId = partitionId;
@@ -67,6 +74,10 @@ final class PartitionSubscriptions {
   /** Adds a subscription. The caller links a follow to it in the same task. */
   void add(Subscription subscription) {
     subscriptions.add(subscription);
+    queueSend(subscription);
+  }
+
+  void queueSend(Subscription subscription) {
     // Without a leader it waits for the route reset, which renews all.
     if (context.cluster().getLeader(partitionId) != ClusterView.NO_NODE) {
       unsent.enqueue(subscription);
@@ -76,6 +87,7 @@ final class PartitionSubscriptions {
 
   void remove(Subscription subscription) {
     subscriptions.remove(subscription);
+    refused.remove(subscription);
     if (subscriptions.isEmpty()) {
       cancelRequests();
     } else if (unsent.size() > 2 * subscriptions.size() + MAX_BATCH_SIZE) {
@@ -151,7 +163,8 @@ final class PartitionSubscriptions {
     }
   }
 
-  private final class Batch extends UpstreamRequest<List<? extends StreamName>, List<Tail>> {
+  private final class Batch
+      extends UpstreamRequest<List<? extends StreamName>, List<SubscribeResult>> {
     final List<Subscription> members = new ArrayList<>();
 
     Batch() {
@@ -166,26 +179,30 @@ final class PartitionSubscriptions {
     }
 
     @Override
-    protected void checkResult(List<Tail> tails) {
-      if (tails.size() != members.size()) {
+    protected void checkResult(List<SubscribeResult> results) {
+      if (results.size() != members.size()) {
         throw new MalformedMessageException(
-            "the result has " + tails.size() + " tails for " + members.size() + " streams");
+            "the result has " + results.size() + " tails for " + members.size() + " streams");
       }
     }
 
     @Override
-    protected void onResult(List<Tail> tails) {
+    protected void onResult(List<SubscribeResult> results) {
       outstanding.remove(this);
-      if (!tails.isEmpty() && !acceptTimeline(tails.getFirst().timelineId())) {
+      if (!results.isEmpty() && !acceptTimeline(results.getFirst().tail().timelineId())) {
         return;
       }
       for (int i = 0; i < members.size(); i++) {
         Subscription subscription = members.get(i);
-        Tail tail = tails.get(i);
+        Tail tail = results.get(i).tail();
         // Follows that were behind while the partition had no leader can fetch again.
         if (subscription.acceptEpoch(tail.epoch())
             && !subscription.updateTail(tail.nextOffset(), tail.isDeleted())) {
           subscription.advanceFollows();
+        }
+        if (!results.get(i).isAccepted() && !subscription.isEnded()) {
+          subscription.suspendFollowsBelow(subscription.tailOffset, context.counters());
+          refused.add(subscription);
         }
       }
       deferSend();

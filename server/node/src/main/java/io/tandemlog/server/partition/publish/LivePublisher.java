@@ -2,11 +2,13 @@ package io.tandemlog.server.partition.publish;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.FollowMessages.SubscribeResult;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.FollowMessages.TailChange;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing is queued for a slow gateway. While its lane is congested only the names of the
  * changed streams are kept; it later gets their new tails, and its follows catch up from the log.
+ *
+ * <p>Subscriptions beyond {@code subscriptionBudget} are refused, and their gateways repeat them.
  */
 public final class LivePublisher {
   /** A reset often means a failover, which needs the loop first. */
@@ -41,6 +45,7 @@ public final class LivePublisher {
   private final int partitionId;
   private final long timelineId;
   private final long budgetBytes;
+  private final Budget subscriptionBudget;
   private final PartitionState state;
   private final StreamCache streams;
   private final Int2IntOpenHashMap streamCountByNode = new Int2IntOpenHashMap();
@@ -49,7 +54,9 @@ public final class LivePublisher {
   private final Int2ObjectOpenHashMap<Sweep> sweepsByNode = new Int2ObjectOpenHashMap<>();
   private boolean isClosed;
 
-  public LivePublisher(LoopContext context, PartitionState state, long budgetBytes) {
+  public LivePublisher(
+      LoopContext context, PartitionState state, long budgetBytes, Budget subscriptionBudget) {
+    this.subscriptionBudget = subscriptionBudget;
     this.budgetBytes = budgetBytes;
     this.context = context;
     this.messenger = context.messenger();
@@ -60,7 +67,7 @@ public final class LivePublisher {
   }
 
   public void onSubscribe(
-      RequestResponder<List<Tail>> responder, List<? extends StreamName> names) {
+      RequestResponder<List<SubscribeResult>> responder, List<? extends StreamName> names) {
     int nodeId = responder.nodeId();
     Sweep sweep = sweepsByNode.get(nodeId);
     if (sweep != null) {
@@ -70,7 +77,12 @@ public final class LivePublisher {
     SubscribeReply reply = new SubscribeReply(responder);
     for (StreamName name : names) {
       Stream stream = streams.pin(name);
-      setLoopMask(stream, nodeId, stream.findLoopMask(nodeId) | 1 << responder.loopIndex());
+      int loopMask = stream.findLoopMask(nodeId);
+      if (loopMask != 0 || subscriptionBudget.getFreeBytes() > 0) {
+        setLoopMask(stream, nodeId, loopMask | 1 << responder.loopIndex());
+      } else {
+        context.counters().increment("follow.subscription_refused");
+      }
       reply.addStream(stream);
     }
     reply.run();
@@ -149,6 +161,7 @@ public final class LivePublisher {
   public void close() {
     isClosed = true;
     for (Stream stream : streams.listSubscribed()) {
+      subscriptionBudget.releaseBytes(stream.getSubscribedBytes());
       stream.clearSubscribers();
       streams.evictIfUnused(stream);
     }
@@ -156,7 +169,9 @@ public final class LivePublisher {
 
   private void setLoopMask(Stream stream, int nodeId, int loopMask) {
     int countBefore = stream.getSubscriberCount();
+    int bytesBefore = stream.getSubscribedBytes();
     stream.setLoopMask(nodeId, loopMask);
+    subscriptionBudget.chargeBytes((long) stream.getSubscribedBytes() - bytesBefore);
     streamCountByNode.addTo(nodeId, stream.getSubscriberCount() - countBefore);
     if (loopMask == 0) {
       Set<Stream> staleStreams = staleStreamsByNode.get(nodeId);
@@ -196,11 +211,11 @@ public final class LivePublisher {
 
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
   private final class SubscribeReply implements Runnable {
-    private final RequestResponder<List<Tail>> responder;
+    private final RequestResponder<List<SubscribeResult>> responder;
     private final List<Stream> pinnedStreams = new ArrayList<>();
     private int remainingRunCount = 1;
 
-    SubscribeReply(RequestResponder<List<Tail>> responder) {
+    SubscribeReply(RequestResponder<List<SubscribeResult>> responder) {
       this.responder = responder;
     }
 
@@ -217,9 +232,14 @@ public final class LivePublisher {
       }
       if (!isClosed) {
         responder.sendResult(
-            Lane.DELIVERY, pinnedStreams.stream().map(LivePublisher.this::getTail).toList());
+            Lane.DELIVERY, pinnedStreams.stream().map(this::createResult).toList());
       }
       pinnedStreams.forEach(streams::unpin);
+    }
+
+    private SubscribeResult createResult(Stream stream) {
+      int loopMask = stream.findLoopMask(responder.nodeId());
+      return new SubscribeResult(getTail(stream), (loopMask & 1 << responder.loopIndex()) != 0);
     }
   }
 

@@ -241,6 +241,14 @@ public final class Stream extends StreamName {
     return firstSubscriber == 0 ? 0 : 1 + otherSubscribers.length;
   }
 
+  /** Returns an estimate of the heap that the subscribers keep in use, with this object. */
+  public int getSubscribedBytes() {
+    int subscriberCount = getSubscriberCount();
+    return subscriberCount == 0
+        ? 0
+        : OVERHEAD_BYTES + getBytes().length + (subscriberCount == 1 ? 0 : 8 + 8 * subscriberCount);
+  }
+
   public int getSubscriberNode(int index) {
     return (int) (getSubscriber(index) >>> Integer.SIZE);
   }
