@@ -16,7 +16,15 @@ A transaction in doubt, and the unapplied entries of a partition without a leade
 The cleaner [frees any segment](cleaner-segments.md), and starts before the reserve is reached. Payloads, unapplied entries and damaged records keep only their own segments.
 A replica that has lost its tables gives up its pin while space is short and another node leads its partition. That leader has every committed entry. Without a leader the pin stays.
 
+A replica that waits for damaged entries, or has lost its tables and has nothing more to replay, keeps only the log up to the node's start. The search for missing entries
+begins in the range that has the replica's unapplied entries, because an earlier gap could hide a record that has replaced an entry. It pins the older log until the entries that it has found are checkpointed.
+
+## Not solved
+
+A replica that has lost its tables, has no leader, and cannot finish its replay because the log is damaged too, still pins every later segment. A restart replays it again, and nothing
+stored says which gaps were made while it was pinned. A wrong guess could commit entries that a recovery has given up, so the pin stays until an operator acts.
+
 ## Tests
 
 `LogCleanerTest` and `LogGapTest`; `earlier/mixed_retention.py`, `storage/snapshot_fills_disk.py`, `storage/store_damage_fills_disk.py`,
-`operator/grow_full_cluster.py` and `operator/cancel_drain_full.py`. `LogUsageTest` tested the choice of a prefix, and was rewritten for segments.
+`operator/grow_full_cluster.py` and `operator/cancel_drain_full.py`. `LogUsageTest` tested the choice of a prefix, and was rewritten for segments. Two tests of `StoreDamageTest` required the log to have no gap after the last copies. They now require every byte of those copies to be stored.

@@ -116,8 +116,8 @@ public interface SharedLog {
   Verifier openVerifier(DamageInspector inspector);
 
   /**
-   * Like {@link #openVerifier}, but passes each intact record to {@code visitor} too. It reads
-   * nothing below {@link #getStartPosition}.
+   * Like {@link #openVerifier}, but passes each intact record to {@code visitor} too. It skips
+   * released ranges.
    *
    * @param fromPosition 0 or a record's position
    */

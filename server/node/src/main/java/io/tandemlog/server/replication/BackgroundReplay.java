@@ -7,9 +7,11 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
 import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,12 +48,15 @@ final class BackgroundReplay {
     /** The lowest index of each history epoch, which replaces even committed entries. */
     final NavigableMap<Integer, Long> firstIndexes = new TreeMap<>();
 
-    /** The position of the last record that has emptied the replica. */
+    /**
+     * The position of the last record that has emptied the replica, or of a gap that may hide one.
+     */
     long resetPosition;
 
     boolean hasSkippedEntries;
 
-    Target(GroupMember member) {
+    Target(GroupMember member, long startPosition) {
+      resetPosition = startPosition - 1;
       this.member = member;
       state = member.group.state;
       checkpointIndex = state.checkpointIndex;
@@ -59,6 +64,9 @@ final class BackgroundReplay {
 
     void inspectRecord(long position, ByteBuf record) {
       int type = record.getUnsignedByte(record.readerIndex());
+      if (position <= resetPosition) {
+        return;
+      }
       if (type == RecordType.RESET || type == RecordType.REMOVAL) {
         resetPosition = position;
         firstIndexes.clear();
@@ -110,8 +118,13 @@ final class BackgroundReplay {
     Map<Integer, Target> targets = new TreeMap<>();
     members.stream()
         .filter(BackgroundReplay::acceptsEntries)
-        .forEach(member -> targets.put(member.group.state.groupId, new Target(member)));
+        .forEach(
+            member ->
+                targets.put(
+                    member.group.state.groupId,
+                    new Target(member, findRangeStart(member.group.state))));
     if (!targets.isEmpty()) {
+      Runnable unpin = host.recoveredLogPins.pinPosition(0);
       host.loop.runBlocking(
           Priority.COMMIT,
           () -> targets.values().stream().mapToLong(this::findStartPosition).min().orElseThrow(),
@@ -120,21 +133,39 @@ final class BackgroundReplay {
                   targets,
                   start,
                   Target::inspectRecord,
-                  () -> scanLog(targets, start, Target::collectEntry, () -> finishPass(targets))));
+                  () ->
+                      scanLog(
+                          targets, start, Target::collectEntry, () -> finishPass(targets, unpin))));
     } else if (!members.isEmpty()) {
       host.loop.schedule(LEADER_POLL_NANOS, this::startPass);
     }
   }
 
-  /** Returns the position of the last checkpointed entry, or 0 if that is unknown. Blocks. */
+  /** Returns the position from which no gap in the log can hide a record of the group. */
+  private long findRangeStart(GroupState state) {
+    long position =
+        state.hasLostTables
+            ? Long.MAX_VALUE
+            : Math.min(state.checkpointPosition, state.endPosition - 1);
+    return host.log.listStoredRanges().stream()
+        .filter(range -> position < range.end())
+        .map(LogRange::start)
+        .findFirst()
+        .orElse(host.log.getStartPosition());
+  }
+
+  /** Returns the position of the last checkpointed entry, or an earlier one. Blocks. */
   private long findStartPosition(Target target) {
     long index = target.checkpointIndex;
     EntryLocations stored =
         ReplicationTables.readLocations(host.store, target.state.groupId, index);
-    return index < stored.getEndIndex() ? stored.getPosition(index) : 0;
+    return Math.max(
+        target.resetPosition + 1, index < stored.getEndIndex() ? stored.getPosition(index) : 0);
   }
 
-  private void finishPass(Map<Integer, Target> targets) {
+  /** Only a checkpoint shows the cleaner the entries that the pass has found. */
+  private void finishPass(Map<Integer, Target> targets, Runnable unpin) {
+    checkpointTargets(targets.values(), unpin);
     targets.values().forEach(target -> target.member.isReplayingLog = target.hasSkippedEntries);
     startPass();
   }
@@ -172,13 +203,17 @@ final class BackgroundReplay {
     } else {
       entryCount = 0;
       host.counters.increment("replication.replay_continued");
-      active.forEach(target -> host.checkpointer.checkpointGroup(target.member.group, () -> {}));
-      host.checkpointer.submit(
-          onJobDone -> {
-            onJobDone.run();
-            next.run();
-          });
+      checkpointTargets(active, next);
     }
+  }
+
+  private void checkpointTargets(Collection<Target> targets, Runnable onWritten) {
+    targets.forEach(target -> host.checkpointer.checkpointGroup(target.member.group, () -> {}));
+    host.checkpointer.submit(
+        onJobDone -> {
+          onJobDone.run();
+          onWritten.run();
+        });
   }
 
   private void addEntries(Target target) {

@@ -8,6 +8,7 @@ import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryHashes;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.RaftLog;
+import io.tandemlog.storage.LogRange;
 
 /**
  * A group's Raft state in the store, written atomically with its state machine's checkpoint.
@@ -53,13 +54,16 @@ record GroupCheckpoint(
   }
 
   /**
-   * Returns a position above every unapplied entry's start. A replica with a gap in its entries
-   * needs the whole later log, which a {@link BackgroundReplay} searches.
+   * Returns a range with the start of every entry that the replica needs. For one that lacks
+   * entries, it also covers its later records and the {@code replayedRange} of this start, where a
+   * {@link BackgroundReplay} may find what could not be read.
    */
-  long getNeededEndPosition() {
+  LogRange getNeededRange(LogRange replayedRange) {
+    long start = getLowestNeededPosition();
     return detached.equals(DetachedEntries.Image.EMPTY)
-        ? unapplied.getHighestPosition() + 1
-        : Long.MAX_VALUE;
+        ? new LogRange(start, unapplied.getHighestPosition() + 1)
+        : new LogRange(
+            Math.min(start, replayedRange.start()), Math.max(coveredPosition, replayedRange.end()));
   }
 
   byte[] encode() {

@@ -35,6 +35,9 @@ final class HostServices {
   /** What exports and lagging followers read. The cleaner overrides these to save the disk. */
   final LogPins readPins = new LogPins();
 
+  /** Like {@link #importPins}, but only up to the end that the log had at this start. */
+  final LogPins recoveredLogPins = new LogPins();
+
   /** The view epochs of the running exports, in place of positions. */
   final LogPins exportPins = new LogPins();
 

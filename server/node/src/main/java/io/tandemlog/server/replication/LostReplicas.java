@@ -129,7 +129,7 @@ final class LostReplicas {
       host.counters.increment("replication.tables_lost");
     }
     group.state.hasLostTables = true;
-    pollRestoration(host, group, host.importPins.pinPosition(0));
+    pollRestoration(host, group, pinLog(host, group));
   }
 
   /** Goes on with those of one loop's groups for which the log may have more entries. */
@@ -157,8 +157,7 @@ final class LostReplicas {
       return remainingEntryCount <= 0;
     }
     return damagedGroupIds.contains(state.groupId)
-        || (markedGroupIds.contains(state.groupId)
-            && (state.raftLog.getLastIndex() > 0 || !log.hasReleasedRecords()));
+        || (markedGroupIds.contains(state.groupId) && hasFirstEntry(log, state));
   }
 
   /** Returns whether the record belongs to a lost replica. */
@@ -183,10 +182,30 @@ final class LostReplicas {
           unpin);
     } else {
       boolean needsPin = host.log.getSpacePressure() == 0 || !hasRemoteLeader(host, group);
-      Runnable nextUnpin = needsPin ? host.importPins.pinPosition(0) : () -> {};
+      Runnable nextUnpin = needsPin ? pinLog(host, group) : () -> {};
       unpin.run();
       host.loop.schedule(PROOF_POLL_NANOS, () -> pollRestoration(host, group, nextUnpin));
     }
+  }
+
+  /** A replica whose replay may go on needs a log without gaps. Another needs no later segment. */
+  private static Runnable pinLog(HostServices host, ReplicaGroup group) {
+    GroupMember member = group.getMember();
+    boolean mayReplay =
+        member != null
+            && !member.raft.getVoterState().isLogComplete()
+            && hasFirstEntry(host.log, group.state);
+    Runnable unpinRecoveredLog = host.recoveredLogPins.pinPosition(0);
+    Runnable unpinLaterLog = host.importPins.pinPosition(mayReplay ? 0 : Long.MAX_VALUE);
+    return () -> {
+      unpinRecoveredLog.run();
+      unpinLaterLog.run();
+    };
+  }
+
+  /** Returns false if the log has released the beginning of a lost replica's history. */
+  private static boolean hasFirstEntry(SharedLog log, GroupState state) {
+    return state.raftLog.getLastIndex() > 0 || !log.hasReleasedRecords();
   }
 
   private static boolean hasRemoteLeader(HostServices host, ReplicaGroup group) {

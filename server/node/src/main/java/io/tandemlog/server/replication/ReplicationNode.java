@@ -42,6 +42,7 @@ public final class ReplicationNode {
   private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
   private final LostReplicas lostReplicas;
+  private final LogRange replayedRange;
   private boolean hasReplayedDamage;
   private final KeyValueStore store;
 
@@ -90,6 +91,7 @@ public final class ReplicationNode {
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);
     replayLog(replayPosition, knownSyncedPosition);
+    replayedRange = new LogRange(replayPosition, log.getEndPosition());
     lostReplicas.storeReplicas(store);
     long recoveryPosition = replayPosition;
     for (LoopSlot slot : slots) {
@@ -208,11 +210,13 @@ public final class ReplicationNode {
     // A loop pins its imports and its lost replicas when it starts.
     boolean isStarted = getStartedHosts().size() == slots.size();
     ranges.addRange(isStarted ? getLowestImportPosition() : 0, Long.MAX_VALUE);
+    ranges.addRange(findLowestPin(host -> host.recoveredLogPins), replayedRange.end());
     ReplicationTables.scanCheckpoints(
         store,
-        (_, checkpoint) ->
-            ranges.addRange(
-                checkpoint.getLowestNeededPosition(), checkpoint.getNeededEndPosition()));
+        (_, checkpoint) -> {
+          LogRange range = checkpoint.getNeededRange(replayedRange);
+          ranges.addRange(range.start(), range.end());
+        });
     return ranges.listRanges();
   }
 

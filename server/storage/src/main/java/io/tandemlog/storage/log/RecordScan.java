@@ -1,13 +1,20 @@
 package io.tandemlog.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 
-/** Visits the records of a synced range in parts. A range that is released reads as damage. */
+/**
+ * Visits the records of a synced range in parts. A range that is released meanwhile reads as
+ * damage.
+ */
 final class RecordScan implements Verifier {
   private static final int BLOCKS_PER_PART = 64;
 
   private final LogScanner scanner;
+  private final LogRanges storedRanges;
   private final SharedLog.RecordVisitor visitor;
   private final int partBytes;
   private final long endPosition;
@@ -22,7 +29,8 @@ final class RecordScan implements Verifier {
       SharedLog.RecordVisitor visitor) {
     this.endPosition = endPosition;
     this.visitor = visitor;
-    position = Math.max(fromPosition, manifest.startPosition());
+    storedRanges = manifest.storedRanges();
+    position = storedRanges.findNextPosition(fromPosition);
     partBytes = BLOCKS_PER_PART * format.blockBytes();
     scanner = new LogScanner(reader, format, manifest, reader.allocateBuffer(4 * partBytes));
   }
@@ -36,9 +44,10 @@ final class RecordScan implements Verifier {
   public long verifyNextPart() {
     long partStart = position;
     while (position < Math.min(endPosition, partStart + partBytes)) {
-      long batchEnd = scanner.findBatchEnd(position, endPosition);
+      long rangeEnd = requireNonNull(storedRanges.findRange(position)).end();
+      long batchEnd = scanner.findBatchEnd(position, Math.min(endPosition, rangeEnd));
       scanner.visitBatch(position, batchEnd, visitor);
-      position = batchEnd;
+      position = storedRanges.findNextPosition(batchEnd);
     }
     return position - partStart;
   }

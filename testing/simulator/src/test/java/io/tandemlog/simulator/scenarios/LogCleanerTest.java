@@ -11,6 +11,7 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.LogContents;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -192,6 +193,82 @@ class LogCleanerTest {
   }
 
   @Test
+  void replicaThatWaitsForAnUnreadableEntryPinsOnlyTheLogThatItSearches() {
+    startCluster(1, 1, 2, ClusterSettings.createDefault(1, 2).replication());
+    String damaged = findStreamOfPartition(0);
+    appendRecords(List.of(damaged), 10);
+    SimulatedNode node = cluster.getNode(0);
+    MemoryStorage storage = node.getDisk().getStorage();
+    storage.commitAll();
+    node.kill();
+    LogContents.read(storage).records().stream()
+        .filter(record -> record.containsText(damaged + "@6"))
+        .forEach(record -> storage.damageLog(record.findText(damaged + "@6") + 1000, true));
+    node.start();
+
+    appendAndTrim(findStreamOfPartition(1), 2 * QUOTA_RECORD_COUNT);
+
+    assertThat(cluster.findLeader(0)).isNull();
+    storage.clearLogReadErrors();
+    scenario.restartNode(node);
+    assertThat(scenario.readTexts(damaged)).hasSize(10).contains(createText(damaged, 6));
+  }
+
+  @Test
+  void replicaWithLostTablesAndNoLeaderPinsOnlyTheOlderLog() {
+    startCluster(1, 1, 2);
+    String temporary = findStreamOfPartition(1);
+    appendAndTrim(temporary, 100);
+    scenario.runFor(10 * SECOND);
+    appendRecords(List.of(findStreamOfPartition(0)), 10);
+    SimulatedNode node = cluster.getNode(0);
+    SharedLog log = node.getDisk().getStorage().getLog();
+    long position = log.getEndPosition() - RECORD_BYTES;
+    scenario.runFor(10 * SECOND);
+    node.kill();
+    node.damageStore(StoreKeys.getTableStart(0, 0), StoreKeys.getTableStart(1, 0), false);
+    node.start();
+
+    appendAndTrim(temporary, 2 * QUOTA_RECORD_COUNT);
+
+    assertThat(cluster.findLeader(0)).isNull();
+    assertThat(node.getDisk().getStorage().getLog().isReleased(position)).isFalse();
+  }
+
+  @Test
+  void replayedReplicaWithoutAMajorityPinsOnlyTheOlderLog() {
+    startCluster(5, 3, 10);
+    int lostId =
+        IntStream.range(0, 10)
+            .filter(id -> findSeparatePartition(id) >= 0)
+            .findFirst()
+            .orElseThrow();
+    String temporary = findStreamOfPartition(findSeparatePartition(lostId));
+    appendRecords(List.of(findStreamOfPartition(lostId)), 10);
+    scenario.runFor(10 * SECOND);
+    List<SimulatedNode> replicas = listReplicas(lostId);
+    SimulatedNode node =
+        replicas.stream()
+            .filter(listReplicas(findSeparatePartition(lostId))::contains)
+            .findFirst()
+            .orElseThrow();
+    replicas.forEach(SimulatedNode::kill);
+    node.damageStore(
+        StoreKeys.getTableStart(lostId, 0), StoreKeys.getTableStart(lostId + 1, 0), false);
+    node.start();
+    cluster.waitUntil("the start", node::isServing);
+    client = scenario.connectClient(node);
+
+    appendAndTrim(temporary, QUOTA_RECORD_COUNT * 3 / 2);
+
+    assertThat(scenario.getCount("replication.tables_lost")).isOne();
+    assertThat(cluster.findLeader(lostId)).isNull();
+    replicas.stream().filter(replica -> !replica.isRunning()).forEach(SimulatedNode::start);
+    cluster.waitUntilReplicated();
+    assertRecordsOnEveryNode();
+  }
+
+  @Test
   void tinyTrimsDoNotUseUpTheReserve() {
     // The trims come faster than the cleaner's runs, and take twice the free space.
     startCluster(3, 3, 1);
@@ -310,6 +387,25 @@ class LogCleanerTest {
         .filter(stream -> cluster.getPartitionId(stream) == partitionId)
         .findFirst()
         .orElseThrow();
+  }
+
+  private List<SimulatedNode> listReplicas(int partitionId) {
+    return cluster.getNodes().stream()
+        .filter(
+            node ->
+                node.getReplicaStatuses().stream()
+                    .anyMatch(status -> status.groupId() == partitionId))
+        .toList();
+  }
+
+  /** Returns a partition that shares exactly one node with {@code partitionId}, or -1. */
+  private int findSeparatePartition(int partitionId) {
+    return IntStream.range(0, cluster.getSettings().partitionCount())
+        .filter(
+            id ->
+                listReplicas(id).stream().filter(listReplicas(partitionId)::contains).count() == 1)
+        .findFirst()
+        .orElse(-1);
   }
 
   private void appendRecords(List<String> streams, int recordCount) {

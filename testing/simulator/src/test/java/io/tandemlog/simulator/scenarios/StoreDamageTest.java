@@ -14,6 +14,8 @@ import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,8 +120,7 @@ class StoreDamageTest {
   void lastCopiesStayInTheLogAndAReplicaThatLacksThemIsNotElected() {
     releaseLogs();
     nodes.get(2).kill();
-    long recordPosition = nodes.getFirst().getDisk().getStorage().getLog().getEndPosition();
-    appendRecords(10);
+    LogRange records = appendLastCopies();
     for (SimulatedNode node : nodes.subList(0, 2)) {
       node.kill();
       damageTable(node, 0, PartitionKeys.STATE_TABLE);
@@ -131,7 +132,7 @@ class StoreDamageTest {
     writeGarbage();
 
     assertThat(cluster.findLeader(0)).isNull();
-    assertThat(getLogStart(nodes.getFirst())).isLessThanOrEqualTo(recordPosition);
+    assertStoredOnFirstNode(records);
   }
 
   @Test
@@ -242,8 +243,7 @@ class StoreDamageTest {
   @Test
   void lastCopiesStayInTheLogIfTheCheckpointIsLostToo() {
     releaseLogs();
-    long recordPosition = nodes.getFirst().getDisk().getStorage().getLog().getEndPosition();
-    appendRecords(10);
+    LogRange records = appendLastCopies();
     // After a clean stop, the replay meets no record of the group.
     nodes.forEach(SimulatedNode::stop);
     for (SimulatedNode node : nodes) {
@@ -255,7 +255,7 @@ class StoreDamageTest {
     writeGarbage();
 
     assertThat(cluster.findLeader(0)).isNull();
-    assertThat(getLogStart(nodes.getFirst())).isLessThanOrEqualTo(recordPosition);
+    assertStoredOnFirstNode(records);
   }
 
   @ParameterizedTest
@@ -331,8 +331,16 @@ class StoreDamageTest {
     scenario.runFor(90 * SECOND);
   }
 
-  private static long getLogStart(SimulatedNode node) {
-    return node.getDisk().getStorage().getLog().getStartPosition();
+  private LogRange appendLastCopies() {
+    SharedLog log = nodes.getFirst().getDisk().getStorage().getLog();
+    long startPosition = log.getEndPosition();
+    appendRecords(10);
+    return new LogRange(startPosition, log.getEndPosition());
+  }
+
+  private void assertStoredOnFirstNode(LogRange records) {
+    assertThat(nodes.getFirst().getDisk().getStorage().getLog().listStoredRanges())
+        .anyMatch(range -> range.start() <= records.start() && range.end() >= records.end());
   }
 
   private static void damageTable(SimulatedNode node, int partitionId, int tableId) {
