@@ -7,3 +7,7 @@ Both clients now close those follows and go on with half as many, down to one. A
 while the read waits for the current one. A read still fails with `LIMIT_EXCEEDED` if other follows leave it no slot.
 
 The tests are `FollowPlacementTest.readOpensNoMoreFollowsThanItsTokenPermits` and its Python counterpart on a real node. Such a read fetches some records twice.
+
+A later tester (a model) found that such a read held every slot of its token, so that a second read failed in 20 of 20 attempts. A read now marks the follows that it opens
+ahead with the flag 32, and the gateway admits those only within half of the limit. Retrying in the client would not have helped a read in another process. The tests are
+`readLeavesRoomForOtherFollowsOfItsToken`, its Python counterpart, and `clients/read_takes_all_token_follows.py`.

@@ -16,8 +16,9 @@ Records are dropped only while half of the budget is in use. The slow follows th
 If even their first records do not fit, those that have lost everything most often go first, so a polling consumer outranks every abandoned one in
 the end. The first of them keeps a record of any size, whose excess does not count against the credit.
 
-Java handlers that wait for a thread now count as slow once the dispatcher's queue has not moved for 1 s. They could otherwise fill the budget, and
-block the read that a running handler waits for.
+Java handlers that wait for a thread now count as slow once the client has had no credit for 250 ms while it has a read or an iterator. They could otherwise fill
+the budget, and block those. The first version asked whether the dispatcher's queue had not moved for 1 s. An independent tester (a model) showed that a queue that moves
+every 400 ms still made a read time out; `aSlowQueueOfHandlersBlocksNoIterator` and `clients/read_beside_queued_handlers.py` cover that.
 
 Python grants an eighteenth of the free budget as credit, which covers the smallest frames. Java divides by the average of recent frames, since the
 worst case would leave only 5 MiB in transit. A change from large to tiny records can therefore exceed its budget once, by up to six times.

@@ -202,5 +202,21 @@ async def test_leaves_a_gateway_that_goes_on_refusing_its_follow(cluster, create
 
 def test_moves_rarely_while_every_gateway_refuses():
     refusals = FollowRefusals(lambda: 3)
-    move_count = sum(refusals.record_refusal(step / 10, 100) for step in range(6000))
+    move_count = sum(refusals.record_refusal(step / 10, "a", 100, 0, True) for step in range(6000))
     assert 3 * 6 <= move_count <= 3 * 8
+
+
+def test_stays_while_only_a_few_new_follows_are_refused():
+    refusals = FollowRefusals(lambda: 3)
+    assert not any(refusals.record_refusal(step / 10, "a", 10, 100, False) for step in range(600))
+
+
+def test_ends_a_search_on_the_node_with_most_open_follows():
+    refusals = FollowRefusals(lambda: 3)
+    open_counts = {"a": 10, "b": 90, "c": 20}
+    addresses = ["a"]
+    for step in range(35):
+        address = addresses[-1]
+        if refusals.record_refusal(step / 10, address, 100, open_counts[address], True):
+            addresses.append(refusals.target_address or "abc"[len(addresses)])
+    assert addresses == ["a", "b", "c", "b"]

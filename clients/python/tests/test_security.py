@@ -98,3 +98,16 @@ async def test_a_read_opens_no_more_follows_than_its_token_permits(nodes):
         assert records == [(name, text) for name in streams for text in "ab"]
         await client.follow_many(streams[:3]).wait_opened()
         await assert_error(anext(client.read(streams)), ErrorCode.LIMIT_EXCEEDED)
+
+
+async def test_a_read_leaves_room_for_another_read_of_its_token(nodes):
+    options = ["--allow", "append,read,sender:two/", "--max-follows", "10"]
+    token = await nodes.run_token_command("create", "two", *options)
+    streams = [f"two/{index}" for index in range(100)]
+    async with connect(nodes.addresses, tls=nodes.ca_file, credential=token) as client:
+        transactions = [Transaction().append(name, "a").append(name, "b") for name in streams]
+        await asyncio.gather(*map(client.commit, transactions))
+        wide_read = client.read(streams)
+        await anext(wide_read)
+        assert [record.text async for record in client.read(streams[0])] == ["a", "b"]
+        assert len([record async for record in wide_read]) == 199

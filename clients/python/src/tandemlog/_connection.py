@@ -130,11 +130,15 @@ class GatewayConnection:
         if self._attempt and len(self._addresses.known) > 1:
             self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
 
-    def leave_full_gateway(self, reason: str) -> None:
-        """Leaves a gateway that has no room for the client's follows."""
+    def leave_full_gateway(self, reason: str, target: str | None) -> None:
+        """Leaves a gateway that has no room for the client's follows, for `target` or any node."""
         # The balancer would send the client back.
         self._next_move_time = self.loop.time() + _FAILED_MOVE_DELAY_SECONDS
-        self.leave_gateway(reason)
+        if target is None or self._settings.pin_gateway:
+            self.leave_gateway(reason)
+        else:
+            self._detach_attempt()
+            self._connect(target)
 
     def get_address_count(self) -> int:
         return len(self._addresses.known)

@@ -104,6 +104,10 @@ class FollowTable:
                 subscription.follow_id = NO_ID
                 self._open_queue.append(subscription)
         self._open_queue.extend(self._refused)
+        # If the next gateway has no room for all, those that have been open keep theirs.
+        self._open_queue = deque(
+            sorted(self._open_queue, key=lambda queued: queued.next_offset == UNRESOLVED_OFFSET)
+        )
         self._refused.clear()
         self._refusals.on_disconnected()
         self._subscriptions_by_id.clear()
@@ -251,9 +255,13 @@ class FollowTable:
                 _logger.warning("follows are refused and will be retried: %s", error)
                 self._schedule_probe()
             if error.code == ErrorCode.OVERLOADED and self._refusals.record_refusal(
-                self.loop.time(), len(self._refused)
+                self.loop.time(),
+                self._gateway.get_address(),
+                len(self._refused),
+                self._subscription_count - len(self._refused) - len(self._open_queue),
+                subscription.next_offset != UNRESOLVED_OFFSET,
             ):
-                self._gateway.leave_full_gateway(error.message)
+                self._gateway.leave_full_gateway(error.message, self._refusals.target_address)
             return
         error.stream = subscription.stream
         subscription.error = error

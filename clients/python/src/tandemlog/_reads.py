@@ -101,6 +101,7 @@ class SnapshotReader(ResumableIterator[Record]):
             if not self._opened:
                 return None
             current_range, follow = self._opened[0]
+            follow._subscription.is_prefetch = False
             event = follow._consumer.take_event()
             if type(event) is Record:
                 self._has_yielded = True
@@ -125,6 +126,7 @@ class SnapshotReader(ResumableIterator[Record]):
         ):
             stream, start, end_offset = next_range = unopened.popleft()
             follow = Follow(self._table, stream, start, False, end_offset)
+            follow._subscription.is_prefetch = bool(self._opened)
             self._opened.append((next_range, follow))
             self._prefetch_count += next_range.prefetch_count
 

@@ -23,6 +23,7 @@ _RESUMED_FLAG = 2
 _CAUGHT_UP_FLAG = 4
 _SNAPSHOT_FLAG = 8
 _STARTING_FLAG = 16
+_PREFETCH_FLAG = 32
 _HISTORY_AND_TIMELINE_BYTES = 9
 
 
@@ -43,6 +44,7 @@ class Subscription:
         "is_closed",
         "is_in_ready_queue",
         "is_past_tail",
+        "is_prefetch",
         "is_rewound",
         "is_starting",
         "next_offset",
@@ -83,6 +85,8 @@ class Subscription:
         self.starvation_count = 0
         # Whether the gateway chose its start, and it has neither caught up nor used up its credit.
         self.is_starting = start.kind != StartKind.OFFSET
+        # Whether it belongs to a read that has not reached its stream yet.
+        self.is_prefetch = False
         self._start = start
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
@@ -106,7 +110,7 @@ class Subscription:
         flags = _HEADERS_ONLY_FLAG if self.consumer.is_headers_only else 0
         # Only a read has an end offset, and its start comes from a STAT.
         if self.end_offset != MAX_INT64:
-            flags |= _RESUMED_FLAG | _SNAPSHOT_FLAG
+            flags |= _RESUMED_FLAG | _SNAPSHOT_FLAG | (_PREFETCH_FLAG if self.is_prefetch else 0)
         elif self._caught_up_offset != MAX_INT64:
             flags |= _RESUMED_FLAG | _CAUGHT_UP_FLAG
         elif is_resolved:

@@ -25,6 +25,7 @@ abstract class BufferedFollow implements Follow {
   private static final int CAUGHT_UP_FLAG = 4;
   private static final int SNAPSHOT_FLAG = 8;
   private static final int STARTING_FLAG = 16;
+  private static final int PREFETCH_FLAG = 32;
 
   /** A follow is slow if its queue would take more than this many stall checks to drain. */
   private static final int MAX_BACKLOG_CHECKS = 8;
@@ -112,6 +113,11 @@ abstract class BufferedFollow implements Follow {
 
   /** Called on the loop when a record, or a part of one, has arrived. */
   void onRecordBytes() {}
+
+  /** Returns whether it belongs to a read that has not reached its stream yet. */
+  boolean isPrefetch() {
+    return false;
+  }
 
   private boolean isSnapshot() {
     return getSnapshotEndOffset() > 0;
@@ -283,6 +289,7 @@ abstract class BufferedFollow implements Follow {
     int flags =
         (options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0)
             | (nextOffset >= 0 ? RESUMED_FLAG : 0)
+            | (isPrefetch() ? PREFETCH_FLAG : 0)
             | (nextOffset >= 0 && isStarting ? STARTING_FLAG : 0)
             | (caughtUpOffset != Long.MAX_VALUE ? CAUGHT_UP_FLAG : 0)
             | (isSnapshot() ? RESUMED_FLAG | SNAPSHOT_FLAG : 0);

@@ -25,6 +25,7 @@ final class DeliveryBudget {
   private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicBoolean isWaitingForRelease = new AtomicBoolean();
   private long creditBytes;
+  private long lastGrantNanos;
   private long exemptBytes;
   private double averageFrameBytes = MIN_FRAME_BYTES;
 
@@ -46,6 +47,11 @@ final class DeliveryBudget {
 
   boolean isUnderPressure() {
     return heldBytes.get() > getPressureBytes();
+  }
+
+  /** Returns the age of the last grant if it is used up, or else 0. */
+  long getNanosWithoutCredit() {
+    return creditBytes > 0 ? 0 : context.loop.getNanos() - lastGrantNanos;
   }
 
   boolean isEmpty() {
@@ -101,6 +107,7 @@ final class DeliveryBudget {
     if (freeBytes >= limitBytes / 8) {
       int grantBytes = (int) (freeBytes / expansion);
       creditBytes += grantBytes;
+      lastGrantNanos = context.loop.getNanos();
       gateway.sendVarints(FrameType.DELIVERY_CREDIT, grantBytes);
     }
   }

@@ -2,10 +2,12 @@ package io.tandemlog.client;
 
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to leave a gateway that has no room for the client's follows. The client tries the
- * nodes in rounds, with growing intervals between them, because every node may be full.
+ * nodes in rounds, with growing intervals between them, because every node may be full. A round
+ * ends on the node that has opened the most follows.
  */
 final class FollowRefusals {
   private static final long MOVE_DELAY_NANOS = 400_000_000;
@@ -26,6 +28,9 @@ final class FollowRefusals {
   private int moveCount;
   private int reopenedCount;
   private boolean isMoveScheduled;
+  private boolean hasRefusedOpenedFollow;
+  private @Nullable String bestAddress;
+  private int bestOpenCount;
 
   FollowRefusals(EventLoop loop, IntSupplier addressCount) {
     this.addressCount = addressCount;
@@ -40,10 +45,18 @@ final class FollowRefusals {
     reopenedCount++;
   }
 
+  /** Returns the destination of the move that is due, or null for any other node. */
+  @Nullable String getTargetAddress() {
+    return moveCount % getRoundSize() == 0 ? bestAddress : null;
+  }
+
   /**
-   * Returns whether the client, which has {@code refusedCount} waiting follows, should move now.
+   * Returns whether the client should leave {@code address} now.
+   *
+   * @param wasOpened whether the refused follow has been open before
    */
-  boolean recordRefusal(int refusedCount) {
+  boolean recordRefusal(
+      @Nullable String address, int refusedCount, int openCount, boolean wasOpened) {
     long now = loop.getNanos();
     if (now - lastRefusalNanos > RESET_INTERVAL_NANOS) {
       moveCount = 0;
@@ -53,20 +66,35 @@ final class FollowRefusals {
     if (!isMoveScheduled) {
       isMoveScheduled = true;
       reopenedCount = 0;
-      int roundSize = Math.min(addressCount.getAsInt(), MAX_MOVES_PER_ROUND);
+      hasRefusedOpenedFollow = false;
+      int roundSize = getRoundSize();
       long delayNanos =
           moveCount > 0 && moveCount % roundSize == 0
               ? ROUND_INTERVAL_NANOS << Math.min(moveCount / roundSize - 1, MAX_ROUND_DOUBLINGS)
               : MOVE_DELAY_NANOS;
       // Of two clients that crowd each other out, one should leave first.
       moveNanos = now + delayNanos + loop.getRandom().nextLong(delayNanos);
-    } else if (now - moveNanos >= 0) {
-      isMoveScheduled = false;
-      if (reopenedCount <= refusedCount / PROGRESS_DIVISOR) {
-        moveCount++;
-        return true;
-      }
     }
-    return false;
+    hasRefusedOpenedFollow |= wasOpened;
+    if (now - moveNanos < 0) {
+      return false;
+    }
+    isMoveScheduled = false;
+    boolean isRoundStart = moveCount % getRoundSize() == 0;
+    // A search interrupts every open follow, which a minority of new ones does not justify.
+    if (reopenedCount > refusedCount / PROGRESS_DIVISOR
+        || (isRoundStart && !hasRefusedOpenedFollow && refusedCount <= openCount)) {
+      return false;
+    }
+    if (isRoundStart || openCount >= bestOpenCount) {
+      bestOpenCount = openCount;
+      bestAddress = openCount > 0 ? address : null;
+    }
+    moveCount++;
+    return address == null || !address.equals(getTargetAddress());
+  }
+
+  private int getRoundSize() {
+    return Math.min(addressCount.getAsInt(), MAX_MOVES_PER_ROUND);
   }
 }

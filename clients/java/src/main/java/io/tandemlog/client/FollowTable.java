@@ -93,6 +93,13 @@ final class FollowTable {
       }
     }
     reopenRefusedFollows(Integer.MAX_VALUE);
+    // If the next gateway has no room for all, those that have been open keep theirs.
+    List<BufferedFollow> unopened = new ArrayList<>();
+    for (int remaining = openQueue.size(); remaining > 0; remaining--) {
+      BufferedFollow follow = openQueue.remove();
+      (follow.getNextOffset() >= 0 ? openQueue : unopened).add(follow);
+    }
+    openQueue.addAll(unopened);
     followsById.clear();
     usedIds.clear();
     lowestFreeId = 0;
@@ -191,8 +198,13 @@ final class FollowTable {
         LOG.warn("follows are refused and will be retried: {}: {}", error.code(), error.message());
         scheduleProbe();
       }
-      if (error.code() == ErrorCode.OVERLOADED && refusals.recordRefusal(refusedFollows.size())) {
-        gateway.leaveFullGateway(error.message());
+      if (error.code() == ErrorCode.OVERLOADED
+          && refusals.recordRefusal(
+              gateway.getGatewayAddress(),
+              refusedFollows.size(),
+              followCount - refusedFollows.size() - openQueue.size(),
+              follow.getNextOffset() >= 0)) {
+        gateway.leaveFullGateway(error.message(), refusals.getTargetAddress());
       }
     } else {
       follow.end(TandemException.ofFailure(error));
@@ -295,6 +307,7 @@ final class FollowTable {
       }
       firstFollow = follow;
       followCount++;
+      stallMonitor.countFollow(follow, 1);
     }
   }
 
@@ -312,6 +325,7 @@ final class FollowTable {
       follow.previousInTable = null;
       follow.nextInTable = null;
       followCount--;
+      stallMonitor.countFollow(follow, -1);
     }
   }
 }

@@ -233,11 +233,15 @@ final class GatewayConnection {
     }
   }
 
-  /** Leaves a gateway that has no room for the client's follows. */
-  void leaveFullGateway(String reason) {
+  /** Leaves a gateway that has no room for the client's follows, for {@code target} or any node. */
+  void leaveFullGateway(String reason, @Nullable String target) {
     // The balancer would send the client back.
     nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS;
-    leaveRefusingGateway(reason);
+    if (target == null || attempt == null || addresses.isPinned()) {
+      leaveRefusingGateway(reason);
+    } else {
+      attempt.detach(() -> connect(target));
+    }
   }
 
   int getAddressCount() {

@@ -103,10 +103,6 @@ final class HandlerDispatcher implements Executor {
     tasks.add(task);
   }
 
-  @Nullable Runnable getFirstWaitingHandler() {
-    return tasks.peek();
-  }
-
   /** Runs {@code task} on the loop once every queued task has a worker. */
   void runWhenDrained(Runnable task) {
     onDrained = task;

@@ -45,6 +45,7 @@ final class SnapshotReader implements Runnable {
     final long endOffset;
     final int prefetchCost;
     boolean hasDelivered;
+    volatile boolean isPrefetch;
 
     Range(String stream, Position start, long recordCount) {
       super(
@@ -59,6 +60,11 @@ final class SnapshotReader implements Runnable {
     @Override
     long getSnapshotEndOffset() {
       return endOffset;
+    }
+
+    @Override
+    boolean isPrefetch() {
+      return isPrefetch;
     }
 
     /** On a slow link, one record or those of later streams can take longer than the timeout. */
@@ -161,6 +167,9 @@ final class SnapshotReader implements Runnable {
         return;
       }
       current = range;
+      if (range.isPrefetch) {
+        range.isPrefetch = false;
+      }
       Object item = range.take();
       if (item == null) {
         return;
@@ -204,6 +213,7 @@ final class SnapshotReader implements Runnable {
     while (!unopened.isEmpty() && prefetchRecordCount <= limit && opened.size() < maxOpenCount) {
       Range range = unopened.remove();
       prefetchRecordCount += range.prefetchCost;
+      range.isPrefetch = !opened.isEmpty();
       opened.add(range);
       range.start();
     }

@@ -3,7 +3,6 @@ package io.tandemlog.client;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rewinds slow follows while the delivery budget is under pressure, until together they hold a
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class StallMonitor {
   private static final long CHECK_INTERVAL_NANOS = 10_000_000;
   private static final int CHECKS_PER_SECOND = 100;
+  private static final long MAX_NANOS_WITHOUT_CREDIT = 250_000_000;
 
   private final ClientContext context;
   private final DeliveryBudget budget;
@@ -21,8 +21,9 @@ final class StallMonitor {
   private final List<BufferedFollow> watched = new ArrayList<>();
 
   private long checkCount;
-  private @Nullable Runnable firstWaitingHandler;
-  private long firstWaitingHandlerCheck;
+
+  /** The iterators and the ranges of reads, whose consumers do not queue behind handlers. */
+  private int directFollowCount;
 
   private record SlowFollow(BufferedFollow follow, int starvationCount) {}
 
@@ -43,9 +44,15 @@ final class StallMonitor {
     }
   }
 
+  /** Called with 1 when {@code follow} enters the table, and with -1 when it leaves. */
+  void countFollow(BufferedFollow follow, int change) {
+    directFollowCount += follow instanceof HandlerFollow ? 0 : change;
+  }
+
   private void checkStalls() {
     checkCount++;
-    boolean isDispatcherStalled = checkDispatcher();
+    boolean isDispatcherStalled =
+        directFollowCount > 0 && budget.getNanosWithoutCredit() > MAX_NANOS_WITHOUT_CREDIT;
     boolean isUnderPressure = budget.isUnderPressure();
     budget.setExemptBytes(isUnderPressure ? rewindSlowFollows(isDispatcherStalled) : 0);
     if (isUnderPressure || budget.isEmpty() || checkCount % CHECKS_PER_SECOND == 0) {
@@ -58,20 +65,11 @@ final class StallMonitor {
     onChecked.run();
   }
 
-  /** Returns whether the first handler that waits for a thread has done so for a second. */
-  private boolean checkDispatcher() {
-    Runnable handler = context.dispatcher.getFirstWaitingHandler();
-    if (handler == null || !handler.equals(firstWaitingHandler)) {
-      firstWaitingHandler = handler;
-      firstWaitingHandlerCheck = checkCount;
-    }
-    return checkCount - firstWaitingHandlerCheck > CHECKS_PER_SECOND;
-  }
-
   /**
    * The follows that have lost all their records most often go first, so that each consumer gets
    * one in the end. The first of them retains a record of any size.
    *
+   * @param isDispatcherStalled whether handlers that wait for a thread keep the credit from others
    * @return the bytes by which that record exceeds the share of all slow follows
    */
   private long rewindSlowFollows(boolean isDispatcherStalled) {

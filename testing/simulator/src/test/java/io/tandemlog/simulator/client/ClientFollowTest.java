@@ -400,4 +400,41 @@ class ClientFollowTest extends ScriptedClientFixture {
     assertThat(paused.getStatistics().getCount(ClientStatistics.Counter.REWINDS)).isZero();
     assertThat(cluster.sentRecordCount).isEqualTo(200);
   }
+
+  @Test
+  void aSlowQueueOfHandlersBlocksNoIterator() {
+    List<Runnable> workers = new ArrayList<>();
+    TandemClient slow =
+        createBuilder().deliveryBudgetBytes(1 << 20).handlerExecutor(workers::add).build();
+    cluster.append("inbox", 1, 2000);
+    cluster.append("s", 1, 10);
+    List<RecordIterator> iterators = new ArrayList<>();
+    List<Integer> recordCounts = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      // The only worker runs the simulation while its handler waits.
+      slow.follow(
+          "inbox",
+          0,
+          _ -> {
+            if (recordCounts.size() < 20) {
+              scheduler.runFor(SECOND / 2);
+              recordCounts.add(drainUninterruptibly(iterators.getFirst()));
+            }
+          });
+    }
+    runUntilQuiet();
+    iterators.add(slow.createIterator("s", FROM_EARLIEST));
+
+    workers.getFirst().run();
+
+    assertThat(recordCounts).contains(1);
+  }
+
+  private static int drainUninterruptibly(RecordIterator records) {
+    try {
+      return drainRecords(records);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
 }

@@ -128,6 +128,58 @@ class FollowPlacementTest {
     awaitOpened(follows);
   }
 
+  @Test
+  void fewRefusedNewFollowsDoNotMoveAClient() {
+    TandemClient client = scenario.connectClient();
+    openFollows(client, FULL_FOLLOW_COUNT);
+    long reconnectCount = client.getStatistics().getCount(Counter.RECONNECTS);
+
+    startFollows(client, 1000);
+    scenario.runFor(20 * SECOND);
+
+    assertThat(scenario.getCount("follow.refused")).isPositive();
+    assertThat(client.getStatistics().getCount(Counter.RECONNECTS)).isEqualTo(reconnectCount);
+  }
+
+  @Test
+  void searchEndsOnTheNodeWithMostRoomWhereEarlierFollowsReopenFirst() {
+    TandemClient client = scenario.connectClient();
+    List<FollowEvents> follows = openFollows(client, 2000);
+    SimulatedNode best = scenario.findGateway(client);
+    openFollows(scenario.connectClient(best), FULL_FOLLOW_COUNT - 2000);
+    for (SimulatedNode node : scenario.listOtherNodes(best)) {
+      openFollows(scenario.connectClient(node), FULL_FOLLOW_COUNT - 500);
+    }
+    TandemClient writer = scenario.connectClient();
+
+    startFollows(client, 3000);
+    int servedSeconds = 0;
+    for (int second = 0; second < 60; second++) {
+      scenario.commit(writer, appendToAll("text", listStreams(2000)[1999]));
+      scenario.runFor(SECOND);
+      servedSeconds += follows.getLast().texts.size() > second ? 1 : 0;
+    }
+
+    assertThat(servedSeconds).isGreaterThan(45);
+  }
+
+  @Test
+  void readLeavesRoomForOtherFollowsOfItsToken() {
+    createToken("\"max_follows\":10");
+    String[] streams = listStreams(100);
+    scenario.commit(scenario.connectClient(), appendToAll("text", streams));
+    TandemClient client = scenario.connectClient(cluster.getNode(0), TOKEN);
+    scenario.network.setExtraDelay(cluster.getNode(1).getHost(), SECOND / 10);
+    scenario.network.setExtraDelay(cluster.getNode(2).getHost(), SECOND / 10);
+    var read = client.readAll(List.of(streams), Position.earliest());
+    cluster.waitUntil(
+        "the read's follows", () -> client.getStatistics().getCount(Counter.FOLLOW_OPENS) > 0);
+
+    FollowEvents.followStream(client, streams[0], Position.earliest())
+        .awaitTexts(scenario, List.of("text"));
+    assertThat(cluster.waitFor(read)).hasSize(100);
+  }
+
   private void createToken(String limit) {
     String arguments =
         "{\"name\":\"limited\",\"sha256\":\"%s\",\"grants\":[\"read:\"],%s}"

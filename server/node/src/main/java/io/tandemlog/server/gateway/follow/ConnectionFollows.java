@@ -39,6 +39,7 @@ public final class ConnectionFollows {
   private static final int CAUGHT_UP_FLAG = 4;
   private static final int SNAPSHOT_FLAG = 8;
   private static final int STARTING_FLAG = 16;
+  private static final int PREFETCH_FLAG = 32;
 
   /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
   private static final int MAX_CLOSED_OPENINGS = 1024;
@@ -103,6 +104,7 @@ public final class ConnectionFollows {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
     ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
+    error = error == null && (flags & PREFETCH_FLAG) != 0 ? access.checkPrefetch() : error;
     boolean isReopened = (flags & (RESUMED_FLAG | SNAPSHOT_FLAG)) == RESUMED_FLAG;
     error = error == null ? admitFollow(name, isReopened) : error;
     if (error != null) {

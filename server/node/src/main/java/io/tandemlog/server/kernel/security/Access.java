@@ -182,6 +182,17 @@ public final class Access {
         : checkFollowCount(token.maxFollowCount() + 1L);
   }
 
+  /** Returns the error for a follow that a read opens ahead, once half of the limit is in use. */
+  public @Nullable ErrorDetail checkPrefetch() {
+    if (token == null || !hasFollowLimit() || followCount.get() < token.maxFollowCount() / 2) {
+      return null;
+    }
+    return ErrorDetail.ofLimit(
+        "the token's follow count with this prefetch",
+        followCount.get() + 1L,
+        token.maxFollowCount() / 2);
+  }
+
   /** Returns whether the token was given a lower limit on follows than a connection has. */
   public boolean hasFollowLimit() {
     return token != null && token.maxFollowCount() < Limits.MAX_FOLLOWS_PER_CONNECTION;
