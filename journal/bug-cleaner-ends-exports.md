@@ -9,6 +9,7 @@ An export now looks a released record up in the current index, and reads the cop
 ## Not solved
 
 A transfer still never ends if the node trims more during one partition's transfer than half of its free space holds. `RebuildDiskUseTest` shows that case. It ends when the load falls.
+Two attempts to stage it with real processes failed: with 64 and 104 MiB retained under a quota of 192 MiB, and up to 13 MiB/s of writes, the first transfer finished.
 
 | Option | Verdict |
 |---|---|

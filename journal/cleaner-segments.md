@@ -33,6 +33,14 @@ A fixed limit of half, with a higher one on a nearly full disk, would clean even
 - Dropping the rule for prefixes left small dense segments behind, and with them gaps, where the old cleaner had left none. It is back as a second rule.
 - An earlier attempt at the same design lost a record, which the simulator's seed 24 showed. Its cause was not recorded.
 
+## Evidence
+
+`storage/write_ten_quotas.py` writes 5 GiB through quotas of 512 MiB, 60% of them permanent, with a returning node and a replaced disk. Every retained record was right, and the
+peak use per quota written stayed between 440 and 456 MiB. Its writer is faster than the cleaner, so commits were often refused and repeated, and the reserve bounds that peak.
+The run shows that no garbage accumulates. It does not explain the rising peaks of the two soaks, which had no quota.
+
+Of the simulator's seeds 1 to 300, 115 released segments while the log had a gap.
+
 ## Cost
 
 A disk that is short of space copies up to 31 bytes to free one, and scans its index continually, with the usual pauses. It also gives up the history from which a
