@@ -31,7 +31,7 @@ transactions. The budget went from a quarter to a seventh of the spare heap. The
 
 ## Test
 
-The three tests of `CommitMemoryTest` fail without the fix. On real processes: `overload/wide_overload_crash_loop.py`, `exchange_overload_exit.py`,
+The tests of `CommitMemoryTest` fail without the fix. On real processes: `overload/wide_overload_crash_loop.py`, `exchange_overload_exit.py`,
 `tiny_records_exit.py`, `commit/small_record_batches.py` and `blocked_stream_heap.py` in `testing/faults`.
 
 ## Cost

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class ForkArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ForkArchiver.class);
 
+  /** Limits the copy that a write needs. */
+  private static final int MAX_WRITE_BYTES = 1 << 20;
+
   private final HostServices host;
   private final GroupMember member;
   private final GroupState state;
@@ -53,16 +56,38 @@ final class ForkArchiver {
     EntryId nextEntry = new EntryId(state.raftLog.getTerm(nextIndex), nextIndex);
     Supplier<EntryLocations> locations =
         member.group.repairResponder.locateEntries(new RepairRequest(nextEntry, lowestIndex));
-    long position = writtenBytes;
-    host.bulkScheduler.submit(
-        Priority.CATCH_UP, () -> copyEntries(locations.get(), position), this::onBatchSaved);
+    host.loop.runBlocking(Priority.CATCH_UP, locations, this::readBatch);
+  }
+
+  private void readBatch(EntryLocations locations) {
+    host.transferReader.readBatch(
+        host.cluster.getLocalNodeId(),
+        state.groupId,
+        locations,
+        Priority.CATCH_UP,
+        batch -> {
+          ByteBuf entries = batch.entries;
+          if (entries != null) {
+            long position = writtenBytes;
+            host.loop.runBlocking(
+                Priority.CATCH_UP,
+                () -> writeEntries(entries, position),
+                saved -> {
+                  batch.markSent();
+                  onBatchSaved(saved);
+                });
+          }
+        });
   }
 
   /** Returns the entries that it has saved. Blocks. */
-  private ByteBuf copyEntries(EntryLocations locations, long position) {
-    ByteBuf entries = EntryReader.readEntries(host.log, state.groupId, locations);
+  private ByteBuf writeEntries(ByteBuf entries, long position) {
     try {
-      host.node.getForkArchive().writeForkFile(fileName, position, ByteBufUtil.getBytes(entries));
+      for (int index = 0; index < entries.writerIndex(); index += MAX_WRITE_BYTES) {
+        int length = Math.min(MAX_WRITE_BYTES, entries.writerIndex() - index);
+        byte[] bytes = ByteBufUtil.getBytes(entries, index, length);
+        host.node.getForkArchive().writeForkFile(fileName, position + index, bytes);
+      }
       return entries;
     } catch (UncheckedIOException e) {
       LOGGER.warn("Group {} cannot save more entries: {}", state.groupId, e.getMessage());

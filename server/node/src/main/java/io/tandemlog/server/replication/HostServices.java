@@ -47,6 +47,8 @@ final class HostServices {
   final Checkpointer checkpointer;
 
   /** Every group that this node has or once had, by id. */
+  final ReloadQueue reloads;
+
   final NavigableMap<Integer, ReplicaGroup> groups = new TreeMap<>();
 
   /** Scratch space for the header of a record. */
@@ -73,6 +75,7 @@ final class HostServices {
     this.logSync = new LogSync(loop, log, continuity);
     this.bulkScheduler =
         new BulkScheduler(loop, settings.catchUpBytesPerSecond() / node.getLoopCount());
+    this.reloads = new ReloadQueue(loop, settings.getTransferBytes() / 2 / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
     this.transferReader = new TransferReader(this);
   }

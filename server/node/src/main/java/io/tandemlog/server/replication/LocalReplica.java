@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.function.Function;
@@ -415,13 +414,14 @@ final class LocalReplica implements Replica {
     isReloading = true;
     host.counters.increment("replication.operations_reloaded");
     EntryLocations all = state.entries.locations;
-    long endIndex =
+    long maxBytes =
         Math.min(
-            state.commitIndex + 1,
-            all.findBatchEnd(startIndex, (long) RELOAD_CHUNK_COUNT * host.settings.chunkBytes()));
+            (long) RELOAD_CHUNK_COUNT * host.settings.chunkBytes(),
+            host.reloads.getShareBytes(host.groups.size()));
+    long endIndex = Math.min(state.commitIndex + 1, all.findBatchEnd(startIndex, maxBytes));
     EntryLocations locations = all.copyRange(startIndex, endIndex);
-    host.loop.runBlocking(
-        Priority.COMMIT,
+    host.reloads.submit(
+        locations.sumLengths(),
         () -> EntryReader.readEntries(host.log, state.groupId, locations),
         entries -> {
           if (!member.isClosed()) {

@@ -72,7 +72,8 @@ final class ListMachine implements StateMachine {
   @Override
   public boolean apply(long index, byte[] operations, long payloadPosition) {
     assertThat(isClosed).isFalse();
-    if (cluster.random.nextInt(50) == 0) {
+    if (cluster.random.nextInt(50) == 0
+        || context.cluster().getLocalNodeId() == cluster.blockedNodeId) {
       context
           .loop()
           .schedule(cluster.scheduler.drawDelay(Scheduler.MILLISECOND), replica::resumeApply);

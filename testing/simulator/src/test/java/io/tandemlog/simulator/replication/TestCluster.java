@@ -38,6 +38,10 @@ final class TestCluster {
   boolean repeatsLargeValue;
 
   boolean hasOnlyLargePayloads;
+
+  /** The node whose state machines apply nothing, or 0. */
+  int blockedNodeId;
+
   private final List<GroupHistory> histories = new ArrayList<>();
   private final List<int[]> initialVoters = new ArrayList<>();
   private final long[][] lastHeardNanos;

@@ -89,6 +89,27 @@ class TransferMemoryTest {
         .doesNotContainKey("replication.snapshot_abandoned");
   }
 
+  @Test
+  void groupsThatCannotApplyReloadOnlyTheirShares() {
+    TestCluster cluster = startCluster(3, 30);
+    TestNode follower = cluster.getNode(3);
+    follower.kill();
+    commitToAllGroups(cluster, 100);
+    cluster.blockedNodeId = follower.id;
+    follower.start();
+    cluster.scheduler.runFor(3 * SECOND);
+    follower.kill();
+    follower.readRecordBytes = 0;
+
+    follower.start();
+    cluster.scheduler.runFor(SECOND);
+
+    // Half of the budget, and a few groups whose next entry has 20 KB.
+    assertThat(follower.readRecordBytes).isBetween(1L, 120_000L);
+    cluster.blockedNodeId = 0;
+    cluster.awaitConvergence();
+  }
+
   /** Starts groups with a replica on every node, all led by node 1. */
   private static TestCluster startCluster(int nodeCount, int groupCount) {
     TestCluster cluster = new TestCluster(1, nodeCount, groupCount, nodeCount);

@@ -41,6 +41,23 @@ class CommitMemoryTest extends TwoPartitionFixture {
   }
 
   @Test
+  void gatewayChargesEachStreamOfAWideTransaction() {
+    scenario.holdMessages(coordinator, gateway);
+    for (int index = 0; index < 100; index++) {
+      // The frame has about 1.5 KB, and the leaders need 45 KB.
+      Transaction.Builder builder =
+          appendToAll("", scenario.findStream(coordinator, "sender" + index));
+      IntStream.range(0, 99).forEach(stream -> builder.append("s" + stream, ""));
+      results.add(client.commit(builder.build()));
+    }
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    assertThat(leaderPlane.getUnfinishedCount(partitionId)).isBetween(1, 30);
+    assertThat(scenario.getCount("commit.refused_by_leader.OVERLOADED")).isZero();
+    healAndAwaitResults();
+  }
+
+  @Test
   void queueBehindATransactionInDoubtLeavesMemoryForOtherStreams() {
     scenario.holdMessages(participant, coordinator);
     results.add(startCommit(client, appendToAll("in doubt", sender, receiver)));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.StorageSettings;
@@ -22,24 +23,52 @@ class FullLeaderDiskTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "3, 50"})
   void refusesQueuedCommitsAndAcceptsADelete(int nodeCount, int storedRecordCount) {
-    // Only in about half of the runs does the leader's queue reach the low reserve.
-    assertThat(
-            LongStream.rangeClosed(1, 10)
-                .map(seed -> runScenario(seed, nodeCount, storedRecordCount))
-                .max())
-        .hasValue(1);
+    LongStream.rangeClosed(1, 10).forEach(seed -> runScenario(seed, nodeCount, storedRecordCount));
   }
 
-  /** Returns how often the leader has resigned. */
-  private static long runScenario(long seed, int nodeCount, int storedRecordCount) {
+  private static void runScenario(long seed, int nodeCount, int storedRecordCount) {
     ClusterSettings defaults = ClusterSettings.createDefault(nodeCount, 1);
     StorageSettings storage =
         StorageSettings.forSimulation().withDiskLimits(1 << 20, StorageSettings.UNLIMITED);
-    Scenario scenario = new Scenario(seed, Scenario.changeSettings(defaults, nodeCount, storage));
+    ReplicationSettings base = defaults.replication();
+    // A snapshot's chunk must fit into the small log buffer.
+    ReplicationSettings replication =
+        new ReplicationSettings(
+            base.checkpointBytes(),
+            base.checkpointInterval(),
+            base.unappliedBytes(),
+            base.followerWindowBytes(),
+            base.operationsBytes(),
+            base.catchUpBytesPerSecond(),
+            /* chunkBytes= */ 64 << 10,
+            base.recentEntryCount());
+    Scenario scenario =
+        new Scenario(
+            seed,
+            new ClusterSettings(
+                nodeCount,
+                nodeCount,
+                1,
+                /* loopCount= */ 1,
+                0,
+                defaults.syncDelayNanos(),
+                defaults.wakeDelayNanos(),
+                defaults.network(),
+                storage,
+                defaults.sessions(),
+                replication,
+                defaults.data(),
+                defaults.control()));
     TandemClient client = scenario.connectClient();
     scenario.commit(client, appendToAll("first", "kept"));
     for (int count = 0; count < storedRecordCount; count++) {
       scenario.commit(client, appendToAll(".".repeat(10_000), "bulk"));
+    }
+    // Fast commits raise the window to the one loop's budget, which is twice the reserve. They
+    // also leave segments that the delete can free.
+    for (int count = 0; count < 10; count++) {
+      scenario.commit(client, appendToAll(".".repeat(10_000), "bulk"));
+      scenario.runFor(Scenario.STEP_NANOS);
     }
     SimulatedNode leader = scenario.findLeader("bulk");
     leader.getDisk().setHung(true);
@@ -54,13 +83,14 @@ class FullLeaderDiskTest {
     leader.getDisk().setHung(false);
     scenario.runFor(5 * SECOND);
 
-    long resignationCount = scenario.getCount("replication.resigned_for_disk_space");
+    assertThat(scenario.getCount("replication.resigned_for_disk_space"))
+        .as("seed %d", seed)
+        .isEqualTo(1);
     assertThat(scenario.awaitError(results.getLast())).hasMessageContaining("disk is nearly full");
     scenario.cluster.waitFor(client.delete("bulk"));
     scenario.cluster.waitUntil(
         "free space", () -> !leader.getDisk().getStorage().getLog().isNearlyFull());
     scenario.commit(client, appendToAll("last", "kept"));
     assertThat(scenario.readTexts("kept")).containsExactly("first", "last");
-    return resignationCount;
   }
 }

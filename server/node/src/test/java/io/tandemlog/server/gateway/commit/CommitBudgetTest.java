@@ -34,6 +34,22 @@ class CommitBudgetTest {
     assertThat(budget.getWindowBytes()).isLessThan(1 << 20);
   }
 
+  @Test
+  void smallestWindowsOfManyConnectionsDoNotExceedAShrunkenBudget() {
+    int connectionCount = 10_000;
+    runTicks(10, 3, 10, 0);
+    runTicks(20, 3, 0, 10);
+    budget.updateBudget(nowNanos, 3, connectionCount);
+
+    for (long used = 0; used < budget.getWindowBytes(); used += COMMIT_BYTES) {
+      for (int index = 0; index < connectionCount; index++) {
+        budget.add(budget.canAdmitTransaction(used, COMMIT_BYTES) ? COMMIT_BYTES : 0);
+      }
+    }
+
+    assertThat(budget.getInFlightBytes()).isEqualTo((long) connectionCount * COMMIT_BYTES);
+  }
+
   /** A tick is 100 ms. A fast commit takes 20 ms, and a slow one 3 s. */
   private void runTicks(int tickCount, int nodeCount, int fastCount, int slowCount) {
     for (int tick = 0; tick < tickCount; tick++) {
