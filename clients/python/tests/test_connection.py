@@ -220,3 +220,17 @@ def test_ends_a_search_on_the_node_with_most_open_follows():
         if refusals.record_refusal(step / 10, address, 100, open_counts[address], True):
             addresses.append(refusals.target_address or "abc"[len(addresses)])
     assert addresses == ["a", "b", "c", "b"]
+
+
+async def test_a_lookup_may_take_longer_than_any_attempt(cluster, monkeypatch):
+    async def resolve_name(_host, _port, **_options):
+        # The attempt that has started this lookup times out first.
+        attempt = client._core.gateway._attempt
+        await wait_until(lambda: client._core.gateway._attempt is not attempt)
+        return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", ("127.0.0.1", 0))]
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+    address = "nodes.test:" + cluster.addresses[0].rpartition(":")[2]
+    client = Client(address, pin_gateway=True, silence_timeout=0.2, connect_timeout=15)
+    await client.wait_connected()
+    await client.close()

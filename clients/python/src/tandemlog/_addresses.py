@@ -11,6 +11,7 @@ from .errors import TandemError
 _ASSIGNS_GATEWAY = 1
 _MAX_LEARNED_ADDRESSES = 1024
 _MAX_MEMBER_ADDRESSES = 64
+_LOOKUP_EXPIRY_SECONDS = 30
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -20,19 +21,55 @@ def parse_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
-async def resolve_host(host: str) -> list[str]:
+def _is_ip_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+async def _look_up_host(host: str) -> list[str]:
     """Returns the IP addresses of `host`, with the resolver's preferred address family first.
 
     They are shuffled, so that repeated attempts get past one that is silent or cannot serve.
     """
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        entries = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_STREAM)
-        shuffled = random.SystemRandom().sample(entries, len(entries))
-        shuffled.sort(key=lambda entry: entry[0] != entries[0][0])
-        return [str(entry[4][0]) for entry in shuffled]
-    return [host]
+    entries = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    shuffled = random.SystemRandom().sample(entries, len(entries))
+    shuffled.sort(key=lambda entry: entry[0] != entries[0][0])
+    return [str(entry[4][0]) for entry in shuffled]
+
+
+class HostResolver:
+    """Lets a slow lookup outlive its connection attempt, so that a later attempt can use it."""
+
+    def __init__(self) -> None:
+        self._lookups: dict[str, asyncio.Task[list[str]]] = {}
+
+    async def resolve_host(self, host: str) -> list[str]:
+        if _is_ip_address(host):
+            return [host]
+        lookup = self._lookups.get(host)
+        if lookup is None:
+            lookup = self._lookups[host] = asyncio.create_task(_look_up_host(host))
+            lookup.add_done_callback(lambda task: self._on_lookup_done(host, task))
+        await asyncio.wait([lookup])
+        self._forget_lookup(host, lookup)
+        return lookup.result()
+
+    def close(self) -> None:
+        for lookup in self._lookups.values():
+            lookup.cancel()
+
+    def _on_lookup_done(self, host: str, lookup: asyncio.Task[list[str]]) -> None:
+        if lookup.cancelled() or lookup.exception():
+            self._forget_lookup(host, lookup)
+        else:
+            lookup.get_loop().call_later(_LOOKUP_EXPIRY_SECONDS, self._forget_lookup, host, lookup)
+
+    def _forget_lookup(self, host: str, lookup: asyncio.Task[list[str]]) -> None:
+        if self._lookups.get(host) is lookup:
+            del self._lookups[host]
 
 
 class GatewayAddresses:

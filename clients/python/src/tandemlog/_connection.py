@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from typing import Protocol, cast
 
 from . import _wire as wire
-from ._addresses import GatewayAddresses, parse_address, resolve_host
+from ._addresses import GatewayAddresses, HostResolver, parse_address
 from ._clock import ClusterClock, get_backoff_seconds
 from ._ownership import FORK_MESSAGE, Ownership
 from ._silence import TICKS_PER_TIMEOUT, SilenceDetector
@@ -78,6 +78,7 @@ class GatewayConnection:
             ErrorCode.UNAVAILABLE, f"no answer from {', '.join(self._addresses.seeds)} yet"
         )
         self._listener = listener
+        self._resolver = HostResolver()
         self._settings = settings
         for address in self._addresses.seeds:
             settings.check_host(parse_address(address)[0])
@@ -146,6 +147,7 @@ class GatewayConnection:
     def close(self) -> asyncio.Future[None] | None:
         """Writes the queued frames and closes for good. The result completes with the close."""
         self._is_closed = True
+        self._resolver.close()
         attempt = self._attempt
         if attempt is None or attempt.transport is None or not self.is_ready:
             self._detach_attempt()
@@ -196,7 +198,7 @@ class GatewayConnection:
         """Dials the addresses of `host` one at a time, and raises the first error if all fail."""
         errors = []
         tls = self._tls_context
-        for ip_address in await resolve_host(host):
+        for ip_address in await self._resolver.resolve_host(host):
             try:
                 await self.loop.create_connection(
                     lambda: attempt,

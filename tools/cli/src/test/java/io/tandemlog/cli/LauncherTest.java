@@ -12,6 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@code bin/tandem} in a miniature project, whose Maven and JDK are scripts. */
 class LauncherTest {
@@ -38,6 +40,7 @@ class LauncherTest {
             "bin/build.sh",
             "bin/aot-cache.sh",
             "bin/find-jdk.sh",
+            "bin/memory-limit.sh",
             ".mvn/jvm.config",
             "pom.xml",
             "examples/pom.xml",
@@ -102,6 +105,28 @@ class LauncherTest {
     assertThat(classPath).endsWith("/lib/tandem-cli-1.jar").doesNotContain(":");
     assertThat(readOutput(startLauncher("bench")))
         .contains("-Dtandem.server.class.path=" + classPath);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0::/, memory.max",
+    "0::/system.slice/tandem.service, system.slice/tandem.service/memory.max",
+    "0::/system.slice/tandem.service, system.slice/memory.max",
+    "4:memory:/node, memory/node/memory.limit_in_bytes",
+    "4:memory:/docker/1234, memory/memory.limit_in_bytes"
+  })
+  void findsTheMemoryLimitOfAControlGroup(String group, String limitFile) throws Exception {
+    writeExecutable(directory.resolve("cgroup"), "1:cpu:/other\n" + group + "\n");
+    writeExecutable(directory.resolve("groups/memory.max"), "max\n");
+    writeExecutable(directory.resolve("groups").resolve(limitFile), "209715200\n");
+    String script = "set -euo pipefail; source \"$0\"; list_cgroup_limits cgroup groups";
+
+    Process process =
+        new ProcessBuilder("bash", "-c", script, project.resolve("bin/memory-limit.sh").toString())
+            .directory(directory.toFile())
+            .start();
+
+    assertThat(readOutput(process)).containsExactly("209715200");
   }
 
   @Test

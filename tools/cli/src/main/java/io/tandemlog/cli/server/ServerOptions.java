@@ -13,6 +13,8 @@ import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.storage.disk.ContinuityFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -198,7 +200,9 @@ final class ServerOptions {
     InetSocketAddress parsed = parseAddress(option, address);
     InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
     if (resolved.isUnresolved()) {
-      throw new BadInputException(option + " " + address + ": the host name does not resolve");
+      // The name server may only be late, and a service manager does not restart after bad input.
+      throw new UncheckedIOException(
+          new IOException(option + " " + address + ": the host name does not resolve"));
     }
     if (!resolved.getAddress().isLoopbackAddress()
         && (secretFile == null || certificateFile == null)

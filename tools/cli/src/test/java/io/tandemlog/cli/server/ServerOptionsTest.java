@@ -7,6 +7,7 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,6 +98,13 @@ class ServerOptionsTest {
     ServerSettings settings = parseSettings(environment, advertise, secret, "--insecure");
     assertThat(settings.node().authenticator().getOwnCredential()).isEqualTo("hunter2");
     assertThat(settings.toString()).doesNotContain("hunter2");
+  }
+
+  @Test
+  void unresolvedListenNameIsAFailureThatARestartCanRepair() {
+    assertThatThrownBy(() -> parseSettings(Map.of(), "--data-dir=d", "--listen=a..b:7400"))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("does not resolve");
   }
 
   @Test
