@@ -31,6 +31,7 @@ import io.tandemlog.server.control.controller.RetentionService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.DiskWitness;
 import io.tandemlog.server.control.disk.StoredMembership;
+import io.tandemlog.server.control.liveness.BacklogMonitor;
 import io.tandemlog.server.control.liveness.DelayMonitor;
 import io.tandemlog.server.control.liveness.MinorityDetector;
 import io.tandemlog.server.control.liveness.PeerMonitor;
@@ -93,6 +94,7 @@ public final class ControlPlane {
   private final MinorityDetector minority;
   private final DelayMonitor delays;
   private final ProgressMonitor progress;
+  private final BacklogMonitor backlogs;
   private final ControllerService controller;
   private final RetentionService retention;
   private final LocalReplicas replicas;
@@ -169,6 +171,7 @@ public final class ControlPlane {
     peers = new PeerMonitor(context, settings, views, metadata, witness, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
     delays = new DelayMonitor(context, views);
+    backlogs = new BacklogMonitor(context, views);
     progress = new ProgressMonitor(context, services, settings.diskTimeout());
     probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
@@ -368,6 +371,8 @@ public final class ControlPlane {
     }
     peers.onTick();
     delays.onTick(peerIds, sessions::isConnected);
+    backlogs.onTick(
+        sessions.getCommitDelays(), peers.getRoundTrips(), peerIds, sessions::isConnected);
     int timedOutCount = probes.checkTimeouts();
     minority.onTick(metadata.getMetadata(), timedOutCount);
     if (timedOutCount > 0) {

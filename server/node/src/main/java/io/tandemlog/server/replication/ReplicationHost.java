@@ -112,6 +112,15 @@ public final class ReplicationHost {
     return requestChange(groupId, raft -> raft.transferLeadership(nodeId));
   }
 
+  /** Makes the group elect a leader, in which the other voters campaign first. */
+  public void resignLeadership(int groupId) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.raft.resign();
+      member.scheduleUpdate();
+    }
+  }
+
   /** Restarts the group from this replica alone, in {@code term}, which must be a new term. */
   public ChangeResult restartAsOnlyVoter(int groupId, long term) {
     acceptDamage(groupId);

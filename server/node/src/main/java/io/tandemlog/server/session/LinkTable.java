@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** The state of all of a node's sessions, as known to loop 0, which owns it. */
@@ -39,6 +41,18 @@ final class LinkTable {
     return state == null ? Long.MIN_VALUE : state.detector.getLastHeardNanos();
   }
 
+  Map<Integer, Long> getCommitDelays(long nowNanos) {
+    Map<Integer, Long> delayNanosByNode = new TreeMap<>();
+    statesByNode.forEach(
+        (nodeId, state) -> {
+          long delayNanos = state.outbound.getCommitDelayNanos(nowNanos);
+          if (state.isConnected && delayNanos > 0) {
+            delayNanosByNode.put(nodeId, delayNanos);
+          }
+        });
+    return delayNanosByNode;
+  }
+
   /** Returns up to {@code maxCount} random, directly connected nodes other than the target. */
   IntList selectRelays(int targetNodeId, int maxCount, RandomGenerator random) {
     IntList candidateIds = new IntArrayList(directNodeIds);
@@ -50,8 +64,13 @@ final class LinkTable {
     return selectedIds;
   }
 
-  void markConnected(int nodeId, String address, boolean isRelayed, SilenceDetector detector) {
-    statesByNode.put(nodeId, new LinkState(true, detector));
+  void markConnected(
+      int nodeId,
+      String address,
+      boolean isRelayed,
+      SilenceDetector detector,
+      OutboundLanes outbound) {
+    statesByNode.put(nodeId, new LinkState(true, detector, outbound));
     if (!isRelayed) {
       directNodeIds.add(nodeId);
     }
@@ -61,7 +80,7 @@ final class LinkTable {
   void markDisconnected(int nodeId, Cause cause) {
     LinkState state = statesByNode.get(nodeId);
     if (state != null && state.isConnected) {
-      statesByNode.put(nodeId, new LinkState(false, state.detector));
+      statesByNode.put(nodeId, new LinkState(false, state.detector, state.outbound));
       directNodeIds.rem(nodeId);
     }
     listeners.forEach(listener -> listener.onDisconnected(nodeId, cause));
@@ -76,5 +95,5 @@ final class LinkTable {
     directNodeIds.rem(nodeId);
   }
 
-  private record LinkState(boolean isConnected, SilenceDetector detector) {}
+  private record LinkState(boolean isConnected, SilenceDetector detector, OutboundLanes outbound) {}
 }

@@ -350,7 +350,8 @@ final class PeerSession implements Dial.Outcome {
                 nodeId,
                 peer.advertisedAddress(),
                 newLink.isRelayed(),
-                newLink.getSilenceDetector()));
+                newLink.getSilenceDetector(),
+                outbound));
     if (hasLostMessages || peer.hasLostMessages()) {
       hasLostMessages = false;
       LOGGER.info("session with node {} resumed with {}", nodeId, connection.getRemoteAddress());

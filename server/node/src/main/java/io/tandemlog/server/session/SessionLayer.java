@@ -13,6 +13,7 @@ import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.TokenVersions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -203,5 +204,13 @@ public final class SessionLayer {
   /** Returns the number of open sessions that are relayed, or direct. Called on loop 0. */
   public int countSessions(boolean isRelayed) {
     return links.countSessions(isRelayed);
+  }
+
+  /**
+   * Returns the age of the oldest unsent commit message, by the id of each connected node that has
+   * one. Called on loop 0.
+   */
+  public Map<Integer, Long> getCommitDelays() {
+    return links.getCommitDelays(getShard(0).loop.getNanos());
   }
 }

@@ -229,7 +229,9 @@ final class SimulatedConnection implements Connection {
     long nowNanos = scheduler.getNanos();
     transmitterFreeNanos =
         Math.max(transmitterFreeNanos, nowNanos)
-            + segment.length * Scheduler.SECOND / network.settings.bytesPerSecond();
+            + segment.length
+                * Scheduler.SECOND
+                / network.getBytesPerSecond(getHost(), getRemoteHost());
     lastArrivalNanos =
         Math.max(
             lastArrivalNanos, transmitterFreeNanos + network.drawDelay(getHost(), getRemoteHost()));

@@ -30,6 +30,7 @@ public final class SimulatedNetwork {
   private final List<Long> extraDelayNanos = new ArrayList<>();
   private final Set<ConnectAttempt> pendingAttempts = new LinkedHashSet<>();
   private final Map<List<SimulatedHost>, Integer> maxSegmentBytesByLink = new HashMap<>();
+  private final Map<SimulatedHost, Long> bytesPerSecondByHost = new HashMap<>();
   private FrameObserver frameObserver = (_, _, _, _) -> {};
   private int nextEphemeralPort = 32768;
   private int pendingCorruptionCount;
@@ -71,6 +72,7 @@ public final class SimulatedNetwork {
 
   /** Restores every link. Connections that are still open retransmit what was dropped. */
   public void heal() {
+    bytesPerSecondByHost.clear();
     maxSegmentBytesByLink.clear();
     cutDestinations.forEach(BitSet::clear);
     resumeConnections();
@@ -162,6 +164,17 @@ public final class SimulatedNetwork {
   /** Returns the number of sockets of {@code host} that are still connecting, to any host. */
   public long countPendingAttempts(SimulatedHost host) {
     return pendingAttempts.stream().filter(each -> each.loop.process.host.equals(host)).count();
+  }
+
+  /** Limits each direction of each connection of {@code host}, until {@link #heal}. */
+  public void limitBandwidth(SimulatedHost host, long bytesPerSecond) {
+    bytesPerSecondByHost.put(host, bytesPerSecond);
+  }
+
+  long getBytesPerSecond(SimulatedHost source, SimulatedHost destination) {
+    return Math.min(
+        bytesPerSecondByHost.getOrDefault(source, settings.bytesPerSecond()),
+        bytesPerSecondByHost.getOrDefault(destination, settings.bytesPerSecond()));
   }
 
   boolean isSegmentDropped(SimulatedHost source, SimulatedHost destination, int bytes) {

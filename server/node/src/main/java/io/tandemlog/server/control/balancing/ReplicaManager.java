@@ -1,7 +1,6 @@
 package io.tandemlog.server.control.balancing;
 
 import io.tandemlog.raft.ChangeResult;
-import io.tandemlog.raft.Role;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +72,7 @@ public final class ReplicaManager {
   private final Counters counters;
   private final MoveDriver moves;
   private final ReplicaRemover remover;
+  private final FaultHandover faultHandover;
   private final PartitionRates rates = new PartitionRates();
   private final int nodeId;
   private long reconciledVersion;
@@ -95,6 +96,12 @@ public final class ReplicaManager {
     counters = context.counters();
     moves = new MoveDriver(view, host, counters, moveReporter, this::transferForMove);
     remover = new ReplicaRemover(view, host, context.messenger(), counters);
+    faultHandover =
+        new FaultHandover(
+            view,
+            host,
+            counters,
+            (status, isBetter) -> transferTo(status, chooseSuccessor(status, 0, isBetter)));
     nodeId = view.getLocalNodeId();
     nextReturnNanos = view.getLoop().getNanos();
     busyUntilNanos = nextReturnNanos;
@@ -216,6 +223,7 @@ public final class ReplicaManager {
     view.getLoop().schedule(TICK_NANOS, this::onTick);
     // One transfer per tick, because each stops its partition for a few round trips.
     boolean hasTransferred = isStopping;
+    faultHandover.onTick();
     List<ReplicaStatus> statuses = host.getStatuses();
     long previousCount = publishedCount;
     Map<Integer, Long> counts = new TreeMap<>();
@@ -234,10 +242,6 @@ public final class ReplicaManager {
                 < TICK_NANOS;
     for (ReplicaStatus status : statuses) {
       remover.checkReplica(status.groupId());
-      if (view.isLocalDiskStalled() && status.role() == Role.LEADER) {
-        // Without its store, a new leader may never become active.
-        hasTransferred |= transferTo(status, chooseSuccessor(status, 0)) == ChangeResult.STARTED;
-      }
       if (status.isActiveLeader() && !moves.advanceMove(status) && !hasTransferred) {
         Placement placement = view.getMetadata().getPlacement(status.groupId());
         hasTransferred =
@@ -300,6 +304,7 @@ public final class ReplicaManager {
   private boolean canTakeOver(ReplicaStatus status, int memberId, long stableNanos) {
     return isEligibleLeader(memberId)
         && view.canLead(memberId, stableNanos)
+        && !view.getLinkBacklog(memberId).isWorseThan(view.getLinkBacklog(nodeId))
         && status.isFollowerCaughtUp(memberId);
   }
 
@@ -323,13 +328,18 @@ public final class ReplicaManager {
             MIN_BALANCED_RECORDS_PER_SECOND_AND_NODE * view.getNodeCount());
   }
 
-  /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */
   private int chooseSuccessor(ReplicaStatus status, long stableNanos) {
+    return chooseSuccessor(status, stableNanos, _ -> true);
+  }
+
+  /** Returns a voter that can take over now. Successors rotate by group, to spread the load. */
+  private int chooseSuccessor(ReplicaStatus status, long stableNanos, IntPredicate isAcceptable) {
     List<Integer> candidates =
         new ArrayList<>(view.getMetadata().getPlacement(status.groupId()).target());
     candidates.removeIf(
         id ->
             !status.configuration().isVoter(id)
+                || !isAcceptable.test(id)
                 || !view.canLead(id, stableNanos)
                 || !status.isFollowerCaughtUp(id));
     if (candidates.stream().anyMatch(this::isEligibleLeader)) {

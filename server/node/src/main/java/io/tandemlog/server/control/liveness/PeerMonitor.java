@@ -88,6 +88,11 @@ public final class PeerMonitor {
     long confirmedNanos;
 
     long requestedNanos;
+
+    /** The age of the latest new echo when it arrived, and the time of that arrival. */
+    long echoAgeNanos;
+
+    long echoArrivalNanos;
     boolean isResponsive;
     boolean isSuspect;
     NodeCondition reported = NodeCondition.DOWN;
@@ -131,6 +136,21 @@ public final class PeerMonitor {
       ownCondition = condition;
       peers.values().forEach(this::sendHeartbeat);
     }
+  }
+
+  /**
+   * Returns a lower bound of the heartbeats' round trip, for each peer whose echoes still arrive.
+   */
+  public Map<Integer, Long> getRoundTrips() {
+    Map<Integer, Long> nanosByNode = new TreeMap<>();
+    for (Peer peer : peers.values()) {
+      // An echo waits at the peer for up to one interval.
+      if (peer.echoAgeNanos > INTERVAL_NANOS
+          && context.getNanos() - peer.echoArrivalNanos < 2 * INTERVAL_NANOS) {
+        nanosByNode.put(peer.nodeId, peer.echoAgeNanos - INTERVAL_NANOS);
+      }
+    }
+    return nanosByNode;
   }
 
   public void onSessionLost(int nodeId) {
@@ -212,6 +232,8 @@ public final class PeerMonitor {
     long echoAgeNanos = (flags & HAS_ECHO) == 0 ? -1 : nowNanos - echoNanos;
     if (echoAgeNanos >= 0 && echoNanos - peer.confirmedNanos > 0) {
       peer.confirmedNanos = echoNanos;
+      peer.echoAgeNanos = echoAgeNanos;
+      peer.echoArrivalNanos = nowNanos;
     }
     // The margin keeps a peer whose round trip is near the timeout from flapping.
     if (echoAgeNanos >= 0

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -46,6 +47,7 @@ public final class LoopView implements ClusterView {
   private boolean isAcceptingWrites;
   private boolean isClockConfirmed;
   private boolean isLocalDiskStalled;
+  private Map<Integer, LinkBacklog> linkBacklogs = Map.of();
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
   public LoopView(
@@ -222,6 +224,15 @@ public final class LoopView implements ClusterView {
   /** Returns whether a peer is suspect or has just failed, so that optional work should wait. */
   public boolean isRecoveringFromFault() {
     return !suspectPeers.isEmpty() || loop.getNanos() - recoveryEndNanos < 0;
+  }
+
+  /** Returns the backlog of this node or of a replica peer. */
+  public LinkBacklog getLinkBacklog(int nodeId) {
+    return linkBacklogs.getOrDefault(nodeId, LinkBacklog.NONE);
+  }
+
+  public void setLinkBacklogs(Map<Integer, LinkBacklog> backlogsByNode) {
+    linkBacklogs = backlogsByNode;
   }
 
   public boolean isLocalDiskStalled() {

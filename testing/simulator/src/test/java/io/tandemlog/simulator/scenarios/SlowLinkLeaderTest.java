@@ -1,0 +1,111 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.StorageSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Commit messages that wait on a link, while its heartbeats still arrive in time. */
+class SlowLinkLeaderTest {
+  private static final long SLOW_BYTES_PER_SECOND = 2 << 20;
+  private static final String TRANSFER_COUNTER = "cluster.leader_transfer_started";
+
+  private final Scenario scenario =
+      new Scenario(
+          1,
+          Scenario.changeSettings(
+              ClusterSettings.createDefault(3, 6),
+              3,
+              StorageSettings.forSimulation().withSizes(32 << 20, 4 << 20)));
+  private final List<SimulatedNode> nodes = scenario.cluster.getNodes();
+  private final SimulatedNode slowNode = nodes.get(0);
+  private final TandemClient client = scenario.connectClient(nodes.get(1));
+
+  @Test
+  void nodeWithASlowLinkLeadsNothingUntilItIsRepaired() {
+    String stream = scenario.findStream(slowNode, "small");
+    scenario.network.limitBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
+    startLargeCommit(nodes.get(1), slowNode);
+
+    for (int count = 0; count < 100; count++) {
+      long startNanos = scenario.cluster.getScheduler().getNanos();
+      scenario.cluster.waitFor(
+          client.commit(Transaction.builder().append(stream, new byte[1]).build()));
+      assertThat(scenario.cluster.getScheduler().getNanos() - startNanos)
+          .isLessThan(2500 * MILLISECOND);
+      scenario.runFor(200 * MILLISECOND);
+    }
+    assertThat(slowNode.getReplicaStatuses()).noneMatch(ReplicaStatus::isActiveLeader);
+
+    scenario.network.heal();
+    scenario.runFor(40 * SECOND);
+    assertThat(scenario.findLeader(stream)).isEqualTo(slowNode);
+  }
+
+  @Test
+  void leaderResignsIfCongestionDelaysTheAcknowledgementsForATransfer() {
+    String stream = scenario.findStream(slowNode, "small");
+    scenario.network.limitBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
+    nodes.subList(1, 3).forEach(node -> startLargeCommit(node, node));
+    scenario.runFor(300 * MILLISECOND);
+
+    var commit =
+        scenario
+            .connectClient(slowNode)
+            .commit(Transaction.builder().append(stream, new byte[1]).build());
+    scenario.runFor(2500 * MILLISECOND);
+    assertThat(scenario.findLeader(stream)).isNotEqualTo(slowNode);
+    scenario.cluster.waitFor(commit);
+  }
+
+  @Test
+  void overloadOfAllLinksMovesNoLeadership() {
+    scenario.runFor(5 * SECOND);
+    long transferCount = scenario.getCount(TRANSFER_COUNTER);
+    nodes.forEach(node -> scenario.network.limitBandwidth(node.getHost(), SLOW_BYTES_PER_SECOND));
+    nodes.forEach(node -> startLargeCommit(node, node));
+    scenario.runFor(40 * SECOND);
+
+    assertThat(scenario.getCount("cluster.link_congested")).isPositive();
+    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
+  }
+
+  @Test
+  void delaysOfBusyNodesDoNotCount() {
+    nodes.forEach(node -> node.getHost().setLoopUtilization(0.9));
+    scenario.runFor(2 * SECOND);
+    scenario.network.limitBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
+    startLargeCommit(nodes.get(1), slowNode);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.getCount("cluster.link_congested")).isZero();
+  }
+
+  @Test
+  void backlogToAPausedNodeDoesNotCount() {
+    startLargeCommit(nodes.get(1), nodes.get(1));
+    slowNode.getProcess().pause();
+    scenario.runFor(1500 * MILLISECOND);
+    slowNode.getProcess().resume();
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.getCount("cluster.link_congested")).isZero();
+  }
+
+  private void startLargeCommit(SimulatedNode gateway, SimulatedNode leader) {
+    String stream = scenario.findStream(leader, "large");
+    Transaction.Builder transaction = Transaction.builder();
+    for (int count = 0; count < 3; count++) {
+      transaction.append(stream, new byte[4 << 20]);
+    }
+    var _ = scenario.connectClient(gateway).commit(transaction.build());
+  }
+}
