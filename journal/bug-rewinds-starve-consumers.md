@@ -42,3 +42,5 @@ Two tests pinned the old rule, and now create pressure on the budget: `anIterato
 ## Cost
 
 Stalled consumers can keep half of the budget for any time. A Python client has at most 1.8 MiB in transit with the default budget.
+A Python set that caught up on 1,000 streams of 2 KiB records took 76,000, 89,000, 68,000 and 66,000 records a second, and the client of the last release 70,000, 89,000,
+92,000 and 96,000, in alternating runs on a busy machine.
