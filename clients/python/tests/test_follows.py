@@ -108,6 +108,18 @@ async def test_stalled_follows_hold_no_budget_and_miss_no_record(cluster, create
     assert sorted(await take_offsets(stalled_set, 1000)) == sorted(list(range(20)) * 50)
 
 
+async def test_a_rewound_follow_stays_open_at_the_gateway(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=64 << 10)
+    cluster.append_records("large", 3, 40_000)
+    await client.follow("idle").wait_opened()
+    stalled = client.follow("large")
+    await wait_until(lambda: client.statistics.rewinds > 0)
+    # The gateway has handled the earlier frames once this follow is open.
+    await client.follow("later").wait_opened()
+    assert cluster.gateway.find_follow("large").offset < 3
+    assert await take_offsets(stalled, 3) == [0, 1, 2]
+
+
 async def test_a_stalled_only_consumer_receives_at_most_the_budget(cluster, create_client):
     client = await create_client(delivery_budget_bytes=100_000)
     streams = [f"stream-{index}" for index in range(50)]

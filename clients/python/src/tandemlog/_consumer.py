@@ -96,8 +96,7 @@ class Consumer:
             ready.popleft()
             subscription.is_in_ready_queue = False
             if subscription.is_rewound:
-                subscription.is_rewound = False
-                self.table.queue_to_open(subscription)
+                self.table.end_rewind(subscription)
         return None
 
     async def wait_for_change(self) -> None:

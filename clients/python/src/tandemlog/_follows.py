@@ -9,7 +9,7 @@ from ._clock import get_backoff_seconds
 from ._connection import GatewayConnection
 from ._consumer import Consumer
 from ._history import History, format_history
-from ._limits import MAX_FOLLOWS_PER_CONNECTION, check_limit
+from ._limits import MAX_FOLLOWS_PER_CONNECTION, MAX_INT64, check_limit
 from ._refusals import FollowRefusals
 from ._subscription import NO_ID, UNRESOLVED_OFFSET, Subscription
 from ._wire import MalformedFrameError, Reader
@@ -85,6 +85,14 @@ class FollowTable:
     def queue_to_open(self, subscription: Subscription) -> None:
         self._open_queue.append(subscription)
         self._gateway.defer_flush()
+
+    def end_rewind(self, subscription: Subscription) -> None:
+        subscription.is_rewound = False
+        if subscription.follow_id == NO_ID:
+            self.queue_to_open(subscription)
+        else:
+            self._credit_queue.add(subscription)
+            self._gateway.defer_flush()
 
     def on_record_taken(self, subscription: Subscription, frame_bytes: int) -> None:
         self._held_bytes -= frame_bytes + _RECORD_OVERHEAD_BYTES
@@ -188,7 +196,8 @@ class FollowTable:
     def _subscribe(self, subscription: Subscription) -> None:
         if subscription.follow_id != NO_ID or subscription.is_closed:
             return
-        if subscription.is_rewound or subscription.error:
+        # A rewound follow opens without credit, so that its lag is reported. A read does not.
+        if (subscription.is_rewound and subscription.end_offset != MAX_INT64) or subscription.error:
             return
         if error := subscription.check_cluster(self._gateway.cluster_id):
             self._on_ended(subscription, error)
@@ -334,6 +343,7 @@ class FollowTable:
             subscription.is_rewound = True
             subscription.starvation_count += retained_count == 0
             subscription.window = max(1, retained_count)
+            self.queue_to_open(subscription)
         return retained_bytes
 
     def _rewind_slow_consumers(self) -> int:

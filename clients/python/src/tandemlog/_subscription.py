@@ -79,7 +79,7 @@ class Subscription:
         self.error: TandemError | None = None
         self.is_closed = False
         self.is_in_ready_queue = False
-        # Whether records were dropped. It opens again when its consumer has taken the others.
+        # Whether records were dropped. It gets no credit until its consumer has taken the others.
         self.is_rewound = False
         # How many rewinds have dropped all its records since the consumer last took one.
         self.starvation_count = 0
@@ -153,6 +153,8 @@ class Subscription:
 
     def encode_credit(self, byte_window: int) -> bytes | None:
         """Returns the body of FOLLOW_CREDIT, and adds the credit that it grants."""
+        if self.is_rewound:
+            return None
         # A nearly empty queue shows that the window, and not the consumer, limits the rate.
         if 4 * (self.receive_offset - self.next_offset) <= self.window:
             self.window = min(_MAX_WINDOW, 2 * self.window)
@@ -188,6 +190,8 @@ class Subscription:
         return Ended(self.stream, self.error) if self.error else None
 
     def _get_record_grant(self) -> int:
+        if self.is_rewound:
+            return 0
         start_offset = self._start.value if self._start.kind == StartKind.OFFSET else 0
         is_resolved = self.next_offset != UNRESOLVED_OFFSET
         demand = self.end_offset - (self.next_offset if is_resolved else start_offset)

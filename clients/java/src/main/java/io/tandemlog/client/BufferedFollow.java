@@ -85,7 +85,7 @@ abstract class BufferedFollow implements Follow {
   private boolean isClosed;
   private boolean isSubscribed;
 
-  /** Whether records were dropped. It opens again when its consumer has taken the others. */
+  /** Whether records were dropped. It gets no credit until its consumer has taken the others. */
   private boolean isRewound;
 
   private boolean isOpenedReported;
@@ -227,8 +227,11 @@ abstract class BufferedFollow implements Follow {
     return isClosed || error != null;
   }
 
+  /**
+   * A rewound follow opens without credit, so that the gateway reports its lag. A read does not.
+   */
   final synchronized boolean needsSubscription() {
-    return !isSubscribed && !isRewound && !isEnded();
+    return !isSubscribed && !(isRewound && isSnapshot()) && !isEnded();
   }
 
   /** Returns whether it has had many records. Such follows reopen first. */
@@ -280,7 +283,7 @@ abstract class BufferedFollow implements Follow {
     isSubscribed = true;
     recordCredit = 0;
     byteCredit = 0;
-    recordCredit = getRecordGrant();
+    recordCredit = isRewound ? 0 : getRecordGrant();
     byteCredit = getByteGrant();
     Position start = nextOffset < 0 ? options.start() : Position.offset(getReceiveOffset());
     int startIndex = Wire.beginFrame(output, FrameType.FOLLOW_OPEN);
@@ -492,7 +495,7 @@ abstract class BufferedFollow implements Follow {
    * it covers all remaining demand.
    */
   private boolean needsCredit() {
-    if (!isSubscribed || isEnded()) {
+    if (!isSubscribed || isRewound || isEnded()) {
       return false;
     }
     int recordGrant = getRecordGrant();

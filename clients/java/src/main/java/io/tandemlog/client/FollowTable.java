@@ -166,6 +166,7 @@ final class FollowTable {
   void onRewound(BufferedFollow follow) {
     context.statistics.increment(Counter.REWINDS);
     unsubscribe(follow);
+    queueToOpen(follow);
   }
 
   long getClusterId() {

@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Follows without credit share a busy stream with a live follow. */
 class StalledFollowTest {
@@ -71,6 +74,27 @@ class StalledFollowTest {
 
     assertThat(events.subList(10, FOLLOW_COUNT))
         .allMatch(follow -> follow.error.getCode() == ErrorCode.OFFSET_TRIMMED);
+  }
+
+  @Test
+  void followWhoseRecordsTheClientHasDroppedIsStillReported() {
+    TandemClient reader =
+        scenario.cluster.addClient(builder -> builder.deliveryBudgetBytes(64 << 10)).client();
+    for (int i = 0; i < 3; i++) {
+      scenario.commit(client, appendToAll("x".repeat(40_000), "large"));
+    }
+    reader.createIterator("large", FollowOptions.from(Position.earliest()));
+    reader.createIterator("large", FollowOptions.from(Position.earliest()));
+    scenario.runFor(2 * SECOND);
+    assertThat(reader.getStatistics().getCount(ClientStatistics.Counter.REWINDS)).isPositive();
+
+    JsonNode followers =
+        JsonMapper.shared()
+            .readTree(scenario.cluster.waitFor(client.explain("large")))
+            .path("followers");
+
+    assertThat(followers.path(0).path("stalled").asInt(0)).isEqualTo(2);
+    assertThat(followers.path(0).path("max_lag").asInt(0)).isEqualTo(3);
   }
 
   private void commitRecords(int count) {
