@@ -29,6 +29,11 @@ leaders refused instead: 28,926 times at one node in 25 s. That is the expensive
 Nodes still exited. Two heap dumps of 48 MB had up to 24,000 attempts, where the budget allowed 9,000: a node had taken over all partitions and inherited their
 transactions. The budget went from a quarter to a seventh of the spare heap. The dumps also had 3 MB of exceptions, one copy per client and partition. Hence the fourth change.
 
+## Mixed overload
+
+Three nodes ran wide transactions, exchanges, tiny records and large records together for 2 minutes, with five kills, once for each size. None exited at 300 MB with transactions of 16 MB,
+or at 200 MB with 4 MB. At 200 MB with 16 MB, which is below the documented memory, two ran out of heap with 27 MB or less in use, probably for a catch-up read.
+
 ## Test
 
 The tests of `CommitMemoryTest` fail without the fix. On real processes: `overload/wide_overload_crash_loop.py`, `exchange_overload_exit.py`,
