@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A sector of a large transaction in data format 4 is damaged, and a delete starts the cleaner.
 
-OLD_RELEASE_8FE names a built checkout of 8fe76806, which writes the data. Each node loses a
+OLD_RELEASE names a built checkout of 8fe76806, which writes the data. Each node loses a
 different sector, so every record has two intact copies. A follow must deliver all records, and no
 node may report a stalled disk.
 
@@ -49,7 +49,7 @@ async def follow_records(client, received):
 
 async def run():
     current_launcher = rig.TANDEM
-    rig.TANDEM = os.environ["OLD_RELEASE_8FE"] + "/bin/tandem"
+    rig.TANDEM = os.environ["OLD_RELEASE"] + "/bin/tandem"
     cluster = Cluster(3, ["--checkpoint-interval", "1s"], max_ram="600m")
     cluster.form_cluster("--partitions", "4")
     async with tandemlog.connect(cluster.get_addresses()) as client:
