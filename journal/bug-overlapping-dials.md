@@ -20,7 +20,8 @@ The connect timeout is now 2 s instead of 3, so a call ends as soon as a dial do
 `FaultyLinkTest.nodeHasOneConnectingSocketToACutOffPeer` and `NettyEventLoopTest.cancelledConnectReportsOnlyAClose`. On real processes:
 `overlapping_dials.py` and `sockets_to_paused_peer.py` in `testing/faults/history`.
 
-The second script showed three sockets on the release, and two with the fix.
+The second script showed three sockets on the release, and two with the fix. Audits with seeds 7402 (3 nodes) and 7403 (5 nodes) had no violation. They ran
+the 12 faults of kills, restarts, pauses, links and overload, because the lists of the failed audits were not recorded.
 
 The change moved the simulator's random draws, and two tests failed that had depended on them. `RequestIsolationTest` now drops the held vote for certain.
 `FullLeaderDiskTest` had failed for 5 of 10 seeds before the change, and now runs all ten.
