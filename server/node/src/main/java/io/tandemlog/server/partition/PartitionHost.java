@@ -1,11 +1,13 @@
 package io.tandemlog.server.partition;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.FetchRefusal;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
@@ -114,7 +116,7 @@ public final class PartitionHost
             context,
             leaderSettings.deliveryBudgetBytes(),
             this::onDamagedRecord,
-            this::isIrreparable);
+            this::getDamageRefusal);
   }
 
   public void start() {
@@ -304,9 +306,9 @@ public final class PartitionHost
     repairRecord(partitionId, name, location, () -> {});
   }
 
-  private boolean isIrreparable(int partitionId, StreamName name, long offset) {
+  private ErrorDetail getDamageRefusal(int partitionId, StreamName name, long offset) {
     PartitionMachine machine = machines.get(partitionId);
-    return machine != null && repair.isIrreparable(machine.replica, name, offset);
+    return machine == null ? FetchRefusal.DAMAGED : repair.getRefusal(machine.replica, name, offset);
   }
 
   public void repairRecord(

@@ -2,18 +2,25 @@ package io.tandemlog.simulator.scenarios;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.ScrubStatus.State;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.messages.StoredRecord;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.LogContents;
 import io.tandemlog.simulator.cluster.LogContents.LogRecord;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.NetworkSettings;
+import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No faulty disk, cleaner or repair changes or loses the record at a stream's offset. */
 class RecordIntegrityTest {
   private static final String STREAM = "stream";
+  private static final int FRAME_HEADER_BYTES = 12;
 
   /** Longer than a checkpoint interval, and than the simulated scrub's interval with one pass. */
   private static final long PASS_NANOS = 40 * SECOND;
@@ -130,6 +138,36 @@ class RecordIntegrityTest {
     } else {
       events.awaitTexts(scenario, texts);
     }
+  }
+
+  /** Only the followers can verify the leader's damaged record, by comparing their copies. */
+  @Test
+  void followWaitsWhileThePeersStoreTheirRepairedCopies() {
+    damageFrameWithoutChecksums(2, 10, 18);
+    for (SimulatedNode follower : scenario.listOtherNodes(leader)) {
+      // These jobs occupy the store worker for about 30 s.
+      for (int i = 0; i < 50_000; i++) {
+        follower.getProcess().getLoop(0).runInStoreOrder(() -> true, _ -> {});
+      }
+    }
+
+    FollowEvents events = FollowEvents.followStream(client, STREAM, Position.offset(2));
+    scenario.runFor(PASS_NANOS / 2);
+    assertThat(events.texts).isEmpty();
+    assertThat(events.error).isNull();
+
+    scenario.runFor(PASS_NANOS);
+    events.awaitTexts(scenario, texts.subList(2, 20));
+  }
+
+  @Test
+  void followEndsAtARecordThatNoReplicaCanVerify() {
+    damageFrameWithoutChecksums(2, 2, 18);
+
+    FollowEvents events = FollowEvents.followStream(client, STREAM, Position.offset(2));
+    scenario.runFor(PASS_NANOS);
+
+    assertThat(events.error).hasMessageContaining("offset 2 of stream \"stream\" is damaged");
   }
 
   @Test
@@ -300,6 +338,43 @@ class RecordIntegrityTest {
             .findFirst()
             .orElseThrow();
     LogContents.misdirectPayload(storage, group.getLast(), group.getFirst());
+  }
+
+  /**
+   * Indexes one transaction as data format 4 does, and damages one record's checksum on each node.
+   * The first of {@code damagedOffsets} is the leader's.
+   */
+  private void damageFrameWithoutChecksums(int... damagedOffsets) {
+    startCluster(damagedOffsets.length);
+    Transaction.Builder transaction = Transaction.builder();
+    for (int offset = 0; offset < 20; offset++) {
+      texts.add("record %04d".formatted(offset));
+      transaction.append(STREAM, texts.getLast());
+    }
+    scenario.commit(client, transaction);
+    appendFillerRecords();
+    scenario.runFor(PASS_NANOS);
+    List<SimulatedNode> nodes = new ArrayList<>(scenario.listOtherNodes(leader));
+    nodes.addFirst(leader);
+    for (int index = 0; index < nodes.size(); index++) {
+      MemoryStorage nodeStorage = nodes.get(index).getDisk().getStorage();
+      IndexChunk chunk = removeIndexChecksums(nodeStorage.getStore());
+      nodeStorage.damageLog(chunk.getPosition(damagedOffsets[index]) + FRAME_HEADER_BYTES, /* isUnreadable= */ false);
+    }
+  }
+
+  /** Returns the stream's only chunk. */
+  private static IndexChunk removeIndexChecksums(KeyValueStore store) {
+    StreamName name = new StreamName(STREAM.getBytes(UTF_8));
+    List<IndexChunk> chunks = new ArrayList<>();
+    PartitionKeys.scanChunks(store, 0, name, 0, chunks::add);
+    assertThat(chunks).hasSize(1);
+    IndexChunk chunk = chunks.getFirst();
+    for (long offset = chunk.getFirstOffset(); offset < chunk.getEndOffset(); offset++) {
+      chunk.setLocation(offset, chunk.getPosition(offset), StoredRecord.UNKNOWN_CHECKSUM);
+    }
+    store.write(batch -> chunk.store(batch, 0, name));
+    return chunk;
   }
 
   private void appendRecords(int recordCount) {

@@ -65,6 +65,7 @@ public final class RecordRepair {
     int ownChecksum = StoredRecord.UNKNOWN_CHECKSUM;
     private final long deadlineNanos;
     private final Runnable onFinished;
+    private boolean isPeerDamaged;
     private boolean isFinished;
 
     RepairAttempt(
@@ -122,8 +123,9 @@ public final class RecordRepair {
 
     @Override
     protected boolean tryHandleRefusal(ErrorDetail error) {
-      if (error.equals(FetchRefusal.DAMAGED) || error.equals(FetchRefusal.IRREPARABLE)) {
-        failures.recordDamagedPeer(address, peerId);
+      isPeerDamaged = FetchRefusal.isDamageRefusal(error);
+      if (isPeerDamaged) {
+        failures.recordDamagedPeer(address, peerId, error);
       }
       hasFailed = true;
       return true;
@@ -136,6 +138,9 @@ public final class RecordRepair {
       if (hasFailed
           || !context.cluster().isPeerAlive(peerId)
           || context.loop().getNanos() - deadlineNanos >= 0) {
+        if (!isPeerDamaged) {
+          failures.forgetPeer(address, peerId);
+        }
         upstream.cancel(this);
         finish();
       } else {
@@ -208,9 +213,9 @@ public final class RecordRepair {
             });
   }
 
-  /** Returns whether the recent attempts have shown that no running replica has an intact copy. */
-  public boolean isIrreparable(Replica replica, StreamName name, long offset) {
-    return failures.isIrreparable(new Address(name, offset), replica.getPeerVoters());
+  /** Returns the {@link FetchRefusal} that states the result of the recent attempts. */
+  public ErrorDetail getRefusal(Replica replica, StreamName name, long offset) {
+    return failures.getRefusal(new Address(name, offset), replica.getPeerVoters());
   }
 
   /** Returns whether {@code result} has the record, and the log has taken it. */

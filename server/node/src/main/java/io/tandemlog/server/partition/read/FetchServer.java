@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -38,7 +39,8 @@ public final class FetchServer {
 
   /** Knows the results of the attempts to repair a record. */
   public interface RepairStatus {
-    boolean isIrreparable(int partitionId, StreamName name, long offset);
+    /** Returns the {@link FetchRefusal} for a record that is unreadable here. */
+    ErrorDetail getRefusal(int partitionId, StreamName name, long offset);
   }
 
   public FetchServer(
@@ -178,9 +180,7 @@ public final class FetchServer {
       sendTrimmed(fetch);
     } else if (damaged != null) {
       fetch.responder.sendError(
-          repairStatus.isIrreparable(fetch.responder.partitionId(), fetch.name, fetch.offset)
-              ? FetchRefusal.IRREPARABLE
-              : FetchRefusal.DAMAGED);
+          repairStatus.getRefusal(fetch.responder.partitionId(), fetch.name, fetch.offset));
     } else {
       fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
     }
