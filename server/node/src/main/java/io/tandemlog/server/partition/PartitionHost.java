@@ -308,7 +308,9 @@ public final class PartitionHost
 
   private ErrorDetail getDamageRefusal(int partitionId, StreamName name, long offset) {
     PartitionMachine machine = machines.get(partitionId);
-    return machine == null ? FetchRefusal.DAMAGED : repair.getRefusal(machine.replica, name, offset);
+    return machine == null
+        ? FetchRefusal.DAMAGED
+        : repair.getRefusal(machine.replica, name, offset);
   }
 
   public void repairRecord(

@@ -359,7 +359,8 @@ class RecordIntegrityTest {
     for (int index = 0; index < nodes.size(); index++) {
       MemoryStorage nodeStorage = nodes.get(index).getDisk().getStorage();
       IndexChunk chunk = removeIndexChecksums(nodeStorage.getStore());
-      nodeStorage.damageLog(chunk.getPosition(damagedOffsets[index]) + FRAME_HEADER_BYTES, /* isUnreadable= */ false);
+      nodeStorage.damageLog(
+          chunk.getPosition(damagedOffsets[index]) + FRAME_HEADER_BYTES, /* isUnreadable= */ false);
     }
   }
 

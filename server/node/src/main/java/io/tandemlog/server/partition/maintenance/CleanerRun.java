@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition.maintenance;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
@@ -9,13 +8,11 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
-import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,6 +43,7 @@ final class CleanerRun {
   private final boolean isShortOfSpace;
   private final Listener listener;
   private final LogUsage usage;
+  private final CleanerReader reader;
   private final List<byte[]> trimmedChunkKeys = new ArrayList<>();
 
   private long chunkCount;
@@ -57,14 +55,8 @@ final class CleanerRun {
   private boolean hasPinnedGarbage;
   private boolean hasRecentlyTrimmedRecords;
 
-  /** The {@link #damagePositions} of the preceding run. */
+  /** The {@link CleanerReader#getDamagePositions} of the preceding run. */
   private final Long2LongMap previousDamagePositions;
-
-  /** By segment, the position of one record that has failed its verification in this run. */
-  private final Long2LongMap damagePositions = new Long2LongOpenHashMap();
-
-  private long damageStartPosition = Long.MAX_VALUE;
-  private long damageEndPosition;
 
   interface Listener {
     /**
@@ -95,6 +87,7 @@ final class CleanerRun {
     isShortOfSpace = log.getSpacePressure() > 0;
     this.maxCopyBytes = maxCopyBytes;
     this.listener = listener;
+    reader = new CleanerReader(log);
     usage = new LogUsage(releaser.listReferencedRanges(endPosition), log.getSegmentBytes());
     usage.pinRange(endPosition, Long.MAX_VALUE);
   }
@@ -170,24 +163,11 @@ final class CleanerRun {
       // Otherwise every run would select the segment again, and free nothing.
       if (!previousDamagePositions.isEmpty()
           && previousDamagePositions.get(position / log.getSegmentBytes()) == position
-          && !readRecord(chunk.getLocation(offset), Unpooled.buffer())) {
+          && !reader.readRecord(chunk.getLocation(offset), Unpooled.buffer())) {
         usage.pinRange(position, position + 1);
       }
     }
     return true;
-  }
-
-  /** Replaces the contents of {@code record}, or notes the damage and returns false. */
-  private boolean readRecord(RecordLocation location, ByteBuf record) {
-    // The log's cache may hold the result of a faulty read.
-    if (location.readRecord(log, record.clear())
-        || location.readRecordUncached(log, record.clear())) {
-      return true;
-    }
-    damagePositions.put(location.position() / log.getSegmentBytes(), location.position());
-    damageStartPosition = Math.min(damageStartPosition, location.position());
-    damageEndPosition = Math.max(damageEndPosition, location.position() + location.length());
-    return false;
   }
 
   /** Returns the whole batches to evacuate, because a checksum needs all of its frame. Blocks. */
@@ -249,14 +229,16 @@ final class CleanerRun {
       return;
     }
     Evacuation evacuation =
-        new Evacuation(context, ranges, this::getRetainedOffset, this::readRecord);
+        new Evacuation(context, ranges, this::getRetainedOffset, reader::readRecord);
     evacuation.moveRecords(() -> releaseRanges(evacuation.listEvacuatedRanges()));
   }
 
   private void releaseRanges(List<LogRange> ranges) {
+    Long2LongMap damagePositions = reader.getDamagePositions();
     if (!damagePositions.isEmpty()) {
       context.counters().increment("cleaner.stopped_at_damage");
-      Scrubber.reportDamage(context, damageStartPosition, damageEndPosition);
+      LogRange damagedRange = reader.getDamagedRange();
+      Scrubber.reportDamage(context, damagedRange.start(), damagedRange.end());
     }
     boolean needsRepeat =
         hasPinnedGarbage || hasRecentlyTrimmedRecords || !damagePositions.isEmpty();
