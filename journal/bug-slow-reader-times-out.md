@@ -8,3 +8,7 @@ applies to a read. Watching the socket's progress was rejected, because the kern
 
 `RequestIsolationTest.readDoesNotTimeOutWhileItsClientIsNotReading` and `edge/slow_reader_times_out.py` show it. The cost is that a read whose caller never reads
 keeps its client until its connection closes, as an event stream does.
+
+The same large steps made the node close steady callers below about 1 MB/s as stalled, while the budget for large records was full. Another independent tester (a model) saw that for
+7 of 10 callers. HTTP sockets now have the other connections' limit of 256 KiB on unsent bytes in the kernel, so a caller counts as stalled only below about 128 KiB/s.
+`StalledCallerTest.kernelQueuesLittleOfAResponse` and `edge/steady_readers_are_aborted.py` show it.

@@ -92,9 +92,13 @@ async def run():
     async with tandemlog.connect(cluster.get_address(behind_node), pin_gateway=True) as client:
         follow = client.follow(sender, 1)
         cluster.start_nodes(peers[0])
-        with contextlib.suppress(TimeoutError):
+        try:
             async with asyncio.timeout(15):
                 records.append(await anext(aiter(follow)))
+        except tandemlog.TandemError as error:
+            assert error.code.name == "RECORD_DAMAGED" or cluster.processes[behind_node].poll(), error
+        except TimeoutError:
+            pass
     async with tandemlog.connect(cluster.get_address(gateway)) as client:
         assert (await client.stat(sender)).next_offset == 2, "the transaction has not committed"
     exit_code = cluster.processes[behind_node].poll()

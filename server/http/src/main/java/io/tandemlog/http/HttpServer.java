@@ -183,7 +183,8 @@ public final class HttpServer implements AutoCloseable {
     protected void initChannel(Channel channel) {
       channels.add(channel);
       channel.closeFuture().addListener(_ -> channels.remove(channel));
-      channel.config().setAllocator(Sockets.ALLOCATOR).setOption(ChannelOption.TCP_NODELAY, true);
+      channel.config().setAllocator(Sockets.ALLOCATOR);
+ Sockets.configureSending(channel);
       ClientPool pool =
           pools.computeIfAbsent(
               channel.eventLoop(),

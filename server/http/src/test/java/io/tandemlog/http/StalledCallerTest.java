@@ -1,5 +1,8 @@
 package io.tandemlog.http;
 
+import java.nio.file.Files;
+import java.util.Collections;
+import java.util.ArrayList;
 import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,6 +66,23 @@ class StalledCallerTest {
     assertThat(stop.join(Duration.ofSeconds(3))).isFalse();
     assertEndings("stopping");
     stop.join();
+  }
+
+  /** The node sees a caller's progress only when the kernel accepts more bytes. */
+  @Test
+  void kernelQueuesLittleOfAResponse() throws Exception {
+    String portSuffix = ":%04X".formatted(cluster.getPort(0));
+    List<Long> queuedBytes = new ArrayList<>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      for (String line : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+        String[] fields = line.trim().split(" +", -1);
+        if (fields[1].endsWith(portSuffix)) {
+          queuedBytes.add(Long.parseLong(fields[4].substring(0, 8), 16));
+        }
+      }
+    }
+
+    assertThat(Collections.max(queuedBytes)).isBetween(1L, 1L << 20);
   }
 
   /** Uses a socket, because the JDK's HTTP client drops the last data of an aborted response. */

@@ -55,6 +55,11 @@ public final class Sockets {
         .setAllocator(ALLOCATOR)
         .setRecvByteBufAllocator(new ReadBuffers(channel, READ_SIZES))
         .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    configureSending(channel);
+  }
+
+  /** Makes writes leave at once, and the kernel accept them in small steps. */
+  public static void configureSending(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     if (IS_EPOLL) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
