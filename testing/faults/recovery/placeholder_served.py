@@ -96,7 +96,8 @@ async def run():
             async with asyncio.timeout(15):
                 records.append(await anext(aiter(follow)))
         except tandemlog.TandemError as error:
-            assert error.code.name == "RECORD_DAMAGED" or cluster.processes[behind_node].poll(), error
+            if error.code.name != "RECORD_DAMAGED" and not cluster.processes[behind_node].poll():
+                raise
         except TimeoutError:
             pass
     async with tandemlog.connect(cluster.get_address(gateway)) as client:

@@ -184,7 +184,7 @@ public final class HttpServer implements AutoCloseable {
       channels.add(channel);
       channel.closeFuture().addListener(_ -> channels.remove(channel));
       channel.config().setAllocator(Sockets.ALLOCATOR);
- Sockets.configureSending(channel);
+      Sockets.configureSending(channel);
       ClientPool pool =
           pools.computeIfAbsent(
               channel.eventLoop(),

@@ -282,6 +282,22 @@ class RetentionTest {
     }
   }
 
+  @Test
+  void expiryContinuesAfterATrimThatOverlapsACheckpoint() {
+    Scenario defaults = Scenario.startCluster(3, 48);
+    TandemClient writer = defaults.connectClient();
+    defaults.cluster.waitFor(writer.admin("retention", "{\"prefix\":\"busy\",\"max_age_s\":40}"));
+    List<String> streams = IntStream.range(0, 100).mapToObj(index -> "busy-" + index).toList();
+
+    for (int second = 0; second < 130; second++) {
+      defaults.commit(writer, Scenario.appendToAll("text", streams.toArray(String[]::new)));
+      long minOffset = second - 46L;
+      assertThat(defaults.cluster.waitFor(writer.stat(streams)))
+          .allMatch(state -> state.firstOffset() >= minOffset);
+      defaults.runFor(SECOND);
+    }
+  }
+
   private void assertRefused(String json, String message) {
     String oldRules = listRules();
     TandemException error = scenario.awaitError(callRetention(json));

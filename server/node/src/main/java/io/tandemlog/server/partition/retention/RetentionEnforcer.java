@@ -127,6 +127,8 @@ public final class RetentionEnforcer {
           // Until then the index lists streams that are trimmed, which a new pass would trim again.
           pass = new RetentionPass(range, cutoff, partition.getBatchBudgetBytes());
           passes.put(range.names(), pass);
+        } else {
+          pass.repeatIfDue(ageCutoff);
         }
         if (!pass.isFinished()) {
           runningPasses.add(pass);
