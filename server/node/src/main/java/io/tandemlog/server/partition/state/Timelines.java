@@ -35,6 +35,10 @@ public record Timelines(
   private static final int MAX_ANCESTOR_COUNT = 64;
   private static final int RANDOM_BITS = 40;
 
+  // With the ancestors, these exclude at most 152 of a history id's 255 values.
+  private static final int DISTINCT_EPOCH_COUNT = 16;
+  private static final int DISTINCT_STREAM_EPOCH_COUNT = 3;
+
   /**
    * An ended timeline.
    *
@@ -120,8 +124,24 @@ public record Timelines(
     long number = getNumber(id) + (newEpoch > epoch ? MAX_ANCESTOR_COUNT : 1L);
     do {
       newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
-    } while (usedValues.get(getHistoryValue(newEpoch, newId)));
+    } while (usedValues.get(getHistoryValue(newEpoch, newId)) || mayPassForFirst(newEpoch, newId));
     return newId;
+  }
+
+  /** Every client knows the first timeline only by a byte, which may be from an earlier epoch. */
+  private static boolean mayPassForFirst(int epoch, long id) {
+    for (int oldEpoch = Math.max(0, epoch - DISTINCT_EPOCH_COUNT); oldEpoch <= epoch; oldEpoch++) {
+      for (byte streamEpoch = 0; streamEpoch < DISTINCT_STREAM_EPOCH_COUNT; streamEpoch++) {
+        // A recovery can raise or lower a stream's epoch.
+        if (HistoryEpochs.getHistoryId(epoch, streamEpoch, id)
+                == HistoryEpochs.getHistoryId(oldEpoch, (byte) 0, 0)
+            || HistoryEpochs.getHistoryId(epoch, (byte) 0, id)
+                == HistoryEpochs.getHistoryId(oldEpoch, streamEpoch, 0)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static int getHistoryValue(int epoch, long id) {

@@ -1,0 +1,10 @@
+# A follow from the first timeline missed a recovery
+
+**Found by** the simulator, in 1 of 20,000 seeds. After `recover` and a power loss, a follow that had delivered two lost records stayed open and silent.
+
+**Cause.** The first timeline has the id 0, so even a new client names it only by the history's byte. A new timeline avoided its ancestors' bytes under the current epoch, but the
+follow had its byte from the epoch before. They collide once in 255. This is from the trace and the code: the seed did not replay on the commit that we tried.
+
+**Fix.** A new timeline's id also avoids the first timeline's bytes of the last 16 epochs, with the stream epochs 0 to 2. It has no cost.
+
+**Test.** `FirstTimelineTest` draws 2,000 such histories.

@@ -1,0 +1,25 @@
+package io.tandemlog.server.partition.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.messages.HistoryClaim;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class FirstTimelineTest {
+  @Test
+  void claimOfTheFirstTimelineMatchesNoTimelineAfterARecovery() {
+    Random random = new Random(1);
+    HistoryClaim claim = new HistoryClaim(HistoryEpochs.getHistoryId(0, (byte) 0, 0), 0, 3);
+    for (int round = 0; round < 2000; round++) {
+      Timelines recovered = Timelines.FIRST.createSuccessor(1, 1, 10, 100, random);
+      Timelines rebooted = recovered.createSuccessor(2, 1, 20, 200, random);
+
+      for (byte streamEpoch = 0; streamEpoch < 2; streamEpoch++) {
+        assertThat(claim.matchesHistory(1, streamEpoch, recovered.id())).isFalse();
+        assertThat(claim.matchesHistory(1, streamEpoch, rebooted.id())).isFalse();
+      }
+    }
+  }
+}
