@@ -61,6 +61,10 @@ public record IdempotencyKey(
     output.writeByte(BASIC_VERSION).writeBytes(scopedName).writeLong(contentDigest);
   }
 
+  public boolean hasContentOf(long storedDigest) {
+    return storedDigest == contentDigest || storedDigest == frameDigest;
+  }
+
   /** Returns the result for this transaction, whose key is stored with the given values. */
   public AbortReason createUsedKeyReason(long storedDigest, long timestamp, long[] storedOffsets) {
     if (storedDigest == contentDigest) {

@@ -146,7 +146,10 @@ final class KeyChecker {
     boolean isBeforeRecovery =
         overlay.entries.getRecoveryNumber() > overlay.state.getRecoveryNumber()
             || original.timestamp() <= overlay.state.getRecoveryTimestamp();
-    return isBeforeRecovery && overlay.isPeerRecoveredSince(prepare, 0);
+    // Other content does not show which partitions the original had.
+    return isBeforeRecovery
+        && (!requireNonNull(prepare.getKey()).hasContentOf(original.contentDigest())
+            || overlay.isPeerRecoveredSince(prepare, 0));
   }
 
   /** Claims the key of a prepared attempt, if it has one. */
