@@ -115,8 +115,9 @@ public final class ControllerService implements Controller.Environment {
   public void publishSelectedBranch() {
     ClusterMetadata known = getKnownMetadata();
     MetadataEditor editor = known.editNextEpoch();
-    editor.resolveRetentionFork(
-        (controller == null ? known : controller.getMetadata()).retention());
+    ClusterMetadata selected = controller == null ? known : controller.getMetadata();
+    editor.resolveRetentionFork(selected.retention());
+    editor.resolveTokenFork(selected.tokens());
     publishRecovery(editor.getResult());
   }
 

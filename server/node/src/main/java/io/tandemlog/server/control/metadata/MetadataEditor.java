@@ -133,6 +133,12 @@ public final class MetadataEditor {
     isChanged = true;
   }
 
+  /** See {@link TokenTable#resolveFork}. */
+  public void resolveTokenFork(TokenTable selected) {
+    tokens = tokens.resolveFork(selected, version);
+    isChanged = true;
+  }
+
   public void setTarget(int groupId, IntList target) {
     putPlacement(getResult().getPlacement(groupId).withTarget(version, target));
   }

@@ -5,8 +5,11 @@ import io.tandemlog.protocol.Wire;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,9 +83,7 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
     SortedMap<String, TokenRecord> newRecords = new TreeMap<>(records);
     TokenRecord replaced = newRecords.put(change.name(), change.withVersion(version));
     if (replaced != null && replaced.isRevoked()) {
-      // The new version puts the record into the delta.
-      String name = REPLACED_PREFIX + replaced.hash();
-      newRecords.put(name, new TokenRecord(name, version, replaced.hash(), true, List.of(), 0, 0));
+      keepReplaced(newRecords, replaced, version);
     }
     List<TokenRecord> revoked =
         newRecords.values().stream().filter(TokenRecord::isRevoked).toList();
@@ -94,6 +95,35 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
         .skip(KEPT_REVOKED_COUNT)
         .forEach(record -> newRecords.remove(record.name()));
     return new TokenTable(version, newRecords);
+  }
+
+  /**
+   * Returns this table, which may mix both sides of a fork, with the tokens and revocations of
+   * {@code selected}. A revocation of either side holds.
+   */
+  public TokenTable resolveFork(TokenTable selected, long version) {
+    SortedMap<String, TokenRecord> merged = new TreeMap<>(records);
+    Set<String> revokedHashes =
+        Stream.concat(records.values().stream(), selected.records.values().stream())
+            .filter(TokenRecord::isRevoked)
+            .map(TokenRecord::hash)
+            .collect(Collectors.toSet());
+    for (TokenRecord record : selected.records.values()) {
+      if (record.isRevoked() || !revokedHashes.contains(record.hash())) {
+        TokenRecord replaced = merged.put(record.name(), record.withVersion(version));
+        if (replaced != null && replaced.isRevoked() && !replaced.hash().equals(record.hash())) {
+          keepReplaced(merged, replaced, version);
+        }
+      }
+    }
+    return new TokenTable(prunedVersion, merged);
+  }
+
+  private static void keepReplaced(
+      SortedMap<String, TokenRecord> records, TokenRecord replaced, long version) {
+    // The new version puts the record into the delta.
+    String name = REPLACED_PREFIX + replaced.hash();
+    records.put(name, new TokenRecord(name, version, replaced.hash(), true, List.of(), 0, 0));
   }
 
   /** Writes what brings the table of {@code baseVersion}, or of a later one, up to this one. */
