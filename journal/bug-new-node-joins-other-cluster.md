@@ -5,8 +5,9 @@ the other cluster, and acknowledged 20 records there.
 
 **Cause.** Our fix for an unusable lowest join address made a node register at all its addresses in turn, and take the first id.
 
-**Fix.** A registration names the one cluster that may admit the node: that of the lowest join address which has answered as a member.
+**Fix.** A registration names the one cluster that may admit the node: that at most of its join addresses, and then at the lowest. The first version took only the lowest,
+and the fix's tester (a model) put the other cluster there (`join_prefers_other_cluster.py`, `BootstrapTest.nodeJoinsTheClusterAtMostOfItsJoinAddresses`).
 
-**Cost.** A node needs one more round to join, about 200 ms. If only the other cluster answers, the node still joins it.
+**Cost.** A node needs one more round to join, about 200 ms, and waits once for the timeout of a silent join address. If the other cluster has most of the answers, the node still joins it.
 
 **Tests.** `BootstrapTest.nodeWaitsForTheClusterAtItsLowestJoinAddress`, and `testing/faults/operator/join_reaches_other_cluster.py`.

@@ -22,11 +22,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -81,8 +79,7 @@ public final class ClusterJoiner implements CommandHandler {
    */
   private final Set<String> knownMemberAddresses = new LinkedHashSet<>();
 
-  /** The cluster id of each address that has answered as a member. */
-  private final Map<String, Long> clusterIdsByAddress = new HashMap<>();
+  private final ClusterChoice clusterChoice;
 
   /** Stores the membership. */
   public interface Listener {
@@ -107,6 +104,7 @@ public final class ClusterJoiner implements CommandHandler {
             .filter(a -> !a.equals(ownAddress))
             .orElse(null);
     otherAddresses = joinAddresses.stream().distinct().filter(a -> !a.equals(ownAddress)).toList();
+    clusterChoice = new ClusterChoice(services, otherAddresses);
   }
 
   public void start() {
@@ -241,13 +239,14 @@ public final class ClusterJoiner implements CommandHandler {
 
   /** Returns whether {@code answer}, which came from {@code address}, is a member's. */
   private boolean recordMembership(String address, JsonObject answer) {
+    clusterChoice.recordAnswer(address, answer);
     if (answer.getBoolean(IS_MEMBER)) {
-      clusterIdsByAddress.put(address, answer.getLong(JoinProtocol.CLUSTER_ID));
+
       onMemberSeen(address);
       return true;
     }
     knownMemberAddresses.remove(address);
-    clusterIdsByAddress.remove(address);
+
     if (address.equals(memberAddress)) {
       memberAddress = null;
     }
@@ -347,19 +346,6 @@ public final class ClusterJoiner implements CommandHandler {
         onError);
   }
 
-  /**
-   * Returns the only cluster that may admit this node, or 0. That is the one at its lowest join
-   * address, because an old entry of the list can lead to another.
-   */
-  private long chooseClusterId() {
-    return clusterIdsByAddress.keySet().stream()
-        .min(
-            Comparator.comparing((String address) -> !otherAddresses.contains(address))
-                .thenComparing(Comparator.naturalOrder()))
-        .map(clusterIdsByAddress::get)
-        .orElse(0L);
-  }
-
   private void registerAt(
       String address, Consumer<JsonObject> onAnswer, Consumer<ErrorDetail> onError) {
     AdminCall.startCall(
@@ -368,7 +354,7 @@ public final class ClusterJoiner implements CommandHandler {
         JoinProtocol.REGISTER,
         describeSelf()
             .put(JoinProtocol.JOIN_ADDRESSES, services.joinAddresses())
-            .put(JoinProtocol.CLUSTER_ID, chooseClusterId()),
+            .put(JoinProtocol.CLUSTER_ID, clusterChoice.chooseClusterId()),
         answer -> {
           retryMillis = answer.getInt(JoinProtocol.RETRY_MILLIS, 200, 1, 60_000);
           recordMembership(address, answer);
