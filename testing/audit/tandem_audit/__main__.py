@@ -130,6 +130,9 @@ async def record_own_cluster(
         arguments, history, cluster.administrator, cluster.watch_nodes, inject_faults
     )
     await cluster.kill_nodes()
+    for path in directory.rglob("server.log"):
+        if b"is inconsistent after entry" in path.read_bytes():
+            history.failures.append(f"{path} reports an inconsistent replica")
 
 
 def report_history(history: History, arguments: argparse.Namespace) -> bool:

@@ -15,6 +15,11 @@ public interface RaftEnvironment {
    */
   boolean isAlive(int memberId);
 
+  /** Returns false once this member cannot apply entries. It then votes, but never campaigns. */
+  default boolean canLead() {
+    return true;
+  }
+
   /** Sends a message. Its loss must be followed by {@link Raft#onPeerReset} on both members. */
   void send(int memberId, RaftMessage message);
 

@@ -11,6 +11,8 @@ public enum MessageId {
   REPAIR_REQUEST(3, Scope.EVERY_LOOP),
   REPAIR_REPLY(4, Scope.EVERY_LOOP),
   REPAIR_HINT(5, Scope.EVERY_LOOP),
+  APPLIED_QUERY(6, Scope.EVERY_LOOP),
+  APPLIED_REPORT(7, Scope.EVERY_LOOP),
 
   // The control plane.
   HEARTBEAT(32, Scope.CONTROL_LOOP),

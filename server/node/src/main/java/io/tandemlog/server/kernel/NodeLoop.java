@@ -21,6 +21,9 @@ public interface NodeLoop extends EventLoop {
     return 0;
   }
 
+  /** Reports an exception that stops only one replica. The simulator ends its run with it. */
+  default void onReplicaFailure(RuntimeException failure) {}
+
   /**
    * Runs {@code work} on a disk worker, then {@code completion} on this loop. Jobs start as {@link
    * WorkQueue} decides, and may finish in any order. Each caller bounds the number of jobs that it

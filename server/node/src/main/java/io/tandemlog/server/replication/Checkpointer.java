@@ -1,5 +1,8 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Optional;
+import java.util.function.Consumer;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -110,13 +113,15 @@ final class Checkpointer {
 
   private void writeGroup(ReplicaGroup group, Runnable onWritten) {
     GroupState state = group.state;
+    GroupMember member = group.getMember();
     if (!state.isDirty) {
       onWritten.run();
       return;
     }
-    state.isDirty = false;
     int generation = group.getGeneration();
-    StateMachine.Checkpoint machineCheckpoint = group.startMachineCheckpoint();
+    state.isDirty = false;
+    StateMachine.Checkpoint machineCheckpoint =
+        member == null ? null : member.replica.startCheckpoint();
     GroupCheckpoint checkpoint = state.captureCheckpoint();
     EntryLocations applied =
         state.entries.locations.copyRange(state.checkpointIndex + 1, state.appliedIndex + 1);
@@ -128,9 +133,9 @@ final class Checkpointer {
           if (generation == group.getGeneration()) {
             counters.increment("replication.checkpoint_written");
             state.hasStaleTables = false;
-            state.checkpointIndex = checkpoint.getAppliedIndex();
+            state.onCheckpointWritten(checkpoint);
             state.entries.removeBefore(state.checkpointIndex + 1 - settings.recentEntryCount());
-            if (machineCheckpoint != null) {
+            if (machineCheckpoint != null && requireNonNull(member).replica.isLoaded()) {
               machineCheckpoint.onWritten();
             }
           }
@@ -144,8 +149,7 @@ final class Checkpointer {
             writeGroup(group, onWritten);
             return;
           }
-          HostServices.runMaintenance(
-              loop,
+          loop.runInStoreOrder(
               () ->
                   writeToStore(
                       state.groupId,
@@ -154,11 +158,20 @@ final class Checkpointer {
                       checkpoint,
                       applied,
                       machineCheckpoint),
-              finish);
+              failure -> {
+                if (failure.isEmpty()) {
+                  finish.run();
+                } else {
+                  state.isDirty = true;
+                  requireNonNull(member).failureHandler.onFailure(failure.get());
+                  writeGroup(group, onWritten);
+                }
+              });
         });
   }
 
-  private void writeToStore(
+  /** Returns the failure of {@code machineCheckpoint}, after which the store is unchanged. */
+  private Optional<RuntimeException> writeToStore(
       int groupId,
       boolean hasStaleTables,
       long importPosition,
@@ -167,7 +180,7 @@ final class Checkpointer {
       StateMachine.@Nullable Checkpoint machineCheckpoint) {
     List<byte[]> releasedKeys =
         ReplicationTables.findReleasedLocations(store, groupId, log.getStartPosition());
-    store.write(
+    Consumer<KeyValueStore.Batch> writer =
         batch -> {
           if (hasStaleTables) {
             ReplicationTables.deleteGroupTables(batch, groupId);
@@ -183,6 +196,16 @@ final class Checkpointer {
           if (machineCheckpoint != null) {
             machineCheckpoint.write(batch);
           }
-        });
+        };
+    try {
+      store.write(writer);
+      return Optional.empty();
+    } catch (RuntimeException e) {
+      if (machineCheckpoint == null) {
+        throw e;
+      }
+      MachineFailureHandler.rethrowStorageFailure(e);
+      return Optional.of(e);
+    }
   }
 }

@@ -113,7 +113,7 @@ final class ForkArchiver {
 
   private void resetReplica() {
     LOGGER.warn(
-        "Group {} has continued without committed entries of this replica, so acknowledged records may be lost. The replica is discarded; its last {} entries are saved as tandem.forked/{}",
+        "Group {} has continued with a history that differs from this replica's, so acknowledged records may be lost. The replica is discarded; its last {} entries are saved as tandem.forked/{}",
         state.groupId,
         lastEntry.index() - nextIndex,
         fileName);

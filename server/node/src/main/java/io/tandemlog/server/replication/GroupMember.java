@@ -30,6 +30,7 @@ final class GroupMember implements RaftEnvironment {
   final ReplicaGroup group;
   final Raft raft;
   final LocalReplica replica;
+  final MachineFailureHandler failureHandler;
   final ExportDamage exportDamage = new ExportDamage(this::getNanos);
 
   /** Whether a {@link BackgroundReplay} may still add entries. */
@@ -50,6 +51,7 @@ final class GroupMember implements RaftEnvironment {
     this.host = host;
     this.group = group;
     this.state = group.state;
+    this.failureHandler = new MachineFailureHandler(host, this);
     host.continuity.onReplicaOpened(
         state.groupId, state.checkpointIndex, state.raftLog.getLastIndex());
     this.raft =
@@ -202,6 +204,11 @@ final class GroupMember implements RaftEnvironment {
   }
 
   @Override
+  public boolean canLead() {
+    return !failureHandler.isHalted();
+  }
+
+  @Override
   public void send(int memberId, RaftMessage message) {
     host.send(memberId, state.groupId, message);
   }
@@ -296,7 +303,9 @@ final class GroupMember implements RaftEnvironment {
   }
 
   private RebuildState getRebuildState() {
-    if (isReplayingLog && !raft.getVoterState().isLogComplete()) {
+    if (failureHandler.isHalted()) {
+      return RebuildState.HALTED;
+    } else if (isReplayingLog && !raft.getVoterState().isLogComplete()) {
       return RebuildState.REPLAYING_LOG;
     }
     return exportDamage.isBlocking() ? RebuildState.EXPORT_BLOCKED : RebuildState.NONE;
@@ -312,6 +321,9 @@ final class GroupMember implements RaftEnvironment {
     isUpdateScheduled = false;
     if (isClosed) {
       return;
+    }
+    if (!canLead()) {
+      raft.resign(); // An election can have begun before the halt.
     }
     raft.flush();
     state.commitIndex = raft.getCommitIndex();

@@ -38,6 +38,9 @@ final class GroupState {
   /** The applied index of the last checkpoint. */
   long checkpointIndex;
 
+  /** The age marks up to {@link #checkpointIndex}. */
+  private AgeMarks checkpointAgeMarks;
+
   /** The lowest position that the last checkpoint needs to apply its remaining entries. */
   long checkpointPosition;
 
@@ -77,6 +80,7 @@ final class GroupState {
     recoverClusterTime(ageMarks.getLatest());
     endPosition = checkpoint.coveredPosition();
     checkpointIndex = appliedIndex;
+    checkpointAgeMarks = ageMarks;
     checkpointPosition = checkpoint.getLowestNeededPosition();
   }
 
@@ -143,32 +147,44 @@ final class GroupState {
 
   void discardLog(boolean isRemoval) {
     detached.clear();
-    replaceLog(RaftLog.Image.EMPTY);
-    ageMarks = AgeMarks.EMPTY;
+    replaceLog(RaftLog.Image.EMPTY, AgeMarks.EMPTY);
     isRemoved = isRemoval;
     importPosition = NO_IMPORT;
   }
 
   void installSnapshot(long dataPosition, SnapshotHeader header) {
-    replaceLog(header.image());
-    ageMarks = header.ageMarks();
+    replaceLog(header.image(), header.ageMarks());
     isRemoved = false;
     importPosition = dataPosition;
   }
 
   /** Replaces the log by one with no entries, whose base is applied and checkpointed. */
-  private void replaceLog(RaftLog.Image image) {
+  private void replaceLog(RaftLog.Image image, AgeMarks marks) {
     entries.removeFrom(entries.locations.getFirstIndex());
     entries = new EntryTable(new EntryLocations(image.lastIndex() + 1), budget);
     raftLog = new RaftLog(image);
     commitIndex = image.lastIndex();
     appliedIndex = commitIndex;
     checkpointIndex = commitIndex;
+    ageMarks = marks;
+    checkpointAgeMarks = marks;
     hasStaleTables = true;
   }
 
+  void onCheckpointWritten(GroupCheckpoint checkpoint) {
+    checkpointIndex = checkpoint.getAppliedIndex();
+    checkpointAgeMarks = checkpoint.ageMarks();
+    raftLog.compact(checkpointIndex, MAX_TERM_COUNT);
+  }
+
+  void rewindToCheckpoint() {
+    appliedIndex = checkpointIndex;
+    ageMarks = checkpointAgeMarks;
+  }
+
   GroupCheckpoint captureCheckpoint() {
-    raftLog.compact(appliedIndex, MAX_TERM_COUNT);
+    RaftLog compactedLog = new RaftLog(raftLog.captureImage());
+    compactedLog.compact(appliedIndex, MAX_TERM_COUNT);
     EntryLocations unapplied =
         entries.locations.copyRange(appliedIndex + 1, entries.locations.getEndIndex());
     return new GroupCheckpoint(
@@ -176,7 +192,7 @@ final class GroupState {
         hardState,
         endPosition,
         commitIndex,
-        raftLog.captureImage(),
+        compactedLog.captureImage(),
         unapplied,
         ageMarks,
         detached.captureImage());

@@ -210,7 +210,7 @@ final class LocalReplica implements Replica {
       host.counters.increment("replication.apply_backlog_full");
       isLeaderWaiting = true;
     }
-    return !isLeaderWaiting;
+    return !isLeaderWaiting && !member.failureHandler.isHalted();
   }
 
   boolean isLoaded() {
@@ -222,22 +222,44 @@ final class LocalReplica implements Replica {
   }
 
   void attachStateMachine(Function<Replica, StateMachine> constructor) {
-    machine = constructor.apply(this);
+    lastChangeIndex = 0;
+    prefetchedIndex = 0;
+    isApplyPaused = false;
+    try {
+      machine = constructor.apply(this);
+    } catch (RuntimeException e) {
+      member.failureHandler.onFailure(e);
+    }
     member.scheduleUpdate();
   }
 
+  /** Returns the state at the applied index, or null if the store has it. May lower that index. */
   StateMachine.@Nullable Checkpoint startCheckpoint() {
     boolean isNeeded = isCheckpointRequested || lastChangeIndex > state.checkpointIndex;
     isCheckpointRequested = false;
-    return machine != null && isNeeded ? machine.startCheckpoint() : null;
+    try {
+      if (machine != null && isNeeded) {
+        return machine.startCheckpoint();
+      }
+    } catch (RuntimeException e) {
+      member.failureHandler.onFailure(e);
+    }
+    member.failureHandler.rewindIfDue();
+    return null;
   }
 
   /** Tells the state machine what has changed. Each call to it may close this replica. */
   void update() {
-    StateMachine loaded = machine;
-    if (loaded == null) {
-      return;
+    try {
+      if (machine != null) {
+        updateMachine(machine);
+      }
+    } catch (RuntimeException e) {
+      member.failureHandler.onFailure(e);
     }
+  }
+
+  private void updateMachine(StateMachine loaded) {
     if (!isActiveLeader()) {
       stopLeading(loaded);
     }

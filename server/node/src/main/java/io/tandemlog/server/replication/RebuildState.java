@@ -6,5 +6,7 @@ public enum RebuildState {
   /** It has lost its tables, and is still reading its entries from its own log. */
   REPLAYING_LOG,
   /** Another replica needs its snapshot, which has a damaged record that no repair has replaced. */
-  EXPORT_BLOCKED
+  EXPORT_BLOCKED,
+  /** Its state is inconsistent, so it neither applies nor stores entries. */
+  HALTED
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.replication;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -51,10 +52,6 @@ final class ReplicaGroup {
     return generation;
   }
 
-  StateMachine.@Nullable Checkpoint startMachineCheckpoint() {
-    return member == null ? null : member.replica.startCheckpoint();
-  }
-
   /** Starts the replica from its present state. */
   void open() {
     if (state.isDirty) {
@@ -95,6 +92,12 @@ final class ReplicaGroup {
   void onMessage(int sourceNodeId, RaftMessage message, ByteBuf entries) {
     repair.notePeer(sourceNodeId);
     requireNonNull(member).onMessage(sourceNodeId, message, entries);
+  }
+
+  /** Loads the last checkpoint again. That discards the staged tables, so an import ends too. */
+  void reloadStateMachine() {
+    closeReceiver();
+    loadStateMachine(requireNonNull(member));
   }
 
   void abandonImport() {
@@ -202,7 +205,7 @@ final class ReplicaGroup {
     host.loop.runInStoreOrder(
         () -> {
           StagedTables.discardImport(host.store, state.groupId);
-          return factory.load(state.groupId, host.store);
+          return readStateMachine(factory);
         },
         constructor -> {
           if (!target.isClosed()) {
@@ -210,6 +213,18 @@ final class ReplicaGroup {
             advanceImport();
           }
         });
+  }
+
+  /** Returns the constructor, which throws if the stored state is inconsistent. Blocks. */
+  private Function<Replica, StateMachine> readStateMachine(StateMachine.Factory factory) {
+    try {
+      return factory.load(state.groupId, host.store);
+    } catch (RuntimeException e) {
+      MachineFailureHandler.rethrowStorageFailure(e);
+      return _ -> {
+        throw e;
+      };
+    }
   }
 
   private void onCapacityAvailable() {

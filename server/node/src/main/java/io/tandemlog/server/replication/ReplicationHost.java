@@ -53,6 +53,8 @@ public final class ReplicationHost {
     host.messenger.register(RepairRequest.TYPE, this::onRepairRequest);
     host.messenger.register(RepairReply.TYPE, this::onRepairReply);
     host.messenger.register(RepairRequest.HINT, this::onRepairHint);
+    host.messenger.register(AppliedReport.QUERY, this::onAppliedQuery);
+    host.messenger.register(AppliedReport.TYPE, this::onAppliedReport);
     PeerListener listener = new PeerListener();
     host.messenger.addListener(listener);
     host.cluster.addListener(listener);
@@ -165,6 +167,14 @@ public final class ReplicationHost {
     GroupMember member = findMember(groupId);
     if (member != null) {
       member.exportDamage.acceptDamage();
+    }
+  }
+
+  /** See {@link MachineFailureHandler#acceptLoss}. */
+  public void discardHaltedReplica(int groupId) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.failureHandler.acceptLoss();
     }
   }
 
@@ -326,6 +336,20 @@ public final class ReplicationHost {
   private void onRepairHint(int sourceNodeId, int groupId, EntryId unreadableEntry) {
     if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
       groupsById.get(groupId).repair.onHint(sourceNodeId, unreadableEntry);
+    }
+  }
+
+  private void onAppliedQuery(int sourceNodeId, int groupId, long commitIndex) {
+    GroupMember member = findMember(groupId);
+    if (member != null) {
+      member.failureHandler.onQuery(sourceNodeId, commitIndex);
+    }
+  }
+
+  private void onAppliedReport(int sourceNodeId, int groupId, AppliedReport report) {
+    GroupMember member = findMember(groupId);
+    if (member != null && !host.cluster.isRetired(sourceNodeId)) {
+      member.failureHandler.onReport(sourceNodeId, report);
     }
   }
 

@@ -9,6 +9,7 @@ public final class SimulatedHost {
   final int index;
   private final String name;
   private long clockOffsetMicros;
+  boolean areReplicaFailuresAllowed;
   boolean isPoweredOn = true;
   double loopUtilization;
   long hiddenFeatures;
@@ -17,6 +18,11 @@ public final class SimulatedHost {
     this.network = network;
     this.index = index;
     this.name = name;
+  }
+
+  /** Lets an exception of a state machine stop its replica. By default it ends the run. */
+  public void allowReplicaFailures() {
+    areReplicaFailuresAllowed = true;
   }
 
   public String getName() {

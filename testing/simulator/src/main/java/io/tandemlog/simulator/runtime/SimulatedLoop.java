@@ -35,6 +35,13 @@ final class SimulatedLoop implements NodeLoop {
   }
 
   @Override
+  public void onReplicaFailure(RuntimeException failure) {
+    if (!process.host.areReplicaFailuresAllowed) {
+      throw failure;
+    }
+  }
+
+  @Override
   public long getWallMicros() {
     return process.host.getWallMicros();
   }

@@ -21,7 +21,8 @@ import tools.jackson.databind.JsonNode;
       "It also gives up damaged entries that no replica can supply, with all later records of their partitions.",
       "If damaged records keep a replica from catching up, it copies all others, and those offsets stay unreadable.",
       "If status reports a forked log, NODE names the side to keep; --all keeps the most recent log. The other side is given up.",
-      "Except after damaged records alone, follows of the affected partitions end with HISTORY_CHANGED."
+      "If status keeps reporting inconsistent replicas, it replaces them by their leader's state, which may be the wrong one.",
+      "Except after damaged records or inconsistent replicas alone, follows of the affected partitions end with HISTORY_CHANGED."
     })
 final class TrustDiskCommand implements Callable<Integer> {
   private final Console console;

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.admin;
 
+import io.tandemlog.server.replication.RebuildState;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The command {@code trust-disk}, which ends the waits of groups without a leader. It gives proof
  * to their replicas, lets damaged ones give up the entries that no replica can supply, and selects
- * one side of a fork. Each of these starts a new history.
+ * one side of a fork. Each of these starts a new history. It also lets a leader replace halted replicas.
  */
 public final class DiskTrust {
   static final String COMMAND = "trust-disk";
@@ -50,7 +51,8 @@ public final class DiskTrust {
     GRANT_PROOF,
     ACCEPT_LOSS,
     SELECT_BRANCH,
-    ACCEPT_DAMAGE
+    ACCEPT_DAMAGE,
+    DISCARD_HALTED
   }
 
   /** What one replica does, which has reported {@code term}. */
@@ -206,6 +208,11 @@ public final class DiskTrust {
     ReplicaReport replica = status.getReplica(groupId, nodeId);
     if (replica == null || status.isReplayingLog(groupId)) {
       return null;
+    } else if (replica.rebuildState() == RebuildState.HALTED) {
+      // Without a running replica there is no state to rebuild it from.
+      return status.findHaltedNodes(groupId).size() < status.getReplicas(groupId).size()
+          ? StepType.DISCARD_HALTED
+          : null;
     } else if (status.findBlockedExporters(groupId).contains(nodeId)) {
       return StepType.ACCEPT_DAMAGE;
     }
@@ -232,6 +239,7 @@ public final class DiskTrust {
           case GRANT_PROOF -> replicas.trustDisk(step.groupId);
           case ACCEPT_LOSS -> replicas.acceptLoss(step.groupId);
           case ACCEPT_DAMAGE -> replicas.acceptDamage(step.groupId);
+          case DISCARD_HALTED -> replicas.discardHaltedReplica(step.groupId);
           case SELECT_BRANCH -> {
             if (step.groupId == MessageTargets.CONTROLLER_GROUP) {
               controller.publishSelectedBranch();

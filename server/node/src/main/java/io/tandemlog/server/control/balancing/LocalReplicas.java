@@ -131,6 +131,13 @@ public final class LocalReplicas {
         () -> {});
   }
 
+  public void discardHaltedReplica(int groupId) {
+    visitManager(
+        MessageTargets.getLoopIndex(groupId, managers.length),
+        (manager, _) -> manager.discardHaltedReplica(groupId),
+        () -> {});
+  }
+
   public void trustDisk(int groupId) {
     visitManager(
         MessageTargets.getLoopIndex(groupId, managers.length),

@@ -173,6 +173,10 @@ public final class ReplicaManager {
     host.acceptLoss(groupId);
   }
 
+  void discardHaltedReplica(int groupId) {
+    host.discardHaltedReplica(groupId);
+  }
+
   void acceptDamage(int groupId) {
     host.acceptDamage(groupId);
   }

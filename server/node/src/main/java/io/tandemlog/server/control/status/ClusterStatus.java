@@ -92,6 +92,11 @@ public final class ClusterStatus {
             .anyMatch(replica -> replica.rebuildState() == RebuildState.REPLAYING_LOG);
   }
 
+  /** Returns the nodes whose replica of the group has halted, because it is inconsistent. */
+  public List<Integer> findHaltedNodes(int groupId) {
+    return findNodesInState(groupId, RebuildState.HALTED);
+  }
+
   /** Returns the nodes whose damaged records keep another replica of the group from catching up. */
   public List<Integer> findBlockedExporters(int groupId) {
     ReplicaReport leader = getReplica(groupId, getLeader(groupId));
@@ -99,8 +104,12 @@ public final class ClusterStatus {
         && (leader.isCaughtUp() || leader.rebuildState() != RebuildState.EXPORT_BLOCKED)) {
       return List.of();
     }
+    return findNodesInState(groupId, RebuildState.EXPORT_BLOCKED);
+  }
+
+  private List<Integer> findNodesInState(int groupId, RebuildState state) {
     return getReplicas(groupId).entrySet().stream()
-        .filter(entry -> entry.getValue().rebuildState() == RebuildState.EXPORT_BLOCKED)
+        .filter(entry -> entry.getValue().rebuildState() == state)
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -98,6 +98,8 @@ final class HealthCheck {
           "start or reconnect "
               + nodes
               + ", or see \"tandem node trust-disk --help\" if that is impossible");
+    } else if (!status.findHaltedNodes(groupId).isEmpty()) {
+      return describeHaltedReplicas(status.findHaltedNodes(groupId), leader);
     } else if (status.isReplayingLog(groupId)) {
       return Problem.ofUnavailable(
           "no leader while a replica is rebuilt from its own log", "wait for the rebuild");
@@ -245,6 +247,16 @@ final class HealthCheck {
     return configuration.learners().isEmpty()
         && configuration.voters().size() == target.size()
         && configuration.voters().containsAll(target);
+  }
+
+  private Problem describeHaltedReplicas(List<Integer> haltedIds, @Nullable ReplicaReport leader) {
+    String cause = "an inconsistent replica on " + ProblemList.formatIds("node", haltedIds);
+    String step =
+        "keep the server's log, and start or reconnect every replica; if this lasts, see \"tandem node trust-disk --help\"";
+    return leader != null
+            && leader.configuration().hasQuorum(id -> hasAnswered(id) && !haltedIds.contains(id))
+        ? Problem.ofDegraded(cause, step)
+        : Problem.ofUnavailable(cause, step);
   }
 
   private Problem describeLostEntries(int groupId) {

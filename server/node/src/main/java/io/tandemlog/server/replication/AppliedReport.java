@@ -1,0 +1,32 @@
+package io.tandemlog.server.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
+
+/** Tells a halted replica how far a peer with a running state machine has applied the log. */
+record AppliedReport(long appliedIndex, Configuration configuration) {
+  /** The commit index of a halted replica, which requests a report. */
+  static final MessageType<Long> QUERY =
+      MessageType.of(
+          MessageId.APPLIED_QUERY,
+          Lane.CONTROL,
+          Wire::readVarint,
+          (commitIndex, output) -> Wire.writeVarint(output, commitIndex));
+
+  static final MessageType<AppliedReport> TYPE =
+      MessageType.of(
+          MessageId.APPLIED_REPORT, Lane.CONTROL, AppliedReport::read, AppliedReport::write);
+
+  private static AppliedReport read(ByteBuf input) {
+    return new AppliedReport(Wire.readVarint(input), RaftCodec.readConfiguration(input));
+  }
+
+  private void write(ByteBuf output) {
+    Wire.writeVarint(output, appliedIndex);
+    RaftCodec.writeConfiguration(output, configuration);
+  }
+}

@@ -1,0 +1,213 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Stored state that passes its checksums, but contradicts the log of its group. */
+class InconsistentReplicaTest {
+  private static final String HALT_COUNTER = "replication.replica_halted";
+  private static final String REBUILD_COUNTER = "replication.forked_replica_rebuilt";
+
+  private final Scenario scenario = Scenario.startCluster(3, 3);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final TandemClient client = scenario.connectClient();
+  private final String stream = findStream(0);
+  private final String otherStream = findStream(1);
+  private final SimulatedNode leader = scenario.findLeader(stream);
+  private final SimulatedNode follower = scenario.listOtherNodes(leader).getFirst();
+  private final SimulatedNode otherFollower = scenario.listOtherNodes(leader).getLast();
+  private final List<String> texts = new ArrayList<>();
+
+  @BeforeEach
+  void storeRecordsAndEmptyCaches() {
+    cluster.getNodes().forEach(node -> node.getHost().allowReplicaFailures());
+    IntStream.range(0, 5).forEach(_ -> appendRecord());
+    texts.add("with a cursor");
+    scenario.commit(client, appendToAll(texts.getLast(), stream).setCursor(stream, "c".repeat(200), 1));
+    waitForCheckpoints();
+    cluster.getNodes().forEach(scenario::restartNode);
+    cluster.waitUntilReplicated();
+    cluster.waitUntil("the first leader", () -> leader.equals(cluster.findLeader(0)));
+  }
+
+  @Test
+  void followerWithAWrongOffsetIsRebuiltFromASnapshot() {
+    addToNextOffset(follower, 1);
+    appendRecord();
+
+    assertRebuiltOnce();
+    assertThat(scenario.getCount("replication.snapshot_installed")).isOne();
+  }
+
+  @Test
+  void partitionThatCannotBeLoadedIsRebuilt() {
+    leader.kill();
+    changeTable(leader, PartitionKeys.STATE_TABLE, value -> Arrays.copyOf(value, 20));
+    leader.start();
+
+    assertRebuiltOnce();
+  }
+
+  @Test
+  void controllerThatCannotBeLoadedIsRebuilt() {
+    follower.kill();
+    changeValues(
+        follower,
+        StoreKeys.getTableStart(MessageTargets.CONTROLLER_GROUP, StoreKeys.FIRST_STATE_MACHINE_TABLE),
+        StoreKeys.getTableStart(MessageTargets.CONTROLLER_GROUP + 1, 0),
+        value -> Arrays.copyOf(value, 3));
+    follower.start();
+
+    assertRebuiltOnce();
+  }
+
+  @Test
+  void replicaWhoseCheckpointFailsIsRebuilt() {
+    appendRecord();
+    scenario.runFor(SECOND / 4);
+    changeTable(follower, PartitionKeys.STREAM_TABLE, _ -> null);
+
+    assertRebuiltOnce();
+  }
+
+  @Test
+  void wrongMemoryIsReplacedByTheCheckpoint() {
+    addToNextOffset(follower, 1);
+    appendRecord();
+    follower
+        .getProcess()
+        .setTaskListener(
+            () -> {
+              if (scenario.getCount("replication.state_machine_failed") > 0) {
+                follower.getProcess().setTaskListener(() -> {});
+                addToNextOffset(follower, -1);
+              }
+            });
+    appendRecord();
+
+    assertEveryMajorityHasAllRecords();
+    assertThat(scenario.getCount("replication.state_machine_failed")).isOne();
+    assertThat(scenario.getCount(HALT_COUNTER)).isZero();
+  }
+
+  @Test
+  void haltedReplicaKeepsItsDataButNotTheLaterLogWhileAPeerIsDown() {
+    otherFollower.kill();
+    addToNextOffset(follower, 1);
+    appendRecord();
+    for (int i = 0; i < 1000; i++) {
+      scenario.commit(client, appendToAll(".".repeat(10_000), otherStream));
+    }
+    cluster.waitFor(client.trim(otherStream, 1000));
+    scenario.runFor(90 * SECOND);
+
+    assertThat(scenario.getCount(HALT_COUNTER)).isOne();
+    assertThat(follower.getDisk().getStorage().getDiskUsage().usedBytes()).isLessThan(4_000_000);
+    assertThat(cluster.waitFor(client.admin("status", "{}"))).contains("an inconsistent replica");
+
+    follower.powerOff();
+    addToNextOffset(follower, -1);
+    follower.start();
+    otherFollower.start();
+    assertEveryMajorityHasAllRecords();
+    assertThat(scenario.getCount(REBUILD_COUNTER)).isZero();
+  }
+
+  @Test
+  void inconsistentLeaderReplacesItsFollowersOnlyOnAnOperatorsWord() {
+    changeTable(leader, PartitionKeys.STREAM_TABLE, _ -> null);
+    changeTable(leader, PartitionKeys.CHUNK_TABLE, _ -> null);
+    appendRecord();
+    scenario.runFor(60 * SECOND);
+
+    assertThat(scenario.getCount(HALT_COUNTER)).isEqualTo(2);
+    assertThat(scenario.getCount(REBUILD_COUNTER)).isZero();
+    scenario.commit(client, appendToAll("other", otherStream));
+
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    cluster.waitUntilReplicated();
+    appendRecord();
+    assertThat(scenario.getCount(REBUILD_COUNTER)).isEqualTo(2);
+  }
+
+  private void assertRebuiltOnce() {
+    cluster.waitUntil("the rebuild", () -> scenario.getCount(REBUILD_COUNTER) > 0);
+    appendRecord();
+    assertEveryMajorityHasAllRecords();
+    assertThat(scenario.getCount(HALT_COUNTER)).isOne();
+    assertThat(scenario.getCount(REBUILD_COUNTER)).isOne();
+  }
+
+  private void assertEveryMajorityHasAllRecords() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      cluster.waitUntilReplicated();
+      cluster.waitUntilQuiescent();
+      node.kill();
+      assertThat(scenario.readTexts(stream)).isEqualTo(texts);
+      node.start();
+    }
+  }
+
+  private void appendRecord() {
+    texts.add("text " + texts.size());
+    scenario.commit(client, appendToAll(texts.getLast(), stream));
+  }
+
+  private void waitForCheckpoints() {
+    scenario.runFor(3 * cluster.getSettings().replication().checkpointInterval().toNanos());
+  }
+
+  private String findStream(int partitionId) {
+    return IntStream.range(0, 1000)
+        .mapToObj(index -> "stream-" + index)
+        .filter(name -> cluster.getPartitionId(name) == partitionId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void addToNextOffset(SimulatedNode node, int difference) {
+    changeTable(
+        node,
+        PartitionKeys.STREAM_TABLE,
+        value -> {
+          byte[] changed = value.clone();
+          changed[1] += (byte) difference;
+          return changed;
+        });
+  }
+
+  private static void changeTable(SimulatedNode node, int tableId, UnaryOperator<byte[]> change) {
+    changeValues(
+        node, StoreKeys.getTableStart(0, tableId), StoreKeys.getTableStart(0, tableId + 1), change);
+  }
+
+  /** Deletes the values for which {@code change} returns null. */
+  private static void changeValues(
+      SimulatedNode node, byte[] startKey, byte[] endKey, UnaryOperator<byte[]> change) {
+    KeyValueStore store = node.getDisk().getStorage().getStore();
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(startKey, endKey, (key, _) -> keys.add(key));
+    assertThat(keys).isNotEmpty();
+    for (byte[] key : keys) {
+      byte[] value = change.apply(store.get(key));
+      store.write(value == null ? batch -> batch.delete(key) : batch -> batch.put(key, value));
+    }
+    store.flush();
+  }
+}
