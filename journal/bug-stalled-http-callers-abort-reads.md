@@ -23,16 +23,4 @@ Charging unsent JSON to the gateway was rejected, because the gateway would then
 `FollowTest.stalledCallerLosesItsShareOfTheBudgetToAReader` replaces a test that expected the other reader to be aborted. `InProcessConnectionTest`, `StalledCallerTest`,
 `edge/stalled_callers_abort_reads.py` and `edge/https_read_of_large_records.py` cover the rest. While the budget is full, a large record waits for a second or more.
 
-## Still open: the resident size of a small node
-
-With 200 stalled event streams of 4 MiB records, a node of 200 MB still passes that size (`edge/stalled_readers_exceed_memory.py`). Every budget holds, but their sum does not fit.
-
-| Change, cumulative | Peak in MiB |
-|---|---|
-| The fix above | 238, 231 |
-| A record's JSON buffer has its exact size, instead of 8 MiB | 219 |
-| `MALLOC_MMAP_THRESHOLD_` of 256 KiB (not kept) | 215, 215 |
-
-The node stays near 190 MiB until two arrays of 4 MiB, from a disk fetch and from the bridge's client, are live in one young collection. A few such promotions
-expand the heap from 22 to its 48 MiB. Direct memory is then 32 MiB, half of it unsent JSON. Encoding a record in slices as the socket takes it would save
-those 16 MiB, which by subtraction gives 199 MiB and no slack. It was not built. A fix also needs disk fetches that do not use the heap.
+The resident size of a small node was [fixed later](bug-small-node-exceeds-memory.md).

@@ -249,7 +249,9 @@ final class Election {
 
   /** A learner campaigns too, because its log may be the only one that the others can elect. */
   private boolean isEligible() {
-    return state.log.getConfiguration().isMember(state.id) && state.getVoterState().isLogComplete() && environment.canLead();
+    return state.log.getConfiguration().isMember(state.id)
+        && state.getVoterState().isLogComplete()
+        && environment.canLead();
   }
 
   private void startPreVote() {

@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param syncIntervalNanos the longest time between group commits. Light and very heavy loads wait
  *     less, an idle log does not wait, and 0 never delays a commit.
  * @param storeMemoryBytes the budget for the store's write buffers, filters and block cache
+ * @param discardsRingPages whether the ring returns its synced pages to the operating system, and
+ *     caches only the last eighth of its size
  */
 public record StorageSettings(
     int ringBytes,
@@ -21,7 +23,8 @@ public record StorageSettings(
     long reserveBytes,
     long maxLogBytes,
     long syncIntervalNanos,
-    long storeMemoryBytes) {
+    long storeMemoryBytes,
+    boolean discardsRingPages) {
   /** The value of {@code maxLogBytes} for no quota. */
   public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -46,12 +49,14 @@ public record StorageSettings(
         4L * ringBytes,
         UNLIMITED,
         TimeUnit.MILLISECONDS.toNanos(4),
-        Math.clamp(memoryBytes / 12, 16L << 20, 512L << 20));
+        Math.clamp(memoryBytes / 12, 16L << 20, 512L << 20),
+        /* discardsRingPages= */ ringBytes > memoryBytes / 6);
   }
 
   /** Returns small sizes that wrap the ring and fill segments often. Records are up to 192 KiB. */
   public static StorageSettings forSimulation() {
-    return new StorageSettings(256 << 10, 32 << 10, 512 << 10, UNLIMITED, 0, 1 << 20);
+    return new StorageSettings(
+        256 << 10, 32 << 10, 512 << 10, UNLIMITED, 0, 1 << 20, /* discardsRingPages= */ false);
   }
 
   /** Returns the size limit of one log record. */
@@ -66,7 +71,8 @@ public record StorageSettings(
         reserveBytes,
         maxLogBytes,
         syncIntervalNanos,
-        storeMemoryBytes);
+        storeMemoryBytes,
+        discardsRingPages);
   }
 
   public StorageSettings withDiskLimits(long newReserveBytes, long newMaxLogBytes) {
@@ -76,17 +82,30 @@ public record StorageSettings(
         newReserveBytes,
         newMaxLogBytes,
         syncIntervalNanos,
-        storeMemoryBytes);
+        storeMemoryBytes,
+        discardsRingPages);
   }
 
   public StorageSettings withSyncIntervalNanos(long intervalNanos) {
     return new StorageSettings(
-        ringBytes, segmentBytes, reserveBytes, maxLogBytes, intervalNanos, storeMemoryBytes);
+        ringBytes,
+        segmentBytes,
+        reserveBytes,
+        maxLogBytes,
+        intervalNanos,
+        storeMemoryBytes,
+        discardsRingPages);
   }
 
   public StorageSettings withStoreMemoryBytes(long memoryBytes) {
     return new StorageSettings(
-        ringBytes, segmentBytes, reserveBytes, maxLogBytes, syncIntervalNanos, memoryBytes);
+        ringBytes,
+        segmentBytes,
+        reserveBytes,
+        maxLogBytes,
+        syncIntervalNanos,
+        memoryBytes,
+        discardsRingPages);
   }
 
   private static void checkBufferSize(String name, int value) {

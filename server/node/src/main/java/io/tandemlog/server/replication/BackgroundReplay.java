@@ -249,7 +249,9 @@ final class BackgroundReplay {
   }
 
   private static boolean isIncomplete(GroupMember member) {
-    return !member.isClosed() && !member.failureHandler.isHalted() && !member.raft.getVoterState().isLogComplete();
+    return !member.isClosed()
+        && !member.failureHandler.isHalted()
+        && !member.raft.getVoterState().isLogComplete();
   }
 
   private static boolean acceptsEntries(GroupMember member) {

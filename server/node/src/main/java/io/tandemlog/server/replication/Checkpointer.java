@@ -1,8 +1,7 @@
 package io.tandemlog.server.replication;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Optional;
-import java.util.function.Consumer;
+
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -11,6 +10,8 @@ import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -151,7 +151,8 @@ final class EntrySender {
 
   /** Returns whether it sent a batch, so that another may follow at once. */
   private boolean sendNextBatch() {
-    if (follower.getNextIndex() <= state.raftLog.getBaseIndex() || member.failureHandler.needsSnapshot(follower.getMemberId(), follower.getNextIndex())) {
+    if (follower.getNextIndex() <= state.raftLog.getBaseIndex()
+        || member.failureHandler.needsSnapshot(follower.getMemberId(), follower.getNextIndex())) {
       requireSnapshot();
       return false;
     }

@@ -2,14 +2,14 @@ package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.Raft;
-import java.util.Set;
-import java.util.TreeSet;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.ReadOutageException;
 import io.tandemlog.storage.StoreDamageException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.tandemlog.server.replication;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import io.tandemlog.raft.RaftMessage.LeaderQuery;
 import io.tandemlog.storage.SharedLog;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,6 +20,7 @@ public final class Libc {
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_WRITE = 23;
   private static final int POPULATE_STEP_BYTES = 2 << 20;
@@ -81,6 +82,12 @@ public final class Libc {
       long bytes = Math.min(POPULATE_STEP_BYTES, segment.byteSize() - offset);
       call(MADVISE, segment.asSlice(offset), bytes, MADV_POPULATE_WRITE);
     }
+  }
+
+  /** Frees the pages of {@code memory}, a page-aligned part of a result of {@link #mapMemory}. */
+  static void discardMemory(ByteBuffer memory) {
+    MemorySegment segment = MemorySegment.ofBuffer(memory);
+    call(MADVISE, segment, segment.byteSize(), MADV_DONTNEED);
   }
 
   private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... parameters) {

@@ -47,6 +47,11 @@ public final class LocalDirectory implements BlockDirectory {
   }
 
   @Override
+  public void discardMemory(ByteBuffer part) {
+    Libc.discardMemory(part);
+  }
+
+  @Override
   public ByteBuffer allocateBuffer(int bytes) {
     return Libc.mapMemory(bytes);
   }

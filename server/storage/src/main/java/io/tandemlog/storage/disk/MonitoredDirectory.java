@@ -14,6 +14,11 @@ record MonitoredDirectory(BlockDirectory directory, OperationMonitor monitor)
   }
 
   @Override
+  public void discardMemory(ByteBuffer part) {
+    directory.discardMemory(part);
+  }
+
+  @Override
   public ByteBuffer allocateBuffer(int bytes) {
     return directory.allocateBuffer(bytes);
   }

@@ -15,6 +15,11 @@ public interface BlockDirectory {
   /** Returns an aligned buffer that suits this directory's files. */
   ByteBuffer allocateBuffer(int bytes);
 
+  /**
+   * Frees the memory of a page-aligned part of such a buffer. It stays usable, with any contents.
+   */
+  void discardMemory(ByteBuffer part);
+
   /** Returns each file's size by name. */
   NavigableMap<String, Long> listFiles();
 

@@ -26,7 +26,12 @@ final class AppendRing {
   private final int capacity;
   private final FrameFormat format;
   private final int generation;
-  private final long firstPosition;
+
+  /** No position below this one is in memory. */
+  private volatile long firstPosition;
+
+  /** Appenders may reuse the memory of the synced positions below this one. */
+  private volatile long reusablePosition = Long.MAX_VALUE;
 
   /** Twice the next free position, plus the index of the open batch's counter. */
   private final AtomicLong tail;
@@ -65,7 +70,9 @@ final class AppendRing {
     long reserved;
     do {
       reserved = tail.get();
-      if (format.getBatchEnd((reserved >>> 1) + frameBytes) - syncedPosition > capacity) {
+      if (format.getBatchEnd((reserved >>> 1) + frameBytes)
+              - Math.min(syncedPosition, reusablePosition)
+          > capacity) {
         return SharedLog.BUFFER_FULL;
       }
     } while (!tail.compareAndSet(reserved, reserved + (frameBytes << 1)));
@@ -111,6 +118,21 @@ final class AppendRing {
     // An appender advances the tail before it overwrites, so the copy must precede this check.
     VarHandle.acquireFence();
     return isRetained(position);
+  }
+
+  /**
+   * Passes the memory of all synced bytes but the last 2/16 to 3/16 of the capacity to {@code
+   * discarder}, which leaves room for the largest record. The first call must precede any append,
+   * and then one must precede each rise of the synced position. One thread at a time.
+   */
+  void discardSynced(long syncedPosition, Consumer<ByteBuffer> discarder) {
+    long end = (syncedPosition - capacity / 8) & -(capacity / 16L);
+    // Readers check this again after their copy.
+    firstPosition = Math.max(firstPosition, end);
+    if (end > reusablePosition) {
+      visitRange(reusablePosition, (int) (end - reusablePosition), discarder);
+    }
+    reusablePosition = end;
   }
 
   /** Returns a view of up to {@code maxBytes} from {@code position}; it stops at the wrap. */

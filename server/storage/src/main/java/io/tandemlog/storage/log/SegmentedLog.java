@@ -38,6 +38,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   private final VerifiedFrames verifiedFrames;
   private final SegmentWriter writer;
   private final ByteBuffer ringMemory;
+  private final Consumer<ByteBuffer> memoryDiscarder;
   private final Runnable syncRequestListener;
   private final List<Runnable> syncListeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isSyncRequested = new AtomicBoolean();
@@ -75,6 +76,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
       Runnable syncRequestListener) {
     this.settings = settings;
     this.ringMemory = ringMemory;
+    this.memoryDiscarder = directory::discardMemory;
     this.syncRequestListener = syncRequestListener;
     this.files = new SegmentFiles(directory, settings);
     this.format = new FrameFormat(files.getManifest().salt(), directory.getBlockBytes());
@@ -153,7 +155,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     files.startGeneration(end);
     writtenPosition = end;
     syncedPosition = end;
-    ring = new AppendRing(ringMemory, format, files.getManifest().generation(), end);
+    AppendRing created = new AppendRing(ringMemory, format, files.getManifest().generation(), end);
+    discardRingPages(created, end);
+    ring = created;
   }
 
   @Override
@@ -233,6 +237,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
         return;
       }
       runStep(() -> writer.syncRange(syncedPosition, end));
+      discardRingPages(getRing(), end);
       syncedPosition = end;
       syncCount = syncCount + 1;
       syncListeners.forEach(Runnable::run);
@@ -550,6 +555,12 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
       return false;
     }
     return true;
+  }
+
+  private void discardRingPages(AppendRing current, long syncedEnd) {
+    if (settings.discardsRingPages()) {
+      current.discardSynced(syncedEnd, memoryDiscarder);
+    }
   }
 
   private AppendRing getRing() {

@@ -137,6 +137,11 @@ public final class MemoryDirectory implements BlockDirectory {
   }
 
   @Override
+  public void discardMemory(ByteBuffer part) {
+    part.put(new byte[part.remaining()]);
+  }
+
+  @Override
   public ByteBuffer allocateBuffer(int bytes) {
     return ByteBuffer.allocate(bytes);
   }

@@ -39,7 +39,8 @@ class InconsistentReplicaTest {
     cluster.getNodes().forEach(node -> node.getHost().allowReplicaFailures());
     IntStream.range(0, 5).forEach(_ -> appendRecord());
     texts.add("with a cursor");
-    scenario.commit(client, appendToAll(texts.getLast(), stream).setCursor(stream, "c".repeat(200), 1));
+    scenario.commit(
+        client, appendToAll(texts.getLast(), stream).setCursor(stream, "c".repeat(200), 1));
     waitForCheckpoints();
     cluster.getNodes().forEach(scenario::restartNode);
     cluster.waitUntilReplicated();
@@ -69,7 +70,8 @@ class InconsistentReplicaTest {
     follower.kill();
     changeValues(
         follower,
-        StoreKeys.getTableStart(MessageTargets.CONTROLLER_GROUP, StoreKeys.FIRST_STATE_MACHINE_TABLE),
+        StoreKeys.getTableStart(
+            MessageTargets.CONTROLLER_GROUP, StoreKeys.FIRST_STATE_MACHINE_TABLE),
         StoreKeys.getTableStart(MessageTargets.CONTROLLER_GROUP + 1, 0),
         value -> Arrays.copyOf(value, 3));
     follower.start();

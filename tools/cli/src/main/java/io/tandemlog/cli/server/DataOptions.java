@@ -173,7 +173,8 @@ final class DataOptions {
             storeMemoryBytes,
             defaults.storeMemoryBytes(),
             1 << 20,
-            Long.MAX_VALUE));
+            Long.MAX_VALUE),
+        logBufferBytes == null && defaults.discardsRingPages());
   }
 
   private static int selectPowerOfTwo(

@@ -1,6 +1,5 @@
 package io.tandemlog.server.control.admin;
 
-import io.tandemlog.server.replication.RebuildState;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -23,6 +22,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.replication.RebuildState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The command {@code trust-disk}, which ends the waits of groups without a leader. It gives proof
  * to their replicas, lets damaged ones give up the entries that no replica can supply, and selects
- * one side of a fork. Each of these starts a new history. It also lets a leader replace halted replicas.
+ * one side of a fork. Each of these starts a new history. It also lets a leader replace halted
+ * replicas.
  */
 public final class DiskTrust {
   static final String COMMAND = "trust-disk";
