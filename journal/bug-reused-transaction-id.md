@@ -24,14 +24,20 @@ retransmission was taken for a reused id. The tester's script, `answers/resumed_
 
 **Cost.** `RESULT` grows by 4 bytes, and a no vote by 8. No stored format changes.
 
+## Aborts in the same microsecond
+
+The first fix left a stored abort without a digest, which its author noted. A clone with the same sequence and submit time got the other's
+failed condition, or its `DUPLICATE`, which is a success for records that were never written. An abort with a final reason now has the digest,
+in the stored result and in the no vote, for 4 bytes. A retryable abort needs none, because it is true for every content of its id. Aborts of
+data format 4 are still matched by time, for one retry window. `otherContentOfTheSameMicrosecondDoesNotGetADuplicate` and
+`otherContentDoesNotGetADuplicateFromAParticipant` fail without it.
+
 ## What remains
 
-- A stored abort has no digest, so two contents with the same sequence and the same microsecond can share its reason.
 - `ReusedIds` is in memory. If leadership moves between a refusal and its successor, the successor can commit first.
-- Clients with one id still share their promises. The one with lower sequences is refused until it has caught up, which can take longer
-  than its timeout. `leads/matched_client_id_blocks_commits.py` shows that, and is expected to fail.
+- Clones still share their promises. The one with lower sequences is refused until it has caught up, which can take longer than its timeout.
 
-Three ways to stop the search for an id were considered, and none was built.
+Three ways to stop the search for an id were rejected. A [fourth](bug-matched-client-id.md) was built later.
 
 | Option | Objection |
 |---|---|

@@ -49,6 +49,7 @@ public final class Agent {
   private static final int MAX_PENDING_REPLIES = 1024;
 
   private final TandemClient client;
+  private final long claimBase;
   private final String inbox;
   private final UnaryOperator<String> responder;
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
@@ -56,6 +57,7 @@ public final class Agent {
 
   private Agent(TandemClient client, String inbox, UnaryOperator<String> responder) {
     this.client = client;
+    claimBase = client.getClientId();
     this.inbox = inbox;
     this.responder = responder;
   }
@@ -228,7 +230,7 @@ public final class Agent {
   private CompletableFuture<Void> raiseEpoch(long epoch, long position) {
     Transaction.Builder claim =
         Transaction.builder()
-            .setCursor(inbox, CLAIM_CURSOR, client.getClientId() + epoch)
+            .setCursor(inbox, CLAIM_CURSOR, claimBase + epoch)
             .expectCursor(inbox, EPOCH_CURSOR, epoch - 1)
             .setCursor(inbox, EPOCH_CURSOR, epoch);
     if (position != UNCHANGED_POSITION) {
@@ -249,7 +251,7 @@ public final class Agent {
     Transaction check =
         Transaction.builder()
             .expectCursor(inbox, EPOCH_CURSOR, epoch)
-            .expectCursor(inbox, CLAIM_CURSOR, client.getClientId() + epoch)
+            .expectCursor(inbox, CLAIM_CURSOR, claimBase + epoch)
             .build();
     return commitUntilKnown(check)
         .thenRun(() -> {})

@@ -11,8 +11,15 @@ public final class ClientIds {
   private ClientIds() {}
 
   public static long deriveClientId(byte[] identity) {
+    return deriveClientId(new byte[0], identity);
+  }
+
+  /** A client that does not know {@code salt} cannot search offline for an id's identity. */
+  public static long deriveClientId(byte[] salt, byte[] identity) {
     try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(identity)).getLong();
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(salt);
+      return ByteBuffer.wrap(digest.digest(identity)).getLong();
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK is required to provide SHA-256", e);
     }

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param clusterId 0 if the node belongs to no cluster yet
  * @param addresses advertised addresses of other gateways
+ * @param clientId 0 from a node before data format 5, which derives every id without a salt
  */
 public record Welcome(
     int version,
@@ -17,7 +18,8 @@ public record Welcome(
     int nodeId,
     long clusterMicros,
     int commitWindowBytes,
-    List<String> addresses) {
+    List<String> addresses,
+ long clientId) {
 
   /** The feature bit which says that a new client should move to the first address. */
   public static final long ASSIGNS_GATEWAY = 1;
@@ -31,7 +33,7 @@ public record Welcome(
         Wire.readVarintAsInt(body),
         Wire.readLong(body),
         Wire.readVarintAsInt(body),
-        readAddresses(body));
+        readAddresses(body), body.isReadable() ? Wire.readLong(body) : 0);
   }
 
   /** Writes the whole frame, with its length and type. */
@@ -44,6 +46,7 @@ public record Welcome(
     output.writeLong(clusterMicros);
     Wire.writeVarint(output, commitWindowBytes);
     writeAddresses(output, addresses);
+    output.writeLong(clientId);
     Wire.endFrame(output, startIndex);
   }
 

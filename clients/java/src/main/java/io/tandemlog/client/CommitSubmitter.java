@@ -14,7 +14,9 @@ final class CommitSubmitter {
           "the transaction's series has stopped, so this object cannot be committed again;"
               + " continue with a new series");
 
+  /** Tells the clients of one process apart. It lacks the salt of a token. */
   private final long clientId;
+
   private final ClientContext context;
   private final SubmissionBuffer buffer;
   private final CommitPipeline pipeline;

@@ -25,7 +25,6 @@ final class DefaultClient implements TandemClient {
   private static final Logger LOG = LoggerFactory.getLogger(DefaultClient.class);
   private static final long CLOSE_TIMEOUT_SECONDS = 1;
 
-  private final long clientId;
   private final long commitTimeoutNanos;
   private final long requestTimeoutNanos;
   private final @Nullable NettyEventLoop ownedLoop;
@@ -49,18 +48,17 @@ final class DefaultClient implements TandemClient {
     // An identity is a secret on a real network, and must follow from the seed in a simulation.
     byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
     (loop instanceof NettyEventLoop ? new SecureRandom() : loop.getRandom()).nextBytes(identity);
-    clientId = ClientIds.deriveClientId(identity);
     context = new ClientContext(loop, settings.handlerExecutor, settings.sharedTimestamp);
     buffer = new SubmissionBuffer(context, settings.submissionBufferBytes);
     core = new ClientCore(context, settings, identity, buffer, this::releaseLoop);
-    commits = new CommitSubmitter(clientId, context, buffer, core.commits);
+    commits = new CommitSubmitter(ClientIds.deriveClientId(identity), context, buffer, core.commits);
     requests = new RequestSubmitter(context, core.requests);
     context.post(core.gateway::start);
   }
 
   @Override
   public long getClientId() {
-    return clientId;
+    return core.gateway.getClientId();
   }
 
   @Override

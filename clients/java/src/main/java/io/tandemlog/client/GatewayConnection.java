@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.ClientIds;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -103,6 +104,7 @@ final class GatewayConnection {
 
   private long nextMoveNanos;
   private volatile long clusterId;
+  private volatile long clientId;
   private long lastFlushNanos;
   private int failureCount;
   private int timeoutCount;
@@ -122,6 +124,7 @@ final class GatewayConnection {
     this.connector = settings.createConnector(loop);
     this.secret = settings.secret;
     this.identity = identity;
+    this.clientId = ClientIds.deriveClientId(identity);
     this.nextMoveNanos = loop.getNanos();
     this.tickNanos = ClientContext.toNanos(settings.silenceTimeout) / TICKS_PER_TIMEOUT;
     this.lastError =
@@ -164,6 +167,11 @@ final class GatewayConnection {
   /** Returns 0 before the first WELCOME. May be called from any thread. */
   long getClusterId() {
     return clusterId;
+  }
+
+  /** May be called from any thread. */
+  long getClientId() {
+    return clientId;
   }
 
   long getClusterMicros() {
@@ -471,6 +479,9 @@ final class GatewayConnection {
       handshakeRefusal = null;
       boolean isFirstWelcome = clusterId == 0 && welcome.clusterId() != 0;
       clusterId = welcome.clusterId();
+      if (welcome.clientId() != 0) {
+        clientId = welcome.clientId();
+      }
       addresses.updateAddresses(welcome.addresses());
       // Clients that were all given the same address would otherwise share one gateway.
       if (isFirstWelcome) {

@@ -262,7 +262,7 @@ public final class ConnectionAcceptor {
       }
       AtomicInteger openCount =
           hello.role() == Hello.ROLE_NODE_CALL && access.isNode() ? nodeCallCount : clientCount;
-      long clientId = ClientIds.deriveClientId(identity);
+      long clientId = access.deriveClientId(identity);
       ErrorDetail limitError = countConnection(openCount, access);
       AdmittedClient previous = limitError == null ? null : clientsById.remove(clientId);
       if (previous != null) {

@@ -171,7 +171,7 @@ final class FakeGateway implements ConnectionHandler {
               1,
               getClusterMicros(),
               cluster.commitWindowBytes,
-              cluster.addresses)
+              cluster.addresses, 0)
           .writeFrame(getOutput());
     } else {
       send(

@@ -1,5 +1,8 @@
 package io.tandemlog.simulator.scenarios;
 
+import java.util.ArrayList;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
 import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,14 +73,30 @@ class ReusedIdTest {
     assertThat(sendCloneAndHeal(gateway)).isEqualTo(EXPIRED);
   }
 
-  @Test
-  void otherContentDoesNotGetADuplicateFromAParticipant() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void otherContentDoesNotGetADuplicateFromAParticipant(int submitShiftMillis) {
     client.commit(Commit.of(1, "original", receiver).withKey("key"));
     assertThat(client.commit(Commit.of(2, "original", receiver).withKey("key")).status())
         .isEqualTo(CommitStatus.DUPLICATE);
-    client.shiftSubmitTime(Duration.ofMillis(1));
+    client.shiftSubmitTime(Duration.ofMillis(submitShiftMillis));
 
     assertThat(client.commit(Commit.of(2, "clone", sender, receiver))).isEqualTo(Result.ABORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherContentOfTheSameMicrosecondDoesNotGetADuplicate(boolean restartsLeader) {
+    Commit repeat = Commit.of(2, "original", sender).withKey("key");
+    client.commit(Commit.of(1, "original", sender).withKey("key"));
+    client.commit(repeat);
+    if (restartsLeader) {
+      senderLeader.kill();
+      senderLeader.start();
+    }
+
+    assertThat(client.commit(Commit.of(2, "clone", sender))).isEqualTo(EXPIRED);
+    assertThat(client.commit(repeat).status()).isEqualTo(CommitStatus.DUPLICATE);
   }
 
   @Test
@@ -93,16 +112,62 @@ class ReusedIdTest {
 
   @Test
   void otherTokenLearnsNoOffset() {
-    String arguments =
-        "{\"name\":\"other\",\"sha256\":\"%s\",\"grants\":[\"append,sender:other\"]}"
-            .formatted(Tokens.hashToken("tdm_other"));
-    client.callAdmin("token.create", arguments);
     client.commit(Commit.of(1, "original", sender, receiver));
-    client.setCredential("tdm_other");
+    client.setCredential(createToken("other"));
+    client.connectTo(otherGateway);
+    String stream = scenario.findStream(senderLeader, "other");
+
+    assertThat(client.commit(Commit.of(1, "probe", stream))).isEqualTo(Result.ofCommitted(0L));
+    assertThat(scenario.readTexts(stream)).containsExactly("probe");
+  }
+
+  @Test
+  void otherTokenDoesNotFinishTheSequencesOfAClient() {
+    String ownToken = createToken("own");
+    client.setCredential(createToken("other"));
+    client.connectTo(otherGateway);
+    client.commit(Commit.of(100, "other", sender).withEarlierSequencesFinished());
+    client.setCredential(ownToken);
+    client.connectTo(gateway);
+
+    assertThat(client.commit(Commit.of(1, "own", sender))).isEqualTo(Result.ofCommitted(1L));
+  }
+
+  @Test
+  void clientOfATokenKeepsItsIdAcrossGatewaysAndRestarts() {
+    Commit commit = Commit.of(1, "once", sender);
+    client.setCredential(createToken("own"));
+    client.connectTo(gateway);
+    client.commit(commit);
+    createToken("own");
+    otherGateway.kill();
+    otherGateway.start();
+    scenario.cluster.waitUntilQuiescent();
     client.connectTo(otherGateway);
 
-    assertThat(client.commit(Commit.of(1, "probe", scenario.findStream(senderLeader, "other"))))
-        .isEqualTo(EXPIRED);
+    assertThat(client.commit(commit)).isEqualTo(Result.ofCommitted(0L));
+  }
+
+  @Test
+  void clientOfATokenReportsTheIdOfItsRecords() {
+    TandemClient holder = scenario.connectClient(gateway, createToken("own"));
+    scenario.commit(holder, Scenario.appendToAll("record", sender));
+    List<Long> clientIds = new ArrayList<>();
+
+    scenario.cluster.waitFor(
+        holder.read(
+            List.of(sender), Position.earliest(), 1, record -> clientIds.add(record.getClientId())));
+
+    assertThat(clientIds).containsExactly(holder.getClientId());
+  }
+
+  private String createToken(String name) {
+    String token = "tdm_" + name;
+    String arguments =
+        "{\"name\":\"%s\",\"sha256\":\"%s\",\"grants\":[\"append,read,sender:\"]}"
+            .formatted(name, Tokens.hashToken(token));
+    scenario.cluster.waitFor(scenario.connectClient().admin("token.create", arguments));
+    return token;
   }
 
   private Result sendCloneAndHeal(SimulatedNode cloneGateway) {

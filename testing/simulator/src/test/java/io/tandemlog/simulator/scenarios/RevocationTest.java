@@ -86,6 +86,21 @@ class RevocationTest {
     assertThat(runCommand("token.list", "{}")).doesNotContain("successor");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "token.list"})
+  void cutOffNodeRunsCommandsOnlyForTheSecret(String command) {
+    startCluster(0);
+    RawClient holder = new RawClient(scenario, staleNode, token);
+    RawClient otherHolder = new RawClient(scenario, staleNode, createToken("other"));
+    revokeDuringFault(false);
+
+    assertThat(holder.callAdmin(command, "{}")).startsWith("this node is cut off");
+    assertThat(new RawClient(scenario, staleNode).callAdmin(command, "{}")).startsWith("{");
+
+    endFault();
+    assertThat(otherHolder.callAdmin(command, "{}")).startsWith("{");
+  }
+
   @Test
   void tokenCannotRecoverAnIsolatedNode() {
     startCluster(0);

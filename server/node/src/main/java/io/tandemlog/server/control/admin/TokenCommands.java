@@ -110,6 +110,7 @@ public final class TokenCommands implements CommandHandler {
           name,
           0,
           hash,
+          TokenRecord.createSalt(context.loop().getRandom()),
           false,
           grants.stream().map(Grant::parse).toList(),
           arguments.getInt("max_connections", 0, 1, Integer.MAX_VALUE),

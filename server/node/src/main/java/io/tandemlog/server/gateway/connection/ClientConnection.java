@@ -1,7 +1,6 @@
 package io.tandemlog.server.gateway.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -65,7 +64,7 @@ final class ClientConnection implements ConnectionHandler {
     this.access = access;
     this.gateway = gateway;
     this.connection = connection;
-    clientId = ClientIds.deriveClientId(hello.identity());
+    clientId = access.deriveClientId(hello.identity());
     acceptsMove = hello.hasFeature(Hello.ACCEPTS_MOVE);
     acceptsAddresses = hello.hasFeature(Hello.ACCEPTS_ADDRESSES);
     GatewayServices services = gateway.services;

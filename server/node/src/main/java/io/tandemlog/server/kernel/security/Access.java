@@ -1,5 +1,6 @@
 package io.tandemlog.server.kernel.security;
 
+import io.tandemlog.protocol.ClientIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -18,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** What a credential permits. All connections of a token share one instance. Thread-safe. */
 public final class Access {
   /** Another node of the cluster. */
-  public static final Access NODE = new Access(true);
+  public static final Access NODE = new Access(true, new byte[0]);
 
   /** A client with every right. */
-  public static final Access FULL = new Access(false);
+  public static final Access FULL = new Access(false, new byte[0]);
 
   /** The error that ends a connection of a revoked token. Clients recognize its condition. */
   private static final ErrorDetail REVOKED =
@@ -36,6 +37,7 @@ public final class Access {
   private static final String NODE_COMMAND_PREFIX = "join.";
 
   private final boolean isNode;
+  private final byte[] clientIdSalt;
   private final @Nullable TokenRecord token;
   private final @Nullable TokenVersions versions;
 
@@ -47,7 +49,8 @@ public final class Access {
   private final AtomicInteger replacedConnectionCount = new AtomicInteger();
   private volatile boolean isRevoked;
 
-  private Access(boolean isNode) {
+  private Access(boolean isNode, byte[] clientIdSalt) {
+    this.clientIdSalt = clientIdSalt;
     this.isNode = isNode;
     token = null;
     versions = null;
@@ -58,6 +61,7 @@ public final class Access {
     this.versions = versions;
     isNode = false;
     this.token = token;
+    clientIdSalt = token.decodeSalt();
     isRevoked = token.isRevoked();
     indexGrants(token.grants());
   }
@@ -73,6 +77,16 @@ public final class Access {
 
   public boolean isToken() {
     return token != null;
+  }
+
+  /** Returns the id of the holder's client with {@code identity}. It is the same on every node. */
+  public long deriveClientId(byte[] identity) {
+    return ClientIds.deriveClientId(clientIdSalt, identity);
+  }
+
+  /** Returns this unrestricted access with the client ids of {@code tokenAccess}. */
+  Access withClientIdsOf(Access tokenAccess) {
+    return new Access(isNode, tokenAccess.clientIdSalt);
   }
 
   /** Returns the version of the tokens that authorize a request now, for its executor to check. */

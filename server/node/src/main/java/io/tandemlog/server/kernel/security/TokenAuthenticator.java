@@ -48,7 +48,12 @@ public final class TokenAuthenticator implements Authenticator {
     Access access = configured.authenticate(credential, hasNodeCertificate);
     Map<String, Access> tokens = accessByHash;
     // The lookup's running time can reveal a part of a hash, which does not help to find a token.
-    return access != null || tokens == null ? access : tokens.get(Tokens.hashToken(credential));
+    Access tokenAccess = tokens == null ? null : tokens.get(Tokens.hashToken(credential));
+    if (access == null) {
+      return tokenAccess;
+    }
+    // A client whose id changed at a node without a secret would store its pending commits twice.
+    return tokenAccess == null ? access : access.withClientIdsOf(tokenAccess);
   }
 
   @Override

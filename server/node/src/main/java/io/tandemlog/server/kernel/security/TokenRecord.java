@@ -1,5 +1,7 @@
 package io.tandemlog.server.kernel.security;
 
+import java.util.random.RandomGenerator;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -13,6 +15,8 @@ import java.util.List;
  * @param version the metadata version that last changed it; in a requested change, the version
  *     under which it was planned and authorized
  * @param hash the result of {@link Tokens#hashToken}
+ * @param clientIdSalt hexadecimal random bytes that go into its clients' ids, and that only nodes
+ *     know; empty for a token from before data format 5
  * @param maxConnectionCount the limit on its connections to one node, or 0 for the node's own
  * @param maxFollowCount the limit on its follows on one node
  */
@@ -20,16 +24,28 @@ public record TokenRecord(
     String name,
     long version,
     String hash,
+    String clientIdSalt,
     boolean isRevoked,
     List<Grant> grants,
     int maxConnectionCount,
     int maxFollowCount) {
+  private static final int SALT_BYTES = 16;
+  private static final int REVOKED_FLAG = 1;
+  private static final int SALT_FLAG = 2;
+
+  public static String createSalt(RandomGenerator random) {
+    byte[] salt = new byte[SALT_BYTES];
+    random.nextBytes(salt);
+    return HexFormat.of().formatHex(salt);
+  }
 
   public static TokenRecord read(ByteBuf input) {
     String name = Wire.readString(input);
     long version = input.readLong();
     String hash = Wire.readString(input);
-    boolean isRevoked = input.readBoolean();
+    int flags = input.readByte();
+    byte[] salt = new byte[(flags & SALT_FLAG) == 0 ? 0 : SALT_BYTES];
+    input.readBytes(salt);
     List<Grant> grants = new ArrayList<>();
     for (int count = Wire.readLength(input); count > 0; count--) {
       grants.add(Grant.parse(Wire.readString(input)));
@@ -38,7 +54,8 @@ public record TokenRecord(
         name,
         version,
         hash,
-        isRevoked,
+        HexFormat.of().formatHex(salt),
+        (flags & REVOKED_FLAG) != 0,
         grants,
         Wire.readVarintAsInt(input),
         Wire.readVarintAsInt(input));
@@ -47,7 +64,8 @@ public record TokenRecord(
   public void write(ByteBuf output) {
     Wire.writeString(output, name);
     Wire.writeString(output.writeLong(version), hash);
-    Wire.writeVarint(output.writeBoolean(isRevoked), grants.size());
+    output.writeByte((isRevoked ? REVOKED_FLAG : 0) | (clientIdSalt.isEmpty() ? 0 : SALT_FLAG));
+    Wire.writeVarint(output.writeBytes(decodeSalt()), grants.size());
     grants.forEach(grant -> Wire.writeString(output, grant.toString()));
     Wire.writeVarint(output, maxConnectionCount);
     Wire.writeVarint(output, maxFollowCount);
@@ -55,20 +73,28 @@ public record TokenRecord(
 
   /** Returns the record that replaces this one when the token is revoked. */
   public TokenRecord toRevoked() {
-    return new TokenRecord(name, version, hash, true, List.of(), 0, 0);
+    return new TokenRecord(name, version, hash, clientIdSalt, true, List.of(), 0, 0);
   }
 
-  /** Returns whether the records differ at most in their versions. */
+  /** Returns whether the records differ at most in their versions and salts. */
   public boolean hasSameContent(TokenRecord other) {
-    return withVersion(0).equals(other.withVersion(0));
+    return withVersionAndSalt(0, "").equals(other.withVersionAndSalt(0, ""));
   }
 
   public TokenRecord withVersion(long newVersion) {
-    return new TokenRecord(
-        name, newVersion, hash, isRevoked, grants, maxConnectionCount, maxFollowCount);
+    return withVersionAndSalt(newVersion, clientIdSalt);
   }
 
-  /** Returns an upper bound of the encoded size. */
+  private TokenRecord withVersionAndSalt(long newVersion, String newSalt) {
+    return new TokenRecord(
+        name, newVersion, hash, newSalt, isRevoked, grants, maxConnectionCount, maxFollowCount);
+  }
+
+  byte[] decodeSalt() {
+    return HexFormat.of().parseHex(clientIdSalt);
+  }
+
+  /** Returns the approximate encoded size. */
   int estimateBytes() {
     return 96
         + name.length()

@@ -80,7 +80,7 @@ public class PrepareHeader {
   /**
    * Returns whether this is another transaction than the one with the same id and these fields.
    *
-   * @param knownDigest 0 if none was stored, as for an abort or a result of release 0.1.0
+   * @param knownDigest 0 if none was stored, as for a retryable abort or a result of release 0.1.0
    */
   public final boolean reusesIdOf(long knownSubmitMicros, int knownDigest) {
     return submitMicros != knownSubmitMicros || !matchesDigest(contentDigest, knownDigest);

@@ -25,18 +25,34 @@ public record Vote(
   @SuppressWarnings("MutablePublicArray") // It is empty.
   public static final long[] NO_OFFSETS = {};
 
+  private static final int REASON_FLAG = 1;
+
+  /** Never set in an abort of data format 4. */
+  private static final int DIGEST_FLAG = 2;
+
   public static Vote ofAbort(int recoveryNumber, AbortReason reason) {
-    return new Vote(ABORT, recoveryNumber, 0, NO_OFFSETS, reason);
+    return ofAbort(recoveryNumber, 0, reason);
+  }
+
+  /** A final {@code reason} holds only for one content. A retryable one holds for the id. */
+  public static Vote ofAbort(int recoveryNumber, int contentDigest, AbortReason reason) {
+    return new Vote(ABORT, recoveryNumber, reason.isFinal() ? contentDigest : 0, NO_OFFSETS, reason);
   }
 
   public static Vote read(ByteBuf input) {
     long value = input.readLong();
     int recoveryNumber = Wire.readVarintAsInt(input) + MIXED;
     return value == ABORT
-        ? ofAbort(
-            recoveryNumber, input.readBoolean() ? AbortReason.read(input) : AbortReason.UNKNOWN)
+        ? readAbort(input, recoveryNumber)
         : new Vote(
             value, recoveryNumber, input.readInt(), Wire.readVarints(input), AbortReason.UNKNOWN);
+  }
+
+  private static Vote readAbort(ByteBuf input, int recoveryNumber) {
+    int flags = input.readByte();
+    int contentDigest = (flags & DIGEST_FLAG) == 0 ? 0 : input.readInt();
+    AbortReason reason = (flags & REASON_FLAG) == 0 ? AbortReason.UNKNOWN : AbortReason.read(input);
+    return ofAbort(recoveryNumber, contentDigest, reason);
   }
 
   public void write(ByteBuf output) {
@@ -44,9 +60,11 @@ public record Vote(
     if (value != ABORT) {
       Wire.writeVarints(output.writeInt(contentDigest), offsets);
     } else if (reason.equals(AbortReason.UNKNOWN)) {
-      output.writeBoolean(false);
+      output.writeByte(0);
+    } else if (contentDigest == 0) {
+      reason.write(output.writeByte(REASON_FLAG));
     } else {
-      reason.write(output.writeBoolean(true));
+      reason.write(output.writeByte(REASON_FLAG | DIGEST_FLAG).writeInt(contentDigest));
     }
   }
 

@@ -239,7 +239,7 @@ final class Attempt extends TransactionId {
   /** Returns what the peers may know, once the PREPARE or the fence is committed. */
   Vote createVote() {
     if (isEffective && isAborted()) {
-      return Vote.ofAbort(recoveryNumber, abortReason);
+      return Vote.ofAbort(recoveryNumber, contentDigest, abortReason);
     }
     // Each of several participants needs all other votes, and so waits for the outcome.
     boolean sendsProposal = !isDecided() && votes.getCount() == 1 && !isLastVoter();

@@ -105,7 +105,7 @@ final class AttemptDriver {
     attempt.writes = Attempt.NO_WRITES;
     overlay.addToMap(attempt);
     overlay.timeouts.cancelDeadline(attempt);
-    Vote vote = Vote.ofAbort(attempt.recoveryNumber, reason);
+    Vote vote = Vote.ofAbort(attempt.recoveryNumber, attempt.contentDigest, reason);
     Rows.writeResult(
         entries.addRow(),
         attempt.getClientId(),

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
@@ -383,7 +384,7 @@ public final class CommitDriver {
     Vote vote = message.vote();
     boolean isOtherContent =
         vote.value() == Vote.ABORT
-            ? vote.reason().isFinal() && message.submitMicros() != attempt.submitMicros
+            ? vote.reason().isFinal() && (message.submitMicros() != attempt.submitMicros || !PrepareHeader.matchesDigest(attempt.contentDigest, vote.contentDigest()))
             : vote.contentDigest() != attempt.contentDigest;
     if (peerIndex >= 0 && isCurrent(message)) {
       recordVote(

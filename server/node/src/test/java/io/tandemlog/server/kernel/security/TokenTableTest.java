@@ -1,5 +1,7 @@
 package io.tandemlog.server.kernel.security;
 
+import io.tandemlog.protocol.ClientIds;
+import java.util.HexFormat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +12,33 @@ import org.junit.jupiter.api.Test;
 
 class TokenTableTest {
   @Test
+  void tokenOfFormat4KeepsItsClientIds() {
+    byte[] encoded =
+        HexFormat.of()
+            .parseHex("066167656e74730000000000000009046162313200010b726561643a6167656e742f0506");
+    TokenRecord token = TokenRecord.read(Unpooled.wrappedBuffer(encoded));
+    byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
+
+    assertThat(new Access(token, new TokenVersions()).deriveClientId(identity))
+        .isEqualTo(ClientIds.deriveClientId(identity));
+  }
+
+  @Test
+  void nodeWithoutASecretDerivesTheSameClientIds() {
+    TokenRecord token =
+        new TokenRecord("a", 0, Tokens.hashToken("a"), "5a".repeat(16), false, List.of(), 0, 1);
+    byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
+
+    for (String secret : List.of("", "secret")) {
+      TokenAuthenticator authenticator = new TokenAuthenticator(new SharedSecret(secret, false));
+      authenticator.updateTokens(TokenTable.EMPTY.applyChange(token, 1), 1);
+
+      assertThat(authenticator.authenticate("a", false).deriveClientId(identity))
+          .isEqualTo(ClientIds.deriveClientId(token.decodeSalt(), identity));
+    }
+  }
+
+  @Test
   void delayedCreationDoesNotUndoARevocation() {
     TokenRecord token = createRecord("a");
     TokenTable table = TokenTable.EMPTY.applyChange(token, 1).applyChange(token.toRevoked(), 2);
@@ -19,7 +48,7 @@ class TokenTableTest {
   @Test
   void delayedRevocationSparesTheSuccessor() {
     TokenRecord first = createRecord("a");
-    TokenRecord second = new TokenRecord("a", 0, "other", false, first.grants(), 0, 1);
+    TokenRecord second = new TokenRecord("a", 0, "other", "", false, first.grants(), 0, 1);
     TokenTable table =
         TokenTable.EMPTY
             .applyChange(first, 1)
@@ -52,6 +81,6 @@ class TokenTableTest {
 
   private static TokenRecord createRecord(String name) {
     return new TokenRecord(
-        name, 0, Tokens.hashToken(name), false, List.of(Grant.parse("read:")), 0, 1);
+        name, 0, Tokens.hashToken(name), "", false, List.of(Grant.parse("read:")), 0, 1);
   }
 }
