@@ -23,12 +23,16 @@ def check_report():
         cluster.send_signal(node, signal.SIGSTOP)
     (cluster.root / "data-2").rename(cluster.root / f"data-{MOVED_NODE}")
     cluster.start_nodes(MOVED_NODE)
-    assert wait_until(
-        lambda: cluster.run_cli("status", nodes=[MOVED_NODE], token=token).returncode == 0, 30
-    )
+
+    def knows_token():
+        result = cluster.run_cli("status", "--timeout", "3s", nodes=[MOVED_NODE], token=token)
+        return result.returncode == 0 or "whether the token is revoked" in result.stderr
+
+    assert wait_until(knows_token, 30)
     if not IS_CONTROL:
         result = cluster.run_cli(
             *("partition", "recover", "--lost", cluster.get_addresses([0, 1])),
+            *("--timeout", "10s"),
             nodes=[MOVED_NODE],
             token=token,
             timeout_seconds=20,

@@ -19,7 +19,7 @@ public record Welcome(
     long clusterMicros,
     int commitWindowBytes,
     List<String> addresses,
- long clientId) {
+    long clientId) {
 
   /** The feature bit which says that a new client should move to the first address. */
   public static final long ASSIGNS_GATEWAY = 1;
@@ -33,7 +33,8 @@ public record Welcome(
         Wire.readVarintAsInt(body),
         Wire.readLong(body),
         Wire.readVarintAsInt(body),
-        readAddresses(body), body.isReadable() ? Wire.readLong(body) : 0);
+        readAddresses(body),
+        body.isReadable() ? Wire.readLong(body) : 0);
   }
 
   /** Writes the whole frame, with its length and type. */

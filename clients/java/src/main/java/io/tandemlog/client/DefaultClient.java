@@ -51,7 +51,8 @@ final class DefaultClient implements TandemClient {
     context = new ClientContext(loop, settings.handlerExecutor, settings.sharedTimestamp);
     buffer = new SubmissionBuffer(context, settings.submissionBufferBytes);
     core = new ClientCore(context, settings, identity, buffer, this::releaseLoop);
-    commits = new CommitSubmitter(ClientIds.deriveClientId(identity), context, buffer, core.commits);
+    commits =
+        new CommitSubmitter(ClientIds.deriveClientId(identity), context, buffer, core.commits);
     requests = new RequestSubmitter(context, core.requests);
     context.post(core.gateway::start);
   }

@@ -1,10 +1,10 @@
 package io.tandemlog.client;
 
-import io.tandemlog.protocol.ClientIds;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.client.ClientStatistics.Counter;
+import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;

@@ -31,7 +31,10 @@ public interface TandemClient extends AutoCloseable {
     return new ClientBuilder();
   }
 
-  /** Returns the first half of this client's transaction ids. With a token, it is valid only once the client has connected. */
+  /**
+   * Returns the first half of this client's transaction ids. With a token, it is valid only once
+   * the client has connected.
+   */
   long getClientId();
 
   /** Returns the address of the current gateway, or null while the client is not connected. */

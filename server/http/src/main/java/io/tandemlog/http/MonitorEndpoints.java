@@ -28,7 +28,9 @@ final class MonitorEndpoints {
   }
 
   static void sendStatus(HttpCall call) {
-    call.sendJsonWhenDone(call.getBridgedClient().getClient().admin("status", "{}"));
+    respondIfPermitted(
+        call,
+        () -> call.sendJsonWhenDone(call.getBridgedClient().getClient().admin("status", "{}")));
   }
 
   static void sendNode(HttpCall call) {
@@ -45,8 +47,16 @@ final class MonitorEndpoints {
         });
   }
 
-  /** A sample does not pass through the gateway, so this checks the right that status needs. */
   private static void respondWithSample(HttpCall call, Consumer<NodeSample> responder) {
+    respondIfPermitted(
+        call, () -> call.respondWhenDone(call.services.sampler().collectSample(), responder));
+  }
+
+  /**
+   * Checks the right that status needs. A sample does not pass through the gateway, and a bridged
+   * client would repeat a retryable refusal until its timeout.
+   */
+  private static void respondIfPermitted(HttpCall call, Runnable responder) {
     String credential = RequestChecks.findCredential(call.request.headers());
     Authenticator authenticator = call.services.server().getNode().getAuthenticator();
     Access access = authenticator.authenticate(credential, false);
@@ -65,6 +75,6 @@ final class MonitorEndpoints {
     if (error != null) {
       throw new HttpError(error);
     }
-    call.respondWhenDone(call.services.sampler().collectSample(), responder);
+    responder.run();
   }
 }

@@ -331,7 +331,8 @@ class TokenClusterTest {
     }
     cluster.restartNode(0);
 
-    String listing = runCommand(active, "token list").assertExitCode(0).output();
+    assertRefused(runCommand(active, "stat a"), "token \"active\" has no read right");
+    String listing = runCommand(SECRET, "token list").assertExitCode(0).output();
     assertThat(listing)
         .containsPattern("active +active +admin")
         .containsPattern("withdrawn +revoked");

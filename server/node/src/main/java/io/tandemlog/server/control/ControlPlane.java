@@ -119,6 +119,7 @@ public final class ControlPlane {
     this.services = services;
     this.settings = settings;
     this.sessions = sessions;
+    services.authenticator().getTokenVersions().setCutOff(true);
     int nodeId = membership.identity().nodeId();
     context =
         new ControlContext(
@@ -395,6 +396,7 @@ public final class ControlPlane {
               () -> {
                 isReachabilityStale = false;
                 isInMajority = minority.isInMajority(metadata.getMetadata());
+                services.authenticator().getTokenVersions().setCutOff(!isInMajority);
                 updateOwnState();
                 updateGatewayAddresses();
               });

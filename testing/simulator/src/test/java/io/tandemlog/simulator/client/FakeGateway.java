@@ -171,7 +171,8 @@ final class FakeGateway implements ConnectionHandler {
               1,
               getClusterMicros(),
               cluster.commitWindowBytes,
-              cluster.addresses, 0)
+              cluster.addresses,
+              0)
           .writeFrame(getOutput());
     } else {
       send(

@@ -1,11 +1,10 @@
 package io.tandemlog.simulator.scenarios;
 
-import java.util.ArrayList;
-import io.tandemlog.client.Position;
-import io.tandemlog.client.TandemClient;
 import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -13,6 +12,7 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.scenarios.RawClient.Commit;
 import io.tandemlog.simulator.scenarios.RawClient.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,7 +156,10 @@ class ReusedIdTest {
 
     scenario.cluster.waitFor(
         holder.read(
-            List.of(sender), Position.earliest(), 1, record -> clientIds.add(record.getClientId())));
+            List.of(sender),
+            Position.earliest(),
+            1,
+            record -> clientIds.add(record.getClientId())));
 
     assertThat(clientIds).containsExactly(holder.getClientId());
   }

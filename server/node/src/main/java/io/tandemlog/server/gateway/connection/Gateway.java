@@ -143,7 +143,8 @@ public final class Gateway {
             cluster == null ? 0 : cluster.getLocalNodeId(),
             getClusterMicros(),
             Math.toIntExact(budget.getWindowBytes()),
-            assignsGateway ? requireNonNull(cluster).assignGateway() : getGatewayAddresses(), client.clientId);
+            assignsGateway ? requireNonNull(cluster).assignGateway() : getGatewayAddresses(),
+            client.clientId);
     sendWelcomeAfterElections(client, MAX_WELCOME_POLLS);
     scheduleTick();
   }

@@ -1,9 +1,9 @@
 package io.tandemlog.server.kernel.security;
 
-import io.tandemlog.protocol.ClientIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
@@ -33,6 +33,12 @@ public final class Access {
       ErrorDetail.of(
           ErrorCode.UNAVAILABLE,
           "this node was removed or has left its cluster, so it accepts only the secret, and no token");
+
+  private static final ErrorDetail TOKENS_UNCONFIRMED =
+      ErrorDetail.of(
+          ErrorCode.UNAVAILABLE,
+          "this node is cut off from most of its cluster, so it cannot tell whether the token is"
+              + " revoked; use --secret-file");
 
   private static final String NODE_COMMAND_PREFIX = "join.";
 
@@ -164,9 +170,10 @@ public final class Access {
           : ErrorDetail.of(ErrorCode.PERMISSION_DENIED, "only a node may run the join commands");
     }
     Right right = command.equals("status") ? Right.MONITOR : Right.ADMIN;
-    return permits(right)
-        ? null
-        : ErrorDetail.of(ErrorCode.PERMISSION_DENIED, describeMissingRight(right));
+    if (!permits(right)) {
+      return ErrorDetail.of(ErrorCode.PERMISSION_DENIED, describeMissingRight(right));
+    }
+    return versions != null && versions.isCutOff() ? TOKENS_UNCONFIRMED : null;
   }
 
   /** Returns disjoint, ascending prefixes that cover the readable names with {@code prefix}. */

@@ -1,13 +1,13 @@
 package io.tandemlog.server.kernel.security;
 
-import java.util.random.RandomGenerator;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * What the cluster stores about a token.

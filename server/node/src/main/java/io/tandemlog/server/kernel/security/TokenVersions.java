@@ -17,6 +17,7 @@ public final class TokenVersions {
   private final AtomicLong revocationVersion = new AtomicLong();
   private volatile long loadedVersion;
   private volatile boolean isFrozen;
+  private volatile boolean isCutOff;
 
   public long getRevocationVersion() {
     return revocationVersion.get();
@@ -38,6 +39,15 @@ public final class TokenVersions {
 
   boolean isFrozen() {
     return isFrozen;
+  }
+
+  /** Notes whether this node reaches under half of its cluster, and so may miss a revocation. */
+  public void setCutOff(boolean isCutOff) {
+    this.isCutOff = isCutOff;
+  }
+
+  boolean isCutOff() {
+    return isCutOff;
   }
 
   long getLoadedVersion() {

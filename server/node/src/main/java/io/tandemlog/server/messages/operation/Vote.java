@@ -36,7 +36,8 @@ public record Vote(
 
   /** A final {@code reason} holds only for one content. A retryable one holds for the id. */
   public static Vote ofAbort(int recoveryNumber, int contentDigest, AbortReason reason) {
-    return new Vote(ABORT, recoveryNumber, reason.isFinal() ? contentDigest : 0, NO_OFFSETS, reason);
+    return new Vote(
+        ABORT, recoveryNumber, reason.isFinal() ? contentDigest : 0, NO_OFFSETS, reason);
   }
 
   public static Vote read(ByteBuf input) {

@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition.commit;
 
-import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
@@ -11,6 +10,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.VoteMessage;
@@ -384,7 +384,9 @@ public final class CommitDriver {
     Vote vote = message.vote();
     boolean isOtherContent =
         vote.value() == Vote.ABORT
-            ? vote.reason().isFinal() && (message.submitMicros() != attempt.submitMicros || !PrepareHeader.matchesDigest(attempt.contentDigest, vote.contentDigest()))
+            ? vote.reason().isFinal()
+                && (message.submitMicros() != attempt.submitMicros
+                    || !PrepareHeader.matchesDigest(attempt.contentDigest, vote.contentDigest()))
             : vote.contentDigest() != attempt.contentDigest;
     if (peerIndex >= 0 && isCurrent(message)) {
       recordVote(

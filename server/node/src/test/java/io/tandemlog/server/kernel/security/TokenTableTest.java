@@ -1,12 +1,12 @@
 package io.tandemlog.server.kernel.security;
 
-import io.tandemlog.protocol.ClientIds;
-import java.util.HexFormat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ClientIds;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
