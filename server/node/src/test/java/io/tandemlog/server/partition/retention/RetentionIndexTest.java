@@ -186,6 +186,24 @@ class RetentionIndexTest {
   }
 
   @Test
+  void cutoffThatIsSubtractedDuringItsCheckpointIsMeasuredAgain() {
+    RetentionPolicy policy = RetentionPolicy.ofRules(List.of(new RetentionRule("", 0, 1, 0)));
+    advanceBuild(policy);
+    List.of("trimmed", "kept").forEach(name -> appendRecord(name).timestamps.set(0, 1L));
+    writeCheckpoint();
+    trimStream("trimmed", 1);
+    StreamName name = requireNonNull(streams.get("trimmed")).name;
+    index.recordAppliedPage(new RetentionPass.Page(1, Map.of(name, 1L), Map.of()));
+    SizeMeter meter = new SizeMeter(policy);
+    writeCheckpointBatch();
+    meter.measureSizes(table, index.listUnstoredTrims());
+
+    index.finishCheckpoint();
+
+    assertSizes(meter, policy);
+  }
+
+  @Test
   void histogramsOfManyRulesShareOneResolution() {
     RetentionPolicy policy =
         RetentionPolicy.ofRules(
@@ -347,6 +365,11 @@ class RetentionIndexTest {
   }
 
   private void writeCheckpoint() {
+    writeCheckpointBatch();
+    index.finishCheckpoint();
+  }
+
+  private void writeCheckpointBatch() {
     Function<KeyValueStore.Batch, IndexUpdate> updater = index.startCheckpoint(countingReader);
     store.write(
         batch -> {
@@ -355,7 +378,6 @@ class RetentionIndexTest {
           update.storeTotals();
         });
     changedStreams.clear();
-    index.finishCheckpoint();
   }
 
   private static void storeStream(
