@@ -1,5 +1,8 @@
 package io.tandemlog.simulator.cluster;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import io.tandemlog.simulator.runtime.NetworkSettings;
+import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -99,21 +102,39 @@ class ClusterSizeTest {
     }
   }
 
-  /** In about one run of seven, simulated delays reverse the order in which survivors campaign. */
   @Test
   void survivorsShareTheLeadershipsOfAKilledNode() {
-    int evenCount = 0;
+    NetworkSettings network = new NetworkSettings(50 * MICROSECOND, 1L << 30, 256 << 10, 128 << 10, 10);
     for (long seed = 1; seed <= 20; seed++) {
-      ControlFixture fixture = startCluster(seed, 3, 48);
-      fixture.cluster.waitUntil(
-          "even leaders", () -> fixture.getNodeFields("leader_count").equals(List.of(16, 16, 16)));
+      ControlFixture fixture = startCluster(seed, ClusterSettings.createDefault(3, 48).withNetwork(network));
+      waitForEvenLeaders(fixture);
+      // A survivor denies pre-votes until it notices the kill, so their link is the slowest.
+      for (int index : List.of(1, 2)) {
+        fixture.cluster.getNetwork().setExtraDelay(fixture.cluster.getNode(index).getHost(), 2 * MILLISECOND);
+      }
 
       fixture.cluster.getNode(0).kill();
       fixture.runFor(SECOND);
 
-      assertThat(fixture.findLeaderlessPartitions()).isEmpty();
-      evenCount += fixture.getNodeFields("leader_count").equals(List.of(0, 24, 24)) ? 1 : 0;
+      assertThat(fixture.getNodeFields("leader_count")).as("seed %d", seed).containsExactly(0, 24, 24);
     }
-    assertThat(evenCount).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
+  void survivorsLeadEveryPartitionOneSecondAfterAKill() {
+    for (long seed = 1; seed <= 20; seed++) {
+      ControlFixture fixture = startCluster(seed, 3, 48);
+      waitForEvenLeaders(fixture);
+
+      fixture.cluster.getNode(0).kill();
+      fixture.runFor(SECOND);
+
+      assertThat(fixture.findLeaderlessPartitions()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  private static void waitForEvenLeaders(ControlFixture fixture) {
+    fixture.cluster.waitUntil(
+        "even leaders", () -> fixture.getNodeFields("leader_count").equals(List.of(16, 16, 16)));
   }
 }
