@@ -29,6 +29,7 @@ public final class MemoryStorage implements NodeStorage {
   private byte @Nullable [] metadata;
   private boolean isLogCreated;
   private boolean isLogUnusable;
+  private boolean hasInjectedLoss;
   private long capacityBytes = 1L << 40;
   private long operationDelayNanos;
 
@@ -96,6 +97,7 @@ public final class MemoryStorage implements NodeStorage {
    * batch while {@link #needsMark} is true looks like a torn write, and loses that batch.
    */
   public boolean flipBit() {
+    hasInjectedLoss = true;
     return directory.flipBit(random);
   }
 
@@ -105,12 +107,24 @@ public final class MemoryStorage implements NodeStorage {
    * @param isUnreadable whether reads of its block fail, instead of returning a flipped bit
    */
   public void damageLog(long position, boolean isUnreadable) {
+    hasInjectedLoss = true;
     String name = getSegmentName(position);
     if (isUnreadable) {
       directory.makeUnreadable(name, position % settings.segmentBytes());
     } else {
       directory.flipBit(name, position % settings.segmentBytes());
     }
+  }
+
+  /** See {@link MemoryStore#addDamage}. */
+  public void damageStore(byte[] startKey, byte[] endKey, boolean isLatent) {
+    hasInjectedLoss = true;
+    store.addDamage(startKey, endKey, isLatent);
+  }
+
+  /** Returns whether a caller has ever damaged, rolled back or erased this disk's synced data. */
+  public boolean hasInjectedLoss() {
+    return hasInjectedLoss;
   }
 
   /** Makes all unreadable blocks of the log readable again. */
@@ -123,6 +137,7 @@ public final class MemoryStorage implements NodeStorage {
    * targetPosition}.
    */
   public void copyLogBlock(long sourcePosition, long targetPosition) {
+    hasInjectedLoss = true;
     directory.copyBlock(
         getSegmentName(sourcePosition),
         sourcePosition % settings.segmentBytes(),
@@ -132,6 +147,7 @@ public final class MemoryStorage implements NodeStorage {
 
   /** A lost write: the block of {@code position} has zeros, or a recycled segment's old records. */
   public void revertLogBlock(long position) {
+    hasInjectedLoss = true;
     directory.revertBlock(getSegmentName(position), position % settings.segmentBytes());
   }
 
@@ -141,6 +157,7 @@ public final class MemoryStorage implements NodeStorage {
 
   /** Deletes the log's manifest, without which none of the log can be read. */
   public void deleteLogManifest() {
+    hasInjectedLoss = true;
     directory.deleteFile("manifest");
     directory.sync();
   }
@@ -166,6 +183,7 @@ public final class MemoryStorage implements NodeStorage {
 
   /** Kills the process and replaces the contents by those of {@code backup}. */
   public void restore(MemoryStorage backup) {
+    hasInjectedLoss = true;
     crashProcess();
     directory = backup.directory.copy();
     directory.setCapacityBytes(capacityBytes);
@@ -176,6 +194,7 @@ public final class MemoryStorage implements NodeStorage {
 
   /** Kills the process and replaces only the store by that of {@code backup}. */
   public void restoreStore(MemoryStorage backup) {
+    hasInjectedLoss = true;
     crashProcess();
     store = backup.store.copy();
   }

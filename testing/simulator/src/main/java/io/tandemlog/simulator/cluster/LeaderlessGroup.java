@@ -34,12 +34,19 @@ public final class LeaderlessGroup {
   }
 
   /**
-   * Returns whether a replica has lost an entry of which no replica has a copy, while no majority
+   * Returns whether an injected fault has destroyed an entry of which no replica has a copy, while no majority
    * can prove that it never had that entry.
    */
   public boolean hasLostPossibleCommit() {
-    return !getConfiguration().hasQuorum(this::hasCompleteLogAndProof)
-        && members.stream().anyMatch(this::lacksEntryWithoutCopy);
+    return !hasProvenQuorum()
+        && members.stream()
+            .filter(member -> member.node().getDisk().getStorage().hasInjectedLoss())
+            .anyMatch(this::lacksEntryWithoutCopy);
+  }
+
+  /** Returns whether a majority has complete logs and proof, and so needs no other voter. */
+  public boolean hasProvenQuorum() {
+    return getConfiguration().hasQuorum(this::hasCompleteLogAndProof);
   }
 
   private boolean hasCompleteLogAndProof(int nodeId) {

@@ -1,5 +1,13 @@
 package io.tandemlog.simulator.cluster;
 
+import java.util.TreeSet;
+import io.tandemlog.storage.memory.MemoryStore;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.StreamState;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -44,6 +52,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> retiredNodes = new ArrayList<>();
   private final Set<Integer> changedHistoryGroupIds = new HashSet<>();
+  private final Set<String> interruptedStreams = new TreeSet<>();
   private final Map<Integer, Integer> servedEpochs = new TreeMap<>();
   private int clientCount;
 
@@ -215,12 +224,40 @@ public final class SimulatedCluster {
 
   /**
    * Returns whether a read or follow of {@code stream} may end with {@code HISTORY_CHANGED}. In an
-   * intact partition, that also needs a mixed outcome of an inherited transaction.
+   * intact partition, that also needs a mixed outcome of an inherited transaction on that stream,
+   * which {@link #findUnexplainedHistoryChange} checks later.
    */
   public boolean isHistoryChangeAllowed(String stream) {
+    interruptedStreams.add(stream);
     return hasNewHistory(stream)
         || (!changedHistoryGroupIds.isEmpty()
             && getCounts().containsKey("commit.stream_epoch_raised"));
+  }
+
+  /**
+   * Describes a stream of an intact partition that got {@code HISTORY_CHANGED}, and for which no
+   * checkpoint has stored a raised epoch yet. Returns null if there is none.
+   */
+  public @Nullable String findUnexplainedHistoryChange() {
+    return interruptedStreams.stream()
+        .filter(stream -> !hasNewHistory(stream))
+        .filter(stream -> nodes.stream().noneMatch(node -> hasStoredEpoch(node, stream)))
+        .map(stream -> "a raised epoch that explains HISTORY_CHANGED on " + stream)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hasStoredEpoch(SimulatedNode node, String stream) {
+    MemoryStore store = node.getDisk().getStorage().getStore();
+    StreamName name = new StreamName(stream.getBytes(UTF_8));
+    byte[] value =
+        store.isDamaged() ? null : store.get(PartitionKeys.getStreamKey(getPartitionId(stream), name));
+    if (value == null) {
+      return false;
+    }
+    ByteBuf input = Unpooled.wrappedBuffer(value);
+    StreamState.readCompact(input);
+    return input.isReadable() && Wire.readVarint(input) > 0;
   }
 
   /** Returns whether an operator has started a new history of the partition of {@code stream}. */

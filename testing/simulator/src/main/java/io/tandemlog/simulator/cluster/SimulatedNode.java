@@ -150,7 +150,7 @@ public final class SimulatedNode {
 
   /** See {@link io.tandemlog.storage.memory.MemoryStore#addDamage}. */
   public void damageStore(byte[] startKey, byte[] endKey, boolean isLatent) {
-    disk.getStorage().getStore().addDamage(startKey, endKey, isLatent);
+    disk.getStorage().damageStore(startKey, endKey, isLatent);
   }
 
   /** Kills the process and empties the disk. */

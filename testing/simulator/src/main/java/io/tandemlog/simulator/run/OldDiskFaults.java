@@ -61,7 +61,11 @@ final class OldDiskFaults {
     SimulatedNode copy = cluster.addNode();
     copy.setZone(original.getZone());
     boolean wasMember = original.readNodeId() != 0;
-    copy.revertToSnapshot(original.takeSnapshot());
+    if (random.nextBoolean()) {
+      copy.revertToSnapshot(original.takeSnapshot());
+    } else {
+      copy.getDisk().getStorage().restore(original.getDisk().getStorage());
+    }
     for (int round = 0; round < 2; round++) {
       Collections.shuffle(others, random);
       List<SimulatedNode> side =
@@ -73,9 +77,8 @@ final class OldDiskFaults {
       runUpToSeconds(10);
     }
     cluster.retireNode(copy);
-    if (random.nextBoolean()
-        && wasMember) { // The copy's disk survives instead. It moves, because other nodes join at
-      // the original's
+    if (random.nextBoolean() && wasMember) {
+      // The copy's disk survives instead. It moves, because other nodes join at the original's
       // address.
       original.powerOff();
       original.getDisk().getStorage().restore(copy.getDisk().getStorage());

@@ -41,7 +41,7 @@ final class RecoveryOperator {
     for (LeaderlessGroup group : new ReplicaStatuses(cluster).listLeaderlessGroups()) {
       List<Integer> voterIds = group.getConfiguration().voters();
       List<Integer> lostIds = voterIds.stream().filter(id -> !nodeIds.contains(id)).toList();
-      if (voterIds.size() == 2 && lostIds.size() == 1) {
+      if (voterIds.size() == 2 && lostIds.size() == 1 && hasRebuildDelayElapsed()) {
         cluster.allowHistoryChange(group.getGroupId());
         lostNodeIds.addAll(lostIds);
       }
@@ -50,6 +50,7 @@ final class RecoveryOperator {
       // The command also restarts a larger group that can elect no leader without those nodes.
       new ReplicaStatuses(cluster)
           .listLeaderlessGroups().stream()
+              .filter(group -> !group.hasProvenQuorum())
               .filter(
                   group ->
                       group.getConfiguration().getElectorate().stream()
@@ -66,5 +67,10 @@ final class RecoveryOperator {
             }
           });
     }
+  }
+
+  /** Before that, only a lost disk costs a vote, and seeds lose one disk at a time. */
+  private boolean hasRebuildDelayElapsed() {
+    return cluster.getScheduler().getNanos() >= cluster.getSettings().control().rebuildDelay().toNanos();
   }
 }

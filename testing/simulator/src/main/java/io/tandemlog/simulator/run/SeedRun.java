@@ -153,6 +153,7 @@ public final class SeedRun {
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();
     workload.closeClients();
+    cluster.waitUntilNoProblem(cluster::findUnexplainedHistoryChange);
     // Retention would trim the records that these faults are checked with.
     if (!workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION)) {
       injector.runFinalFaults();
