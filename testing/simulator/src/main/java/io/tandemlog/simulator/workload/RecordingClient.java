@@ -253,20 +253,19 @@ public final class RecordingClient {
 
   private Map<Integer, Integer> getServedEpochs(Content content) {
     Map<Integer, Integer> epochs = new TreeMap<>();
-    List<String> streams = new ArrayList<>(content.getStreams());
-    if (content.key() != null) {
-      // The sender's partition stores the key.
-      streams.add(content.sender());
-    }
-    for (String stream : streams) {
+    for (String stream : content.getStreams()) {
       epochs.computeIfAbsent(cluster.getPartitionId(stream), cluster::getServedEpoch);
+    }
+    // The sender's partition stores the key. If it loses its vote, two others can disagree.
+    if (content.key() != null || epochs.size() > 1) {
+      epochs.computeIfAbsent(cluster.getPartitionId(content.sender()), cluster::getServedEpoch);
     }
     return epochs;
   }
 
   /**
    * Only a read or a follow names a stream. A commit must have several partitions, counting its
-   * sender's. An operator must have recovered one with its streams since its first call.
+   * sender's. An operator must have recovered one of {@link #getServedEpochs} since its first call.
    */
   private boolean isAllowedHistoryChange(Object call, TandemException error) {
     if (error.getCode() != ErrorCode.HISTORY_CHANGED) {
