@@ -105,7 +105,10 @@ async def run():
     exit_code = cluster.processes[behind_node].poll()
     malformed_count = cluster.read_output(behind_node).count("bytes has fields of")
     return (
-        (IS_CONTROL and not records) or any(record.data != DATA for record in records) or exit_code is not None or malformed_count,
+        (IS_CONTROL and not records)
+        or any(record.data != DATA for record in records)
+        or exit_code is not None
+        or malformed_count,
         f"the follow has delivered {records}; the leader has sent {malformed_count} malformed "
         f"records, and its exit code is {exit_code}",
     )

@@ -34,8 +34,8 @@ public final class LeaderlessGroup {
   }
 
   /**
-   * Returns whether an injected fault has destroyed an entry of which no replica has a copy, while no majority
-   * can prove that it never had that entry.
+   * Returns whether an injected fault has destroyed an entry of which no replica has a copy, while
+   * no majority can prove that it never had that entry.
    */
   public boolean hasLostPossibleCommit() {
     return !hasProvenQuorum()

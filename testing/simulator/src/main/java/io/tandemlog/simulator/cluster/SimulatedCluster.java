@@ -1,27 +1,26 @@
 package io.tandemlog.simulator.cluster;
 
-import java.util.TreeSet;
-import io.tandemlog.storage.memory.MemoryStore;
-import io.tandemlog.server.partition.index.PartitionKeys;
-import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.protocol.Wire;
-import io.tandemlog.protocol.StreamState;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
+import io.tandemlog.storage.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -251,7 +251,9 @@ public final class SimulatedCluster {
     MemoryStore store = node.getDisk().getStorage().getStore();
     StreamName name = new StreamName(stream.getBytes(UTF_8));
     byte[] value =
-        store.isDamaged() ? null : store.get(PartitionKeys.getStreamKey(getPartitionId(stream), name));
+        store.isDamaged()
+            ? null
+            : store.get(PartitionKeys.getStreamKey(getPartitionId(stream), name));
     if (value == null) {
       return false;
     }

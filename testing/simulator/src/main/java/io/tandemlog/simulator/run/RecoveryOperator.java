@@ -71,6 +71,7 @@ final class RecoveryOperator {
 
   /** Before that, only a lost disk costs a vote, and seeds lose one disk at a time. */
   private boolean hasRebuildDelayElapsed() {
-    return cluster.getScheduler().getNanos() >= cluster.getSettings().control().rebuildDelay().toNanos();
+    return cluster.getScheduler().getNanos()
+        >= cluster.getSettings().control().rebuildDelay().toNanos();
   }
 }

@@ -1,9 +1,8 @@
 package io.tandemlog.simulator.cluster;
 
-import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
-import io.tandemlog.simulator.runtime.NetworkSettings;
-import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
+import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.control.placement.InitialPlacement;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.simulator.runtime.NetworkSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -104,19 +104,26 @@ class ClusterSizeTest {
 
   @Test
   void survivorsShareTheLeadershipsOfAKilledNode() {
-    NetworkSettings network = new NetworkSettings(50 * MICROSECOND, 1L << 30, 256 << 10, 128 << 10, 10);
+    NetworkSettings network =
+        new NetworkSettings(50 * MICROSECOND, 1L << 30, 256 << 10, 128 << 10, 10);
     for (long seed = 1; seed <= 20; seed++) {
-      ControlFixture fixture = startCluster(seed, ClusterSettings.createDefault(3, 48).withNetwork(network));
+      ControlFixture fixture =
+          startCluster(seed, ClusterSettings.createDefault(3, 48).withNetwork(network));
       waitForEvenLeaders(fixture);
       // A survivor denies pre-votes until it notices the kill, so their link is the slowest.
       for (int index : List.of(1, 2)) {
-        fixture.cluster.getNetwork().setExtraDelay(fixture.cluster.getNode(index).getHost(), 2 * MILLISECOND);
+        fixture
+            .cluster
+            .getNetwork()
+            .setExtraDelay(fixture.cluster.getNode(index).getHost(), 2 * MILLISECOND);
       }
 
       fixture.cluster.getNode(0).kill();
       fixture.runFor(SECOND);
 
-      assertThat(fixture.getNodeFields("leader_count")).as("seed %d", seed).containsExactly(0, 24, 24);
+      assertThat(fixture.getNodeFields("leader_count"))
+          .as("seed %d", seed)
+          .containsExactly(0, 24, 24);
     }
   }
 

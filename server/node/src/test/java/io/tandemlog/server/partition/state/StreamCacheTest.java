@@ -17,7 +17,8 @@ class StreamCacheTest {
     cache.setCursors(
         large,
         IntStream.range(0, 100)
-            .mapToObj(index -> new CursorChange("c".repeat(200) + index, CursorChange.SET_FLAG, 0, 1))
+            .mapToObj(
+                index -> new CursorChange("c".repeat(200) + index, CursorChange.SET_FLAG, 0, 1))
             .toList());
     cache.onEntryApplied(1, false);
     List<Stream> newer = IntStream.range(0, 10).mapToObj(index -> getStream("s" + index)).toList();

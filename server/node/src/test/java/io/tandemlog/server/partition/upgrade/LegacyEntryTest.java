@@ -21,7 +21,8 @@ class LegacyEntryTest {
 
   @Test
   void storedAdvanceClockRaisesLaterProposals() {
-    PartitionState state = new PartitionState(0, StreamCaches.createCache(1 << 20), new BlockPool());
+    PartitionState state =
+        new PartitionState(0, StreamCaches.createCache(1 << 20), new BlockPool());
     LegacyExecutor executor = new LegacyExecutor(new StateEditor(state));
     ByteBuf entry = Unpooled.buffer().writeLong(CLOCK_MICROS).writeLong(CLOCK_MICROS);
     Deltas.write(entry.writeByte(ADVANCE_CLOCK), CLOCK_MICROS + 2000, CLOCK_MICROS);
@@ -29,8 +30,11 @@ class LegacyEntryTest {
 
     new LegacyEntry(executor, ByteBufUtil.getBytes(entry), 0).executeOperations();
     executor.applyPrepare(
-        new LegacyPrepare(0, id, CLOCK_MICROS, 0, false, new int[] {1}, 0, 0, null, List.of(), new byte[0]), 0);
+        new LegacyPrepare(
+            0, id, CLOCK_MICROS, 0, false, new int[] {1}, 0, 0, null, List.of(), new byte[0]),
+        0);
 
-    assertThat(requireNonNull(executor.table.findTransaction(id)).proposal).isEqualTo(CLOCK_MICROS + 2001);
+    assertThat(requireNonNull(executor.table.findTransaction(id)).proposal)
+        .isEqualTo(CLOCK_MICROS + 2001);
   }
 }
