@@ -57,6 +57,12 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | A read during trims is a whole snapshot, or fails after it has delivered something | `P2.incomplete_read`, `P2.failed_read`; `P4.relative_start` for follows |
 | No wall clock makes a record or key expire | `P4.trim` and `P5.key`, under a retention rule of two days |
 | Retention enforces only listed rules, and keeps acknowledged ones | `retention.unlisted`, `retention.lost_rule` |
+| A listing is linearizable for each stream, and sorted | `P2.listing`, `listing.order` |
+| A trim or delete is ordered after what its client had seen, and a snapshot has one timestamp | `P2.trim_order`, `P2.delete_order`: a snapshot is the state after a prefix of one client's changes |
+| An HTTP commit follows what its node has shown, and the timestamp that its caller passes | `P3.http_order` |
+| After `token revoke` has returned, the token changes nothing and gets no later record | `token.write`, `token.read`, `token.admin` |
+| `state` in `status` gives the effect on clients | `status.available`, `status.unavailable`: a node's answers contradict the commits for at most 5 s. `status.healthy`: not after 3 s of a partition, or of a stalled or nearly full disk. |
+| Commits go on without a node that `safe-to-stop` approves | `safe_to_stop`: a transaction on all partitions commits at least every 5 s |
 | No fault stops a node; SIGTERM gives exit code 0; one result per `COMMIT` | The recorder |
 | TLS and tokens | `access.py`, on every node after the faults: no, a wrong and a revoked token, no TLS, a stream out of scope |
 | The README's size limits; a bad request leaves the connection usable; keys survive trim and delete; delete is permanent | `contract.py`, on both sides of each limit |
@@ -140,6 +146,41 @@ The other ten have no control. The fixed product ran on 32 cores that other jobs
 | **A node pair had up to four sockets for 10 s,** when one node was paused while both redialed after another outage. Their lifetimes match the paused node's unfinished connections (10 s), a search for members (8 s) and the current dial (2 s). | The rule was wrong, because a paused process cannot close sockets. During a pause within overlapping faults it now allows four, and its 3 s start at the resume. A second reviewer accepted this and the change to curl. P6 is reworded. |
 | **The cluster was not healthy within 90 s** after 1% of the records in a log of 280 MB were damaged. Reads and writes went on. The node asked for 1,609 different records in 121 s, or 13 a second, where its limit is 100. The search shares one worker of low priority with the audit's continuous scrub, which probably starved on that machine; this was not measured. | That run has no final read. The [repair is faster now](log-damage.md#speed-of-the-repair), and the limit is unchanged. In seed 56 the cluster was healthy within 29 s of each fault's start, and within 46 s after `damage-all-logs` in seed 53. Seed 56 ended with a data directory of 283 MB, but had half the commits of seed 21. |
 | **Seed 55 failed: a node had two sockets to a peer for at least 3.7 s,** and the rule allows 3 s. In `random-overlap` it had just started, connected twice to a peer that was still starting, and was partitioned in the same second. One socket was its dial. The other was probably its search for members, whose timeout is 8 s; the logs do not identify it. Both were gone at the pair's next sample. | [Fixed later](pair-connections.md), and the rule for pauses now allows two sockets. |
+
+## Revocation, order, `status` and safe stops
+
+The audit passed 8fe76806, in which independent testers then found wrong answers of kinds that it had no rule for. The rules above were written from the documents.
+The faults follow the testers' triggers. Each control ran on 3 nodes of 8fe76806.
+
+| Faults | Violations on 8fe76806 |
+|---|---|
+| `revoke-in-pause` and `revoke-in-outages` | 32 `token.write`, 23 `token.read`, 32 `token.admin` |
+| `leader-changes` for 120 s | 44 `P3.http_order`, 38 `P2.delete_order`, 2 `P2.trim_order`, 18 `P2.listing` |
+| `stop-full-node` | 3 `status.available`, 1 `status.healthy` |
+| `stop-with-cut-links`, `stop-with-stalled-disk` | 1 `safe_to_stop` each |
+
+`status.unavailable` and `listing.order` have failed only in their unit tests, because no release is known to break them. One `leader-changes` is likely to miss a wrong order of trims.
+
+| What went wrong at first | Action |
+|---|---|
+| Two runs **missed** the order of HTTP commits and of trims. Probably the load's transactions on several partitions evened out the leaders' clocks. | `leader-changes` suspends that load. A third run still missed the trims, with 4 streams in a group; it now has 12. |
+| Each sample of sockets blocked all the recorder's clients, for up to 60 ms on this machine and ten or more times a second | The samples use a thread |
+| `safe_to_stop` **failed** on the fixed product: after SIGTERM, a node with a nearly full disk refused commits for 10.6 s more. It waited half of `stop-timeout` for an HTTP commit that its own disk held up. | That wait is documented, and commits were refused before the stop too. The new fault therefore kills that node. |
+
+Tokens are not revoked throughout a run. A gateway that lacks a revocation answers no token, which could hide its stale answers from the other rules.
+
+### The rule on sockets is strict again
+
+The exception for a paused node is gone: no two sockets of a pair, open or connecting, may coexist for 3 s under any fault. In six rounds of
+`partition-in-handshake`, the longest overlap was 2.7 s.
+
+### The faults that had missed their bugs
+
+| Fault | Why it missed | Result on 0.1.0 now |
+|---|---|---|
+| `damage-all-logs` | Its control had a tenth of today's damage | Unchanged, it made two of three nodes quarantine their data, and no partition had a leader again |
+| `unmounted-in-outage` | The bug needs two unmounted nodes of one partition | With the added `two-unmounted` on 5 nodes, both volumes were quarantined, and one partition had no leader again |
+| `retention-timeout` | A change takes two requests, and the first already failed. A longer outage, the first guess, missed too. | The added `retention-in-outage` begins between the two. On 5 nodes, 27 of 32 streams were trimmed under no listed rule (`retention.unlisted`). |
 
 ## Findings
 

@@ -21,13 +21,15 @@ from .access import check_access
 from .checker import check_history
 from .cluster import Cluster
 from .command_line import run_command
-from .connection import Endpoint
+from .connection import Endpoint, run_in_background
 from .contract import ContractCheck
 from .external import read_connection_log, read_fault_log
 from .faults import FAULTS, FaultInjector
 from .history import History
 from .membership import MembershipObserver
 from .minority import describe_minorities
+from .status_recorder import record_status_and_commits
+from .status_rules import describe_status_periods
 from .workload import PROGRESS_TIMEOUT_SECONDS, Workload
 
 # The end of the PID namespace's first process ends every node, however the recorder exits.
@@ -123,7 +125,8 @@ async def record_own_cluster(
 
     async def inject_faults(workload: Workload) -> None:
         injector = FaultInjector(cluster, workload, history, random.Random(arguments.seed))
-        await injector.run(arguments.duration, arguments.faults)
+        async with run_in_background(record_status_and_commits(cluster, history)):
+            await injector.run(arguments.duration, arguments.faults)
 
     await cluster.start()
     await record_workload(
@@ -151,6 +154,12 @@ def report_history(history: History, arguments: argparse.Namespace) -> bool:
     )
     read_outcomes = collections.Counter(each.error or "complete" for each in history.reads)
     print(f"reads during trims: {dict(read_outcomes.most_common())}")
+    print(
+        f"{len(history.listings)} listings, {len(history.group_snapshots)} snapshots of "
+        f"{len(history.stream_changes)} ordered changes, "
+        f"{sum(each.session_count for each in history.revoked_token_uses)} uses of revoked tokens"
+    )
+    print(describe_status_periods(history))
     for description in describe_minorities(history):
         print(description)
     violations = check_history(history)

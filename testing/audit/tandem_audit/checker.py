@@ -11,23 +11,20 @@ from .history import (
     DUPLICATE,
     FAILED,
     KEY_MISMATCH,
-    OVERLAPPING_PAUSE,
-    ConnectionSample,
     History,
     Submission,
 )
 from .log_model import LogModel, Transaction, Violation
 from .minority import check_minorities
-from .read_rules import check_reads
+from .order_rules import check_group_snapshots
+from .read_rules import check_listings, check_reads
 from .retention_rules import check_retention
+from .status_rules import FAILOVER_LIMIT_SECONDS, check_approved_stops, check_status
+from .token_rules import check_revoked_tokens
 from .wire import RETRYABLE_ERRORS
 
 OVERLAP_LIMIT_SECONDS = 3
 """Dials that cross, and a connection that replaces another, overlap briefly."""
-MAX_SOCKET_COUNT_IN_PAUSE = 2
-"""One attempt from each end. A process that is paused while it connects cannot close them."""
-FAILOVER_LIMIT_SECONDS = 5
-"""How long a fault of one node or one link may delay a commit: several of the longest timeout."""
 LOST_DISK_FAULTS = ("wipe",)
 NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "membership")
 
@@ -114,7 +111,8 @@ def check_client_order(history: History, model: LogModel) -> Iterator[Violation]
         if previous is not None and previous.get_offsets()[0] > transaction.get_offsets()[0]:
             yield "P3.sender_order", f"{transaction} precedes {previous}"
         if transaction.timestamp <= submission.seen_timestamp:
-            yield "P3.causal", f"{transaction}"
+            is_http = submission.client.startswith("http")
+            yield "P3.http_order" if is_http else "P3.causal", f"{transaction}"
         predecessors = {predecessor for _, _, predecessor in submission.transmissions}
         if predecessors and not any(
             each == "" or each in model.transactions for each in predecessors
@@ -207,18 +205,6 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
                 yield "P4.start", f"expected {starts}: {follow}"
 
 
-def find_resume_time(history: History, sample: ConnectionSample) -> float | None:
-    """Returns the end of an overlapping pause that one node of the sample's pair was in."""
-    for fault in history.faults:
-        if (
-            fault.name == OVERLAPPING_PAUSE
-            and fault.start_time <= sample.time <= fault.end_time
-            and fault.addresses[0].rpartition(":")[0] in sample.owner.split(" to ")
-        ):
-            return fault.end_time
-    return None
-
-
 def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
     first_times: dict[tuple[int, int], float] = {}
     reported = set()
@@ -235,12 +221,7 @@ def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
             > OVERLAP_LIMIT_SECONDS
         ):
             yield "P6.connections", f"several sockets without a fault: {sample}"
-        resume_time = find_resume_time(history, sample)
-        if resume_time is not None and len(sample.inodes) > MAX_SOCKET_COUNT_IN_PAUSE:
-            yield "P6.connections", f"over {MAX_SOCKET_COUNT_IN_PAUSE} sockets in a pause: {sample}"
         for pair in itertools.combinations(sorted(sample.inodes), 2):
-            if resume_time is not None:
-                first_times[pair] = resume_time
             seconds = sample.time - first_times.setdefault(pair, sample.time)
             if seconds > OVERLAP_LIMIT_SECONDS and pair not in reported:
                 reported.add(pair)
@@ -290,6 +271,11 @@ CHECKS = (
     check_conditions,
     check_stats,
     check_reads,
+    check_listings,
+    check_group_snapshots,
+    check_revoked_tokens,
+    check_status,
+    check_approved_stops,
     check_retention,
     check_follows,
     check_minorities,

@@ -15,6 +15,7 @@ from .history import (
     Follow,
     History,
     Stat,
+    StreamState,
     Submission,
     Trim,
 )
@@ -29,6 +30,7 @@ from .wire import (
 )
 
 RECORD_CREDIT = 32
+LISTING_LIMIT = 1000
 MAX_CREDIT = 2**31 - 1
 ABORTED, REFUSED, RESEND, EXPIRED = 3, 4, 5, 6
 WHOLE_GATEWAY = -1
@@ -63,6 +65,7 @@ class Client(Connection):
         self.follows: dict[int, OpenFollow] = {}
         self.record_credit = RECORD_CREDIT
         self.obeys_commit_window = True
+        self.record_received = asyncio.Event()
         self._history = history
         self._sequence = 0
         self._submit_micros = 0
@@ -192,6 +195,7 @@ class Client(Connection):
             self._seen_timestamp = max(self._seen_timestamp, timestamp)
             state.next_offset = offset + 1
             state.record_count += 1
+            self.record_received.set()
             if state.follow.record_limit is None and state.record_count % 8 == 0:
                 self.send(FrameType.FOLLOW_CREDIT, encode_var(follow_id, 8, MAX_CREDIT))
 
@@ -224,6 +228,16 @@ class Client(Connection):
         stat = Stat(start_time, time.monotonic(), timestamp if is_snapshot else None, states)
         self._history.stats.append(stat)
         return stat
+
+    async def list_streams(self, prefix: str) -> None:
+        start_time = time.monotonic()
+        body = encode_bytes(prefix) + encode_bytes("") + encode_var(LISTING_LIMIT)
+        response = await self.send_request(FrameType.LIST_STREAMS, body)
+        states = [
+            StreamState(response.read_string(), response.read_var(), response.read_var(), 0)
+            for _ in range(response.read_var())
+        ]
+        self._history.listings.append(Stat(start_time, time.monotonic(), None, states))
 
     async def trim_stream(self, stream: str, offset: int) -> None:
         trim = Trim(stream, offset, time.monotonic())

@@ -5,7 +5,6 @@ import collections
 import os
 import secrets
 import subprocess
-import time
 from dataclasses import dataclass
 from pathlib import Path
 from signal import SIGKILL
@@ -14,12 +13,13 @@ from .command_line import LAUNCHER, run_command
 from .connection import Endpoint
 from .history import ConnectionSample, History
 from .membership import MembershipObserver
-from .sockets import list_connections
+from .sockets import sample_connections
 from .volume import delete_directory
-from .wall_clock import DAY_SECONDS, MAX_OFFSET_SECONDS, WallClock, build_clock_library
+from .wall_clock import DAY_SECONDS, MAX_OFFSET_SECONDS, WallClock
 from .workload import PROGRESS_TIMEOUT_SECONDS
 
 PORT = 12000
+PARTITION_COUNT = 8
 # Small limits bring checkpoints, segment reuse, cache misses, overload and scrubs into a short run.
 SERVER_OPTIONS = (
     "--loops=2 --checkpoint-interval=3s --cached-streams=8 --segment-size=4MiB "
@@ -29,6 +29,12 @@ SERVER_OPTIONS = (
 
 def run_ip(commands: str, prefix: tuple[str, ...] = ()) -> None:
     subprocess.run([*prefix, "ip", "-batch", "-"], input=commands, text=True, check=True)
+
+
+def build_library(name: str, output_directory: Path) -> Path:
+    library, source = output_directory / f"{name}.so", Path(__file__).with_name(f"{name}.c")
+    subprocess.check_call(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"])
+    return library
 
 
 @dataclass(eq=False)
@@ -52,6 +58,11 @@ class Node:
     @property
     def backup_directory(self) -> Path:
         return self.directory / "backup"
+
+    @property
+    def stall_file(self) -> Path:
+        """While it exists, the node's syncs do not return."""
+        return self.directory / "stall"
 
     def clear_continuity(self) -> None:
         """Makes the next start of the stopped node a reboot."""
@@ -77,7 +88,8 @@ class Cluster:
         self, directory: Path, memory_directory: Path, node_count: int, history: History
     ) -> None:
         self._memory_directory = memory_directory
-        self._clock_library = build_clock_library(directory)
+        self._clock_library = build_library("wall_clock", directory)
+        self._stall_library = build_library("stalled_sync", directory)
         self._block_counts: collections.Counter[tuple[Node, Node]] = collections.Counter()
         self._directory = directory
         self._history = history
@@ -132,7 +144,9 @@ class Cluster:
         for node in self.members:
             await self.wait_until_listening(node)
         expected_nodes = f"--expected-nodes={len(self.members)}"
-        await run_command(self.administrator, "cluster", "init", "--partitions=8", expected_nodes)
+        await run_command(
+            self.administrator, "cluster", "init", f"--partitions={PARTITION_COUNT}", expected_nodes
+        )
         await self.wait_until_healthy()
         # No record reaches this age, so any trim by the rule is a violation.
         await run_command(self.administrator, "retention", "set", "--prefix=audit/", "--max-age=2d")
@@ -166,6 +180,8 @@ class Cluster:
         java_options = f"-Xms512m -Xmx512m -Djava.io.tmpdir={self._directory}"
         java_options += " " + os.environ.get("TANDEM_JAVA_OPTS", "")
         environment = {**os.environ, **node.clock.environment, "TANDEM_JAVA_OPTS": java_options}
+        environment["LD_PRELOAD"] += f":{self._stall_library}"
+        environment["AUDIT_STALL_FILE"] = str(node.stall_file)
         # Release 0.1.0 ignores the variable, but would refuse the flag.
         environment["TANDEM_CONTINUITY_DIR"] = str(node.continuity_directory)
         with (node.directory / "server.log").open("ab") as log:
@@ -227,10 +243,10 @@ class Cluster:
                     continue
                 if node.process.poll() is not None:
                     raise RuntimeError(f"{node.address} exited with {node.process.returncode}")
-                connections = list_connections(node.process.pid)
+                sample_time, connections = await sample_connections(node.process.pid)
                 for peer in nodes:
                     if inodes := [inode for host, inode in connections if host == peer.host]:
                         owner = f"{node.host} to {peer.host}"
-                        sample = ConnectionSample(time.monotonic(), owner, inodes)
+                        sample = ConnectionSample(sample_time, owner, inodes)
                         self._history.connection_samples.append(sample)
             await asyncio.sleep(0.5)

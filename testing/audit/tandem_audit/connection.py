@@ -8,6 +8,7 @@ import os
 import random
 import ssl
 import time
+from collections.abc import AsyncIterator, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
@@ -183,10 +184,35 @@ class Connection:
             await asyncio.sleep(0.1)
 
     async def get_status(self) -> dict[str, Any]:
-        body = encode_bytes("status") + encode_bytes("{}")
+        return await self.run_admin_command("status", {})
+
+    async def run_admin_command(self, command: str, arguments: dict[str, Any]) -> dict[str, Any]:
+        must_repeat = True
+        while must_repeat:
+            arguments, must_repeat = await self.send_admin_request(command, arguments)
+        return arguments
+
+    async def send_admin_request(
+        self, command: str, arguments: dict[str, Any]
+    ) -> tuple[dict[str, Any], bool]:
+        """Returns the response's `json` and `must_repeat`."""
+        body = encode_bytes(command) + encode_bytes(json.dumps(arguments))
         response = await self.send_request(FrameType.ADMIN, body)
-        status: dict[str, Any] = json.loads(response.read_string())
-        return status
+        return json.loads(response.read_string()), bool(response.read_u8())
+
+    async def find_partition(self, stream: str) -> int:
+        response = await self.send_request(FrameType.EXPLAIN, encode_bytes(stream))
+        return int(json.loads(response.read_string())["partition"])
+
+
+@contextlib.asynccontextmanager
+async def run_in_background(*coroutines: Coroutine[None, None, None]) -> AsyncIterator[None]:
+    """Cancels `coroutines` at the end of the block. An exception in one of them ends the block."""
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(coroutine) for coroutine in coroutines]
+        yield
+        for task in tasks:
+            task.cancel()
 
 
 async def stop_task(task: asyncio.Task[None]) -> None:

@@ -58,14 +58,36 @@ async def wipe_disk(context: FaultContext, node: Node) -> None:
 
 async def start_without_volume(context: FaultContext, node: Node) -> None:
     """Starts `node` once on an empty directory, and then on its own disk again."""
-    async with restart_beside_stale_replica(context, node):
-        unmounted = node.data_directory.rename(node.directory / "unmounted")
+    async with (
+        restart_beside_stale_replica(context, node),
+        run_on_empty_directories(context, [node]),
+    ):
+        await context.sleep_between(1, 5)
+
+
+async def start_two_without_volumes(context: FaultContext, node: Node) -> None:
+    """If the empty directories retire the volumes, a partition has lost its majority for good."""
+    nodes = [node, (await context.choose_replica_peers(node))[0]]
+    await asyncio.gather(*(each.stop(SIGKILL) for each in nodes))
+    async with run_on_empty_directories(context, nodes):
+        await context.sleep_between(10, 12)
+    for each in nodes:
+        context.cluster.start_node(each)
+
+
+@contextlib.asynccontextmanager
+async def run_on_empty_directories(context: FaultContext, nodes: list[Node]) -> AsyncIterator[None]:
+    """`nodes` are stopped, and have their own disks, before and after the block."""
+    for node in nodes:
+        node.data_directory.rename(node.directory / "unmounted")
         node.data_directory.mkdir()
         context.cluster.start_node(node)
+    for node in nodes:
         await context.cluster.wait_until_listening(node)
-        await context.sleep_between(1, 5)
-        await node.stop(SIGKILL)
-        await volume.replace_directory(unmounted, node.data_directory)
+    yield
+    await asyncio.gather(*(node.stop(SIGKILL) for node in nodes))
+    for node in nodes:
+        await volume.replace_directory(node.directory / "unmounted", node.data_directory)
 
 
 async def damage_last_write(context: FaultContext, node: Node) -> None:
@@ -105,11 +127,7 @@ async def fill_disks(context: FaultContext, node: Node) -> None:
     cluster = context.cluster
     second, third = await context.choose_replica_peers(node)
     nodes = context.generator.choice([[node], [node, second]])
-    for each in nodes:
-        await each.stop(SIGKILL)
-        await volume.mount_volume(each.data_directory)
-        cluster.start_node(each)
-    await cluster.wait_until_healthy()
+    await move_to_volumes(context, nodes)
     async with context.make_unreachable(third):
         for each in nodes:
             each.may_exit = True
@@ -122,6 +140,21 @@ async def fill_disks(context: FaultContext, node: Node) -> None:
             cluster.start_node(each)
         await context.sleep_between(5, 7)
     await context.sleep_between(2, 4)
+    await move_from_volumes(context, nodes)
+
+
+async def move_to_volumes(context: FaultContext, nodes: list[Node]) -> None:
+    cluster = context.cluster
+    for each in nodes:
+        await each.stop(SIGKILL)
+        await volume.mount_volume(each.data_directory)
+        cluster.start_node(each)
+    await cluster.wait_until_healthy()
+
+
+async def move_from_volumes(context: FaultContext, nodes: list[Node]) -> None:
+    """Frees the volumes, which alone must make the cluster healthy, and then unmounts them."""
+    cluster = context.cluster
     for each in nodes:
         await volume.free_volume(each.data_directory)
     await cluster.wait_until_healthy()

@@ -13,7 +13,9 @@ from . import (
     damage,
     disk_faults,
     move_faults,
+    order_faults,
     retention_faults,
+    stop_faults,
     token_faults,
     volume,
 )
@@ -198,6 +200,15 @@ OVERLAPPING_FAULTS: dict[str, InjectFault] = {
     "suspend": clock_faults.suspend_all_nodes,
     "retention-timeout": retention_faults.interrupt_retention_change,
     "partition-in-handshake": connection_faults.partition_during_handshakes,
+    "two-unmounted": disk_faults.start_two_without_volumes,
+    "retention-in-outage": retention_faults.interrupt_repeated_request,
+    "revoke-in-outages": token_faults.revoke_during_outages,
+    "leader-changes": order_faults.change_leaders,
+    "rolling-reboot": stop_faults.reboot_nodes_in_turn,
+    "stop-in-outage": stop_faults.stop_beside_unreachable_node,
+    "stop-with-cut-links": stop_faults.stop_beside_cut_links,
+    "stop-with-stalled-disk": stop_faults.stop_beside_stalled_disk,
+    "stop-full-node": stop_faults.stop_node_with_full_disk,
 }
 FAULTS: dict[str, InjectFault] = {
     "kill": FaultInjector.kill_node,

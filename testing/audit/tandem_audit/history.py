@@ -17,6 +17,8 @@ FAILED = "failed"
 UNKNOWN = "unknown"
 OVERLAPPING_PAUSE = "overlapping-pause"
 """The name of a Fault during which its one node was paused, as part of overlapping faults."""
+APPROVED_STOP = "approved-stop"
+"""The name of a Fault that began when `safe-to-stop` had approved its one node."""
 
 
 def create_payload(content_id: str, index: int, size: int) -> bytes:
@@ -104,6 +106,7 @@ class StreamState:
     first_offset: int
     next_offset: int
     cursor: int
+    is_deleted: bool = False
 
 
 @dataclass
@@ -150,6 +153,50 @@ class Trim:
 
 
 @dataclass
+class StreamChange:
+    """An append, trim or delete. It began after the previous change of `group` had returned."""
+
+    group: str
+    stream: str
+    first_offset: int
+    next_offset: int
+    is_deleted: bool
+    start_time: float
+    end_time: float = math.inf
+
+
+@dataclass
+class RevokedTokenUse:
+    """What a token achieved at one node, with requests sent after `token revoke` had returned."""
+
+    name: str
+    address: str
+    session_count: int = 0
+    later_record_count: int = 0
+    changed_streams: list[str] = field(default_factory=list)
+    has_created_token: bool = False
+
+
+@dataclass
+class StatusSample:
+    start_time: float
+    end_time: float
+    address: str
+    state: str
+    summary: str
+
+
+@dataclass
+class CommitProbe:
+    """One transaction on all partitions, through the node at `address`. It is not retried."""
+
+    start_time: float
+    address: str
+    end_time: float = math.inf
+    is_committed: bool = False
+
+
+@dataclass
 class Fault:
     name: str
     start_time: float
@@ -172,7 +219,7 @@ class NodeIdSample:
 
 @dataclass
 class ConnectionSample:
-    """The inodes of the established TCP sockets of one node pair or one client process."""
+    """The inodes of the open or connecting TCP sockets of one node pair or one client process."""
 
     time: float
     owner: str
@@ -188,6 +235,14 @@ class History:
     reads: list[Read] = field(default_factory=list)
     retention_samples: list[RetentionSample] = field(default_factory=list)
     trims: list[Trim] = field(default_factory=list)
+    listings: list[Stat] = field(default_factory=list)
+    """Each has all the workload's streams that exist, in the order of the response."""
+    stream_changes: list[StreamChange] = field(default_factory=list)
+    group_snapshots: list[Stat] = field(default_factory=list)
+    """Each has the streams of one group of `stream_changes`."""
+    revoked_token_uses: list[RevokedTokenUse] = field(default_factory=list)
+    status_samples: list[StatusSample] = field(default_factory=list)
+    commit_probes: list[CommitProbe] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     connection_samples: list[ConnectionSample] = field(default_factory=list)
     node_id_samples: list[NodeIdSample] = field(default_factory=list)
@@ -252,6 +307,7 @@ class History:
             for element_type in set(typing.get_args(each.type)) - {str}:
                 elements = [element_type(**values) for values in document[each.name]]
                 setattr(history, each.name, elements)
-        for stat, values in zip(history.stats, document["stats"], strict=True):
-            stat.states = [StreamState(**state) for state in values["states"]]
+        for name in ("stats", "listings", "group_snapshots"):
+            for stat, values in zip(getattr(history, name), document[name], strict=True):
+                stat.states = [StreamState(**state) for state in values["states"]]
         return history

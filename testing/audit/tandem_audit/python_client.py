@@ -7,7 +7,17 @@ import time
 import tandemlog
 
 from .connection import Endpoint
-from .history import COMMITTED, DUPLICATE, FAILED, UNKNOWN, Follow, History, Read, Submission
+from .history import (
+    COMMITTED,
+    DUPLICATE,
+    FAILED,
+    UNKNOWN,
+    Follow,
+    History,
+    Read,
+    StreamChange,
+    Submission,
+)
 from .wire import RETRYABLE_ERRORS
 
 
@@ -91,6 +101,23 @@ class PythonClient:
                 else:
                     raise RuntimeError(f"a follow of {stream} received {event}")
         follow.resume_count = self._client.statistics.reconnects - reconnect_count
+
+    async def apply_change(self, change: StreamChange, is_append: bool) -> bool:
+        """Returns False if the outcome is unknown."""
+        self._history.stream_changes.append(change)
+        try:
+            if is_append:
+                await self._client.commit(tandemlog.Transaction().append(change.stream, b"x"))
+            elif change.is_deleted:
+                await self._client.delete(change.stream)
+            else:
+                await self._client.trim(change.stream, change.first_offset)
+        except tandemlog.TandemError as error:
+            if error.code.name in RETRYABLE_ERRORS:
+                return False
+            raise
+        change.end_time = time.monotonic()
+        return True
 
     async def close(self) -> None:
         await self._client.close()

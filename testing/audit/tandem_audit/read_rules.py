@@ -1,4 +1,4 @@
-"""Checks reads from `earliest` of streams that are being trimmed."""
+"""Checks listings, and reads from `earliest` of streams that are being trimmed."""
 
 import bisect
 from collections.abc import Iterator
@@ -6,6 +6,22 @@ from collections.abc import Iterator
 from .history import History, Read
 from .log_model import LogModel, Violation
 from .wire import RETRYABLE_ERRORS
+
+
+def check_listings(history: History, model: LogModel) -> Iterator[Violation]:
+    """A listing is linearizable for each stream, but is no snapshot."""
+    for listing in history.listings:
+        interval = listing.start_time, listing.end_time
+        offsets = {each.stream: (each.first_offset, each.next_offset) for each in listing.states}
+        if [each.stream for each in listing.states] != sorted(offsets, key=str.encode):
+            yield "listing.order", f"{listing}"
+        for stream in sorted({*offsets, *dict(model.list_logs())}):
+            first_offset, next_offset = offsets.get(stream, (0, 0))
+            firsts = model.get_first_offsets(stream, *interval)
+            ends = model.get_log(stream).get_linearizable_ends(*interval)
+            if first_offset not in firsts or next_offset not in ends:
+                description = f"{stream} had {offsets.get(stream)} at {interval}"
+                yield "P2.listing", f"{description}, expected {firsts} and {ends}"
 
 
 def check_reads(history: History, model: LogModel) -> Iterator[Violation]:

@@ -1,5 +1,6 @@
 """Counts TCP connections as the kernel reports them."""
 
+import asyncio
 import contextlib
 import os
 import socket
@@ -26,6 +27,11 @@ def list_connections(process_id: int) -> list[tuple[str, int]]:
                     connections.append((host, int(columns[9])))
     # The kernel can list a socket twice if the table changes during the read.
     return sorted(set(connections))
+
+
+async def sample_connections(process_id: int) -> tuple[float, list[tuple[str, int]]]:
+    """Returns the time and `list_connections`, which can take 60 ms and would block the clients."""
+    return await asyncio.to_thread(lambda: (time.monotonic(), list_connections(process_id)))
 
 
 def print_samples(process_id: int, peer_hosts: list[str]) -> None:

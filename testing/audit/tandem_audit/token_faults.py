@@ -3,67 +3,90 @@
 import asyncio
 import contextlib
 import dataclasses
-import json
-import os
 import time
-from signal import SIGCONT, SIGSTOP
+from collections.abc import AsyncIterator, Awaitable, Callable
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
+from .client import Client
 from .cluster import Node
-from .command_line import run_command
-from .connection import open_session
+from .connection import run_in_background
 from .fault_context import FaultContext
-from .history import Submission
-from .wire import FrameType, encode_bytes, encode_frame, encode_transaction, encode_var, read_frame
+from .history import History
+from .token_holder import TokenHolder, append_records, create_token_arguments, generate_token
+from .workload import PROGRESS_TIMEOUT_SECONDS
 
 SESSION_COUNT = 16
 CLOSE_TIMEOUT_SECONDS = 30
 
 
+@contextlib.asynccontextmanager
+async def hold_token(
+    context: FaultContext, node: Node
+) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+    """Yields a function that revokes a token, which is in use at `node` and at each other node."""
+    others = context.list_others(node)
+    endpoint = context.cluster.administrator
+    addresses = [other.address for other in others]
+    administrator = Client(dataclasses.replace(endpoint, addresses=addresses), History())
+    name, token = f"revoked-{time.time_ns():x}", generate_token()
+    holders = [
+        TokenHolder(
+            dataclasses.replace(endpoint, addresses=[each.address], credential=token),
+            administrator,
+            name,
+            index,
+        )
+        for index, each in enumerate([node] * SESSION_COUNT + others)
+    ]
+
+    async def revoke_token() -> None:
+        await administrator.run_admin_command("token.revoke", {"name": name})
+        for holder in holders:
+            holder.start_writes()
+        await append_records(administrator, [f"{name}/later"])
+
+    async with (
+        asyncio.timeout(PROGRESS_TIMEOUT_SECONDS),
+        run_in_background(administrator.run()),
+        asyncio.TaskGroup() as group,
+    ):
+        await administrator.run_admin_command("token.create", create_token_arguments(name, token))
+        await append_records(administrator, [holder.stream for holder in holders])
+        tasks = [group.create_task(holder.run_until_refused()) for holder in holders]
+        for holder in holders:
+            await holder.has_connected.wait()
+        yield revoke_token
+        await asyncio.wait_for(asyncio.gather(*tasks), CLOSE_TIMEOUT_SECONDS)
+        # A request that the node has forwarded can outlive its connection.
+        await context.cluster.wait_until_healthy()
+        context.history.revoked_token_uses += [await holder.get_effects() for holder in holders]
+
+
 async def revoke_during_pause(context: FaultContext, node: Node) -> None:
-    other_addresses = [other.address for other in context.list_others(node)]
-    administrator = dataclasses.replace(context.cluster.administrator, addresses=other_addresses)
-    name = f"revoked-{time.time_ns():x}"
-    streams = [f"{name}/{index}" for index in range(SESSION_COUNT)]
-    grant = f"--allow=append,sender,manage:{name}/"
-    token = (await run_command(administrator, "token", "create", name, grant)).strip()
-    await run_command(administrator, "append", *(word for each in streams for word in (each, "x")))
-    holder = dataclasses.replace(administrator, credential=token)
-    sessions = [await open_session(holder, node.address, os.urandom(16)) for _ in streams]
-    submit_time = await read_cluster_time(*sessions[0][:2])
-
-    node.send_signal(SIGSTOP)
-    await asyncio.sleep(2)
-    await run_command(administrator, "token", "revoke", name)
-    for stream, (_, writer, _) in zip(streams, sessions, strict=True):
-        writer.write(encode_writes(stream, submit_time))
-    await asyncio.sleep(0.2)
-    node.send_signal(SIGCONT)
-
-    async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
-        for reader, writer, _ in sessions:
-            with contextlib.suppress(OSError):
-                await reader.read()
-            writer.transport.abort()
-    for line in (await run_command(administrator, "stat", "--json", *streams)).splitlines():
-        state = json.loads(line)
-        if (state["first_offset"], state["next_offset"]) != (0, 1):
-            context.history.failures.append(f"a revoked token wrote at {node.address}: {line}")
+    async with hold_token(context, node) as revoke_token:
+        node.send_signal(SIGSTOP)
+        await asyncio.sleep(2)
+        await revoke_token()
+        await asyncio.sleep(0.2)
+        node.send_signal(SIGCONT)
 
 
-async def read_cluster_time(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> bytes:
-    """Returns the encoded `cluster_micros` of a PONG."""
-    writer.write(encode_frame(FrameType.PING, b""))
-    while True:
-        frame_type, body = await read_frame(reader)
-        if frame_type == FrameType.PONG:
-            return body.read_raw(8)
-
-
-def encode_writes(stream: str, submit_time: bytes) -> bytes:
-    """Returns the frames of a commit, a trim and a delete."""
-    transaction = encode_transaction(Submission("", "revoked", stream, [stream], [1]))
-    return (
-        encode_frame(FrameType.COMMIT, encode_var(1, 0, 0) + submit_time + bytes(8) + transaction)
-        + encode_frame(FrameType.TRIM, encode_var(1) + encode_bytes(stream) + encode_var(1))
-        + encode_frame(FrameType.DELETE, encode_var(2) + encode_bytes(stream))
-    )
+async def revoke_during_outages(context: FaultContext, node: Node) -> None:
+    """Revokes one token in a partition, one while `node` is down, and one before all are killed."""
+    cluster = context.cluster
+    async with hold_token(context, node) as revoke_token:
+        with context.partition_nodes([node], context.list_others(node)):
+            await context.sleep_between(0, 2)
+            await revoke_token()
+    async with hold_token(context, node) as revoke_token:
+        await node.stop(SIGKILL)
+        await revoke_token()
+        with context.partition_nodes([node], context.list_others(node)):
+            cluster.start_node(node)
+            await cluster.wait_until_listening(node)
+            await context.sleep_between(0, 2)
+    async with hold_token(context, node) as revoke_token:
+        await node.stop(SIGKILL)
+        await revoke_token()
+        await asyncio.gather(*(other.stop(SIGKILL) for other in context.list_others(node)))
+        cluster.start_nodes()

@@ -53,9 +53,14 @@ async def resize_volume(directory: Path, size_bytes: int) -> None:
     await run_program("mount", "--options-mode=ignore", "-o", options, directory)
 
 
+async def shrink_volume(directory: Path) -> None:
+    """Leaves less than a node's `disk-reserve` free on the file system from `mount_volume`."""
+    await resize_volume(directory, shutil.disk_usage(directory).used + FILLER_BYTES)
+
+
 async def fill_volume(directory: Path) -> None:
     """Leaves no free byte on the file system from `mount_volume`."""
-    await resize_volume(directory, shutil.disk_usage(directory).used + FILLER_BYTES)
+    await shrink_volume(directory)
     with (directory / FILLER_NAME).open("wb", buffering=0) as filler:
         try:
             while True:
@@ -67,4 +72,4 @@ async def fill_volume(directory: Path) -> None:
 
 async def free_volume(directory: Path) -> None:
     await resize_volume(directory, VOLUME_BYTES)
-    (directory / FILLER_NAME).unlink()
+    (directory / FILLER_NAME).unlink(missing_ok=True)

@@ -1,17 +1,10 @@
 """A wall clock of its own for a process, through wall_clock.c."""
 
 import struct
-import subprocess
 from pathlib import Path
 
 DAY_SECONDS = 86_400
 MAX_OFFSET_SECONDS = 30 * DAY_SECONDS
-
-
-def build_clock_library(output_directory: Path) -> Path:
-    library, source = output_directory / "wall_clock.so", Path(__file__).with_suffix(".c")
-    subprocess.check_call(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"])
-    return library
 
 
 class WallClock:

@@ -29,8 +29,10 @@ class FrameType(enum.IntEnum):
     RECORD = 37
     FOLLOW_ENDED = 39
     STAT = 48
+    LIST_STREAMS = 49
     TRIM = 50
     DELETE = 51
+    EXPLAIN = 52
     ADMIN = 53
     RESPONSE = 54
 
@@ -156,9 +158,10 @@ class Decoder:
 
     def read_state(self, stream: str) -> StreamState:
         first_offset, next_offset = self.read_var(), self.read_var()
-        self.read_u8()
+        is_deleted = bool(self.read_u8())
         cursors = {self.read_string(): self.read_i64() for _ in range(self.read_var())}
-        return StreamState(stream, first_offset, next_offset, cursors.get(CURSOR_NAME, 0))
+        cursor = cursors.get(CURSOR_NAME, 0)
+        return StreamState(stream, first_offset, next_offset, cursor, is_deleted)
 
 
 async def read_frame(reader: asyncio.StreamReader) -> tuple[int, Decoder]:

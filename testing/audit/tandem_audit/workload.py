@@ -1,12 +1,13 @@
 """The clients of a run."""
 
 import asyncio
+import contextlib
 import dataclasses
 import itertools
 import random
 import time
 from asyncio.subprocess import Process
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 
 from .client import MAX_CREDIT, Client
 from .command_line import CommitCommand, record_follow_command, start_command
@@ -15,7 +16,7 @@ from .curl_client import commit_with_curl
 from .history import ConnectionSample, Follow, History, Submission
 from .http_client import HttpClient
 from .python_client import PythonClient
-from .sockets import list_connections
+from .sockets import sample_connections
 from .wire import START_KINDS
 
 PROGRESS_TIMEOUT_SECONDS = 90
@@ -39,7 +40,9 @@ class Workload:
         self._task_group = tasks
         self._random = random.Random(seed)
         self._rate = rate
-        prefix = f"audit/{time.time_ns() // 1000:x}/"
+        self._load_enabled = asyncio.Event()
+        self._load_enabled.set()
+        self._prefix = prefix = f"audit/{time.time_ns() // 1000:x}/"
         self.agents = [f"{prefix}agent-{index}" for index in range(24)]
         self._counters = [f"{prefix}cursor", f"{prefix}expected-offset"]
         self._trimmed = [f"{prefix}trimmed-{index}" for index in range(2)]
@@ -94,6 +97,13 @@ class Workload:
 
     async def _sleep_for_rate(self, share: float) -> None:
         await asyncio.sleep(self._random.expovariate(self._rate * share))
+        await self._load_enabled.wait()
+
+    @contextlib.contextmanager
+    def suspend_load(self) -> Iterator[None]:
+        self._load_enabled.clear()
+        yield
+        self._load_enabled.set()
 
     async def start(self) -> None:
         for stream in self._streams:
@@ -122,6 +132,8 @@ class Workload:
         for client in self._pipelining_clients:
             self._start_generator(self._run_shipped_sender(client))
         self._start_generator(self._run_http_sender())
+        self._start_generator(self._run_listings(self._http_client, 0.01))
+        self._start_generator(self._run_listings(self._add_client(), 0.1))
         self._start_generator(self._run_reads(self._python_client))
         self._start_generator(self._run_reads(self._http_client))
         self._start_generator(self._run_trimmed_reads(self._python_client))
@@ -178,6 +190,24 @@ class Workload:
             await self._sleep_for_rate(0.04)
             sender = self._random.choice(self.agents)
             await self._http_client.commit(self._create_submission(sender))
+
+    async def run_http_caller(self, addresses: list[str]) -> None:
+        """Reads, and commits to single streams, at `addresses`, until cancelled."""
+        endpoint = dataclasses.replace(self._endpoint, addresses=addresses)
+        client = HttpClient(endpoint, self._history, f"http/{time.monotonic_ns():x}")
+        while True:
+            if self._random.random() < 0.3:
+                await client.read_last_records(self._random.sample(self.agents, 6))
+            sender = self._random.choice(self.agents)
+            await client.commit(Submission("", next(self._content_ids), sender, [sender], [0]))
+
+    async def _run_listings(self, client: Client | HttpClient, share: float) -> None:
+        while True:
+            await self._sleep_for_rate(share)
+            # Other partitions may not have published the delivered transaction yet.
+            self._follower.record_received.clear()
+            await self._follower.record_received.wait()
+            await client.list_streams(self._prefix)
 
     async def _run_reads(self, client: HttpClient | PythonClient) -> None:
         while True:
@@ -304,8 +334,8 @@ class Workload:
     async def _sample_connections(self) -> None:
         while True:
             for owner, process in self._processes.items():
-                inodes = [inode for _, inode in list_connections(process.pid)]
-                sample = ConnectionSample(time.monotonic(), owner, inodes)
+                sample_time, connections = await sample_connections(process.pid)
+                sample = ConnectionSample(sample_time, owner, [inode for _, inode in connections])
                 self._history.connection_samples.append(sample)
             await asyncio.sleep(0.5)
 

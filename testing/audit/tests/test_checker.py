@@ -20,6 +20,7 @@ from tandem_audit.history import (
     NodeIdSample,
     Read,
     RetentionSample,
+    RevokedTokenUse,
     Stat,
     StreamState,
     Submission,
@@ -72,6 +73,12 @@ def create_history() -> History:
         Read("http", 0, {"a": [], "b": []}, 0, 0.5),
         Read("http", 59, {"b": []}, 0, 62, "UNAVAILABLE"),
     ]
+    history.listings = [
+        Stat(0, 0.5, None, []),
+        Stat(20.5, 20.6, None, [StreamState("a", 0, 3, 0), StreamState("b", 0, 2, 0)]),
+        Stat(70, 71, None, [StreamState("a", 0, 4, 0), StreamState("b", 2, 4, 0)]),
+    ]
+    history.revoked_token_uses = [RevokedTokenUse("revoked", "node", session_count=1)]
     history.retention_samples = [
         RetentionSample("r/", is_acknowledged=False, trimmed_count=count, is_listed=is_listed)
         for count, is_listed in [(0, False), (0, True), (0, True), (32, True)]
@@ -165,6 +172,17 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P2.incomplete_read", lambda history: set_fields(history.reads[1], error="")),
     ("P2.failed_read", lambda history: history.reads[1].offsets["b"].clear()),
     ("P2.failed_read", lambda history: set_fields(history.reads[1], error="UNKNOWN")),
+    ("P2.listing", lambda history: set_fields(history.listings[1], start_time=21.5, end_time=22)),
+    ("P2.listing", lambda history: set_fields(history.listings[1].states[0], next_offset=4)),
+    ("P2.listing", lambda history: set_fields(history.listings[2].states[1], first_offset=0)),
+    ("P2.listing", lambda history: history.listings[2].states.pop()),
+    ("P2.listing", lambda history: history.listings[2].states.append(StreamState("c", 0, 1, 0))),
+    ("listing.order", lambda history: history.listings[2].states.reverse()),
+    ("listing.order", lambda history: history.listings[2].states.append(StreamState("b", 2, 4, 0))),
+    (
+        "P3.http_order",
+        lambda history: set_fields(history.submissions[1], client="http", seen_timestamp=101),
+    ),
     ("P3.timestamp", lambda history: set_fields(history.deliveries[1], timestamp=99)),
     ("P3.sorted", lambda history: swap_records(history, {1})),
     ("P3.sorted", lambda history: swap_records(history, {1}, timestamp=150)),
@@ -231,6 +249,12 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
         "retention.lost_rule",
         lambda history: set_fields(history.retention_samples[2], is_listed=False),
     ),
+    ("token.write", lambda history: history.revoked_token_uses[0].changed_streams.append("a")),
+    ("token.read", lambda history: set_fields(history.revoked_token_uses[0], later_record_count=1)),
+    (
+        "token.admin",
+        lambda history: set_fields(history.revoked_token_uses[0], has_created_token=True),
+    ),
     ("recorder", lambda history: history.failures.append("a node exited")),
     ("recorder", lambda history: history.final_states.clear()),
 ]
@@ -254,24 +278,12 @@ def test_allows_commits_to_wait_during_overlapping_faults() -> None:
     assert check_history(history) == []
 
 
-@pytest.mark.parametrize(
-    ("name", "address", "socket_count", "last_time", "expected_rules"),
-    [
-        (OVERLAPPING_PAUSE, "b:1", 2, 112, set()),
-        (OVERLAPPING_PAUSE, "b:1", 3, 101, {"P6.connections"}),
-        (OVERLAPPING_PAUSE, "b:1", 2, 114, {"P6.connections"}),
-        (OVERLAPPING_PAUSE, "c:1", 2, 105, {"P6.connections"}),
-        ("long-pause", "b:1", 2, 105, {"P6.connections"}),
-    ],
-)
-def test_limits_sockets_of_paused_node(
-    name: str, address: str, socket_count: int, last_time: int, expected_rules: set[str]
-) -> None:
+@pytest.mark.parametrize(("last_time", "expected_rules"), [(103, set()), (104, {"P6.connections"})])
+def test_limits_sockets_of_paused_node(last_time: int, expected_rules: set[str]) -> None:
     history = create_history()
-    history.faults.append(Fault(name, 100, 110, [address]))
-    inodes = list(range(50, 50 + socket_count))
+    history.faults.append(Fault(OVERLAPPING_PAUSE, 100, 110, ["b:1"]))
     history.connection_samples += [
-        ConnectionSample(time, "a to b", inodes) for time in range(100, last_time + 1)
+        ConnectionSample(time, "a to b", [50, 51]) for time in range(100, last_time + 1)
     ]
     assert {rule for rule, _ in check_history(history)} == expected_rules
 
