@@ -7,6 +7,7 @@ import ssl
 import pytest
 
 from assertions import assert_error
+from fake_gateway import wait_until
 from local_cluster import LocalCluster, run_tandem
 from tandemlog import Client, ErrorCode, Transaction, connect
 
@@ -111,3 +112,27 @@ async def test_a_read_leaves_room_for_another_read_of_its_token(nodes):
         await anext(wide_read)
         assert [record.text async for record in client.read(streams[0])] == ["a", "b"]
         assert len([record async for record in wide_read]) == 199
+
+
+async def test_a_read_continues_a_stream_whose_prefetch_is_refused_after_a_reconnect(nodes):
+    options = ["--allow", "append,read,sender:moved/", "--max-follows", "10"]
+    token = await nodes.run_token_command("create", "moved", *options)
+    streams = [f"moved/{index}" for index in range(7)]
+    settings = {"tls": nodes.ca_file, "credential": token, "pin_gateway": True}
+    async with (
+        connect(nodes.addresses, **settings) as client,
+        connect(client.gateway_address, **settings) as other_client,
+    ):
+        transaction = Transaction()
+        for name in streams[:2] * 200:
+            transaction.append(name, "text")
+        await client.commit(transaction)
+        read = client.read(streams[:2])
+        records = [await anext(read)]
+        await wait_until(lambda: read._opened[1][1]._consumer.queued_count > 0)
+        await other_client.follow_many(streams[2:]).wait_opened()
+        client._core.gateway._attempt.transport.abort()
+        records += [record async for record in read]
+        assert [(record.stream, record.offset) for record in records] == [
+            (name, offset) for name in streams[:2] for offset in range(200)
+        ]

@@ -81,7 +81,6 @@ class SnapshotReader(ResumableIterator[Record]):
         self._request = ResumableRequest[StatResult]()
         self._snapshot_count = 0
         self._has_yielded = False
-        self._has_yielded_from_range = False
         self._max_open_count = _MAX_PREFETCH_RECORDS
         # None while the read has no snapshot.
         self._unopened: deque[ReadRange] | None = None
@@ -106,8 +105,7 @@ class SnapshotReader(ResumableIterator[Record]):
             if type(event) is Record:
                 self._has_yielded = True
                 self._waited_seconds = 0
-                self._has_yielded_from_range = event.offset + 1 < current_range.end_offset
-                if not self._has_yielded_from_range:
+                if event.offset + 1 == current_range.end_offset:
                     follow.close()
                     self._opened.popleft()
                     self._prefetch_count -= current_range.prefetch_count
@@ -132,11 +130,14 @@ class SnapshotReader(ResumableIterator[Record]):
 
     def _reduce_open_count(self, error: TandemError, unopened: deque[ReadRange]) -> bool:
         """Opens fewer ranges ahead if `error` is the token's limit. Returns whether it does."""
-        can_reduce = self._max_open_count > 1 and not self._has_yielded_from_range
-        if error.code != ErrorCode.LIMIT_EXCEEDED or not can_reduce:
+        if error.code != ErrorCode.LIMIT_EXCEEDED or self._max_open_count == 1:
             return False
         self._max_open_count = max(1, len(self._opened) // 2)
-        unopened.extendleft(read_range for read_range, _ in reversed(self._opened))
+        for (stream, start, end_offset), follow in reversed(self._opened):
+            # A range that is refused when it reopens has yielded its earlier records.
+            offset = max(start.value, follow._subscription.next_offset)
+            position = Position(StartKind.OFFSET, offset, history=start.history)
+            unopened.appendleft(ReadRange(stream, position, end_offset))
         _close_follows(self._opened)
         self._prefetch_count = 0
         return True

@@ -44,7 +44,6 @@ final class SnapshotReader implements Runnable {
     final Position start;
     final long endOffset;
     final int prefetchCost;
-    boolean hasDelivered;
     volatile boolean isPrefetch;
 
     Range(String stream, Position start, long recordCount) {
@@ -174,16 +173,13 @@ final class SnapshotReader implements Runnable {
       if (item == null) {
         return;
       } else if (item instanceof TandemException error) {
-        if (error.getCode() != ErrorCode.LIMIT_EXCEEDED
-            || range.hasDelivered
-            || maxOpenCount == 1) {
+        if (error.getCode() != ErrorCode.LIMIT_EXCEEDED || maxOpenCount == 1) {
           throw error;
         }
         reduceOpenCount();
       } else if (item instanceof StreamRecord record) {
         consumer.accept(record);
         hasProgressed = true;
-        range.hasDelivered = true;
         averageRecordBytes +=
             (record.frameBytes + DeliveryBudget.RECORD_OVERHEAD_BYTES - averageRecordBytes) / 16;
         if (record.getOffset() + 1 == range.endOffset) {
@@ -201,8 +197,10 @@ final class SnapshotReader implements Runnable {
     while (!opened.isEmpty()) {
       Range range = opened.removeLast();
       range.close();
-      unopened.addFirst(
-          new Range(range.getStream(), range.start, range.endOffset - range.start.value));
+      // A range that is refused when it reopens has delivered its earlier records.
+      long offset = Math.max(range.start.value, range.getNextOffset());
+      Position start = Position.createInHistory(offset, range.start.history.partitionHistoryId());
+      unopened.addFirst(new Range(range.getStream(), start, range.endOffset - offset));
     }
   }
 

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -178,6 +180,42 @@ class FollowPlacementTest {
     FollowEvents.followStream(client, streams[0], Position.earliest())
         .awaitTexts(scenario, List.of("text"));
     assertThat(cluster.waitFor(read)).hasSize(100);
+  }
+
+  @Test
+  void readContinuesAStreamWhosePrefetchIsRefusedAfterAReconnect() {
+    createToken("\"max_follows\":10");
+    String[] streams = listStreams(3);
+    Transaction.Builder transaction = Transaction.builder();
+    List<String> expectedPositions = new ArrayList<>();
+    for (String stream : streams) {
+      for (int offset = 0; offset < 3000; offset++) {
+        transaction.append(stream, "text");
+        expectedPositions.add(stream + "@" + offset);
+      }
+    }
+    scenario.commit(scenario.connectClient(), transaction);
+    TandemClient client = cluster.addClient(builder -> builder.token(TOKEN)).client();
+    cluster.waitFor(client.whenConnected());
+    SimulatedNode gateway = scenario.findGateway(client);
+    for (SimulatedNode node : scenario.listOtherNodes(gateway)) {
+      openFollows(scenario.connectClient(node, TOKEN), 5);
+    }
+    // The first stream needs several round trips, and the others get their first window in one.
+    scenario.network.setExtraDelay(gateway.getHost(), SECOND / 20);
+    List<String> positions = new ArrayList<>();
+    var read =
+        client.read(
+            List.of(streams),
+            Position.earliest(),
+            Long.MAX_VALUE,
+            record -> positions.add(record.getStream() + "@" + record.getOffset()));
+    cluster.waitUntil("several windows", () -> positions.size() > 500);
+
+    gateway.kill();
+
+    cluster.waitFor(read);
+    assertThat(positions).isEqualTo(expectedPositions);
   }
 
   private void createToken(String limit) {
