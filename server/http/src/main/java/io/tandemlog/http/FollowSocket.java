@@ -297,12 +297,16 @@ final class FollowSocket extends FollowEvents {
           }
         }
       }
+      // Messages cause events, so no more are read while the caller does not read.
+      channel.config().setAutoRead(channel.isWritable() || isStopped());
     }
 
-    /** Messages cause events, so they are not read while the caller does not read. */
+    /** Only a message stops the reading, because a backlog fills the output before each poll. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-      channel.config().setAutoRead(channel.isWritable() || isStopped());
+      if (channel.isWritable()) {
+        channel.config().setAutoRead(true);
+      }
     }
 
     @Override

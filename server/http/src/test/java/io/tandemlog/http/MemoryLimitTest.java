@@ -135,6 +135,25 @@ class MemoryLimitTest {
                 > 0);
   }
 
+  /** The socket of a caller with a backlog is never writable while the node polls for input. */
+  @Test
+  void webSocketWithUnsentRecordsStillReadsAMessage() throws Exception {
+    for (int index = 0; index < 8; index++) {
+      // It takes 6 MB in JSON.
+      cluster.append("large", "\1".repeat(1_000_000));
+    }
+    Socket socket = openWebSocket();
+    socket.setReceiveBufferSize(64 << 10);
+    // sendFrame uses the length encoding of large frames.
+    String message = "{\"type\":\"follow\",\"streams\":[\"large\"]}" + " ".repeat(1 << 16);
+    sendFrame(socket, message.length(), message);
+    waitUntil(() -> getUsedAmount("large_record_bytes") > 0);
+
+    message = message.replace("follow", "unfollow");
+    sendFrame(socket, message.length(), message);
+    waitUntil(() -> getUsedAmount("follows") == 0);
+  }
+
   @Test
   void headerCountIsLimited() throws Exception {
     sockets.add(cluster.sendRaw("GET /ready HTTP/1.1\r\n" + "a:\r\n".repeat(1000) + "\r\n"));
