@@ -22,7 +22,9 @@ def run():
         assert status == 200, body
     websocket = WebSocket(cluster, 0)
     websocket.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10)
-    websocket.send_message({"type": "follow", "streams": STREAMS, "credit": 1 if IS_CONTROL else 100})
+    websocket.send_message(
+        {"type": "follow", "streams": STREAMS, "credit": 1 if IS_CONTROL else 100}
+    )
     record_count, request_index, delays = 0, None, []
     while record_count < 40:
         events = websocket.receive_events(30)
@@ -35,7 +37,9 @@ def run():
                 record_count += 1
                 time.sleep(1)
                 if IS_CONTROL:
-                    websocket.send_message({"type": "credit", "streams": [event["stream"]], "credit": 1})
+                    websocket.send_message(
+                        {"type": "credit", "streams": [event["stream"]], "credit": 1}
+                    )
                 if request_index is None:
                     request_index = record_count
                     websocket.send_message({"type": "follow", "streams": [f"new-{record_count}"]})
