@@ -7,6 +7,9 @@ the other cluster, and acknowledged 20 records there.
 
 **Fix.** A registration names the one cluster that may admit the node: that at most of its join addresses, and then at the lowest. The first version took only the lowest,
 and the fix's tester (a model) put the other cluster there (`join_prefers_other_cluster.py`, `BootstrapTest.nodeJoinsTheClusterAtMostOfItsJoinAddresses`).
+The next tester (a model) replaced the disk of a node that is in the join list. Each cluster then has one of the two other addresses, and the node acknowledged 20 records in the wrong one
+(`--replace-disk`). One silent address gives the same tie. It now goes to the cluster that has members at the silent addresses and at the node's own
+(`BootstrapTest.silentJoinAddressCountsForTheClusterWithAMemberThere`).
 
 **Cost.** A node needs one more round to join, about 200 ms, and waits once for the timeout of a silent join address. If the other cluster has most of the answers, the node still joins it.
 

@@ -2,12 +2,18 @@
 
 Node 1 of 4 is removed, and stays in the join list, as its lowest address. Its machine then runs an
 unrelated cluster. The other two join addresses answer throughout. --control removes node 3 instead.
+
+--replace-disk gives node 3 an empty disk instead of adding a node. Each cluster then has one of
+its two other join addresses. --control then starts no unrelated cluster.
 """
+
+import sys
 
 from rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario, wait_until
 
-REMOVED_NODE = 2 if IS_CONTROL else 0
-MEMBER, NEW_NODE, OTHER_NODE = 1, 4, 9
+REPLACES_DISK = "--replace-disk" in sys.argv
+REMOVED_NODE = 2 if IS_CONTROL and not REPLACES_DISK else 0
+MEMBER, NEW_NODE, OTHER_NODE = 1, 2 if REPLACES_DISK else 4, 9
 STREAMS = ["inbox", "outbox"]
 
 
@@ -18,12 +24,16 @@ def check_join():
     assert result.returncode == 0, "node remove failed"
     servers.stop_nodes([REMOVED_NODE])
     servers.ports[OTHER_NODE] = BASE_PORT + REMOVED_NODE
-    servers.form_cluster([OTHER_NODE], "--partitions", "4")
+    if not (IS_CONTROL and REPLACES_DISK):
+        servers.form_cluster([OTHER_NODE], "--partitions", "4")
     assert servers.wait_healthy(MEMBER), "the cluster is not healthy after the removal"
 
+    if REPLACES_DISK:
+        servers.stop_nodes([NEW_NODE])
+        servers.delete_data([NEW_NODE])
     servers.start_nodes([NEW_NODE])
     assert wait_until(lambda: servers.get_status(NEW_NODE), 60), "the new node did not start"
-    wait_until(lambda: "is serving" in servers.read_log(NEW_NODE), 20)
+    wait_until(lambda: servers.call_http(NEW_NODE, "GET", "/ready")[0] == 200, 20)
     acknowledged = servers.commit_exchanges(NEW_NODE, "exchange", 10, STREAMS, seconds=10)
     for node in (MEMBER, NEW_NODE, OTHER_NODE):
         log_step(servers.get_address(node), "is in", servers.get_status(node).get("cluster_id"))

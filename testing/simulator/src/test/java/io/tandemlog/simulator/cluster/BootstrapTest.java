@@ -282,6 +282,21 @@ class BootstrapTest {
     assertThat(node.readNodeId()).isEqualTo(4);
   }
 
+  @Test
+  void silentJoinAddressCountsForTheClusterWithAMemberThere() {
+    fixture = ControlFixture.startCluster(1, 3, 6);
+    SimulatedNode foreignNode = startNode("foreign", "foreign:7400", List.of());
+    fixture.runFor(SECOND);
+    fixture.runCommand(foreignNode, "init", "{\"partitions\":6}");
+    fixture.cluster.getNode(1).kill();
+
+    SimulatedNode node =
+        startNode("new", "new:7400", List.of("foreign:7400", "host0:7400", "host1:7400"));
+    fixture.runFor(10 * SECOND);
+
+    assertThat(node.readNodeId()).isEqualTo(4);
+  }
+
   private String getSummaryLater() {
     fixture.runFor(3 * SECOND);
     return fixture.runCommand(nodes.get(0), "status", "").path("summary").asString();

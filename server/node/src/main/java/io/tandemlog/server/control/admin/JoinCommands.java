@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.admin;
 
+import java.util.List;
 import io.tandemlog.server.control.bootstrap.IncarnationService;
 import io.tandemlog.server.control.bootstrap.JoinProtocol;
 import io.tandemlog.server.control.bootstrap.MemberSearch;
@@ -32,7 +33,7 @@ public record JoinCommands(
     switch (command) {
       case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
       case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
-      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
+      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().put(JoinProtocol.MEMBER_ADDRESSES, listMemberAddresses(arguments)).toString());
       case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
       case JoinProtocol.SEARCH -> reply.succeed(search.answerSearch(arguments).toString());
       case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());
@@ -46,6 +47,14 @@ public record JoinCommands(
         .put(JoinProtocol.CLUSTER_ID, metadata.getMetadata().clusterId())
         .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId())
         .put(JoinProtocol.METADATA_VERSION, metadata.getMetadata().version());
+  }
+
+  private List<String> listMemberAddresses(JsonObject arguments) {
+    return arguments.get(JoinProtocol.MEMBER_ADDRESSES) == null
+        ? List.of()
+        : arguments.getStrings(JoinProtocol.MEMBER_ADDRESSES).stream()
+            .filter(address -> metadata.getMetadata().findNodeAt(address) != null)
+            .toList();
   }
 
   private JsonObject describeCluster() {

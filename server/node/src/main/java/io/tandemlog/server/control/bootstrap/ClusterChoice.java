@@ -1,5 +1,9 @@
 package io.tandemlog.server.control.bootstrap;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.ArrayList;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeServices;
 import java.util.Collections;
@@ -18,6 +22,9 @@ final class ClusterChoice {
   /** The cluster id of each address that has answered as a member. */
   private final Map<String, Long> clusterIds = new TreeMap<>();
 
+  /** By cluster id, which of this node's own and join addresses its metadata gives to members. */
+  private final Map<Long, Set<String>> memberAddresses = new HashMap<>();
+
   private boolean hasCalledJoinAddresses;
   private int pendingCallCount;
 
@@ -35,13 +42,15 @@ final class ClusterChoice {
     if (!hasCalledJoinAddresses) {
       hasCalledJoinAddresses = true;
       joinAddresses.stream()
-          .filter(other -> !other.equals(address))
           .limit(MAX_CALL_COUNT)
           .forEach(this::identifyNode);
     }
   }
 
-  /** Returns the cluster at most join addresses, and then at the lowest, or 0 if none is known. */
+  /**
+   * Returns the cluster that answers at most join addresses, then the one with most members at the
+   * remaining ones and at this node's own, and then that at the lowest. Returns 0 if none is known.
+   */
   long chooseClusterId() {
     if (pendingCallCount > 0) {
       return 0;
@@ -50,20 +59,34 @@ final class ClusterChoice {
         clusterIds.keySet().stream().filter(joinAddresses::contains).map(clusterIds::get).toList();
     return (listedIds.isEmpty() ? clusterIds.values() : listedIds)
         .stream()
-            .max(Comparator.comparingInt(id -> Collections.frequency(listedIds, id)))
+            .max(Comparator.comparingInt((Long id) -> Collections.frequency(listedIds, id)).thenComparingLong(this::countSilentMembers))
             .orElse(0L);
   }
 
+  private long countSilentMembers(long clusterId) {
+    return memberAddresses.getOrDefault(clusterId, Set.of()).stream()
+        .filter(address -> !clusterIds.containsKey(address))
+        .count();
+  }
+
   private void identifyNode(String address) {
+    List<String> addresses = new ArrayList<>(joinAddresses);
+    addresses.add(services.self().address());
     pendingCallCount++;
     AdminCall.startCall(
         services,
         address,
         JoinProtocol.IDENTIFY,
-        new JsonObject(),
+        new JsonObject().put(JoinProtocol.MEMBER_ADDRESSES, addresses),
         answer -> {
-          pendingCallCount--;
           recordAnswer(address, answer);
+          if (clusterIds.containsKey(address)) {
+            memberAddresses
+                .computeIfAbsent(clusterIds.get(address), _ -> new HashSet<>())
+                .addAll(answer.getStrings(JoinProtocol.MEMBER_ADDRESSES));
+          }
+          // A malformed answer throws above, and then counts as an error.
+          pendingCallCount--;
         },
         _ -> pendingCallCount--);
   }
