@@ -124,19 +124,23 @@ public record Timelines(
     long number = getNumber(id) + (newEpoch > epoch ? MAX_ANCESTOR_COUNT : 1L);
     do {
       newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
-    } while (usedValues.get(getHistoryValue(newEpoch, newId)) || mayPassForFirst(newEpoch, newId));
+    } while (usedValues.get(getHistoryValue(newEpoch, newId)) || mayPassForFirst(newId));
     return newId;
   }
 
-  /** Every client knows the first timeline only by a byte, which may be from an earlier epoch. */
-  private static boolean mayPassForFirst(int epoch, long id) {
-    for (int oldEpoch = Math.max(0, epoch - DISTINCT_EPOCH_COUNT); oldEpoch <= epoch; oldEpoch++) {
+  /**
+   * Every client knows the first timeline only by a byte, which may be from an earlier epoch. Only
+   * the distance between the two epochs matters, and it grows when {@code id} becomes the ancestor
+   * of a recovery.
+   */
+  private static boolean mayPassForFirst(long id) {
+    for (int distance = 0; distance <= DISTINCT_EPOCH_COUNT; distance++) {
       for (byte streamEpoch = 0; streamEpoch < DISTINCT_STREAM_EPOCH_COUNT; streamEpoch++) {
         // A recovery can raise or lower a stream's epoch.
-        if (HistoryEpochs.getHistoryId(epoch, streamEpoch, id)
-                == HistoryEpochs.getHistoryId(oldEpoch, (byte) 0, 0)
-            || HistoryEpochs.getHistoryId(epoch, (byte) 0, id)
-                == HistoryEpochs.getHistoryId(oldEpoch, streamEpoch, 0)) {
+        if (HistoryEpochs.getHistoryId(distance, streamEpoch, id)
+                == HistoryEpochs.getHistoryId(0, (byte) 0, 0)
+            || HistoryEpochs.getHistoryId(distance, (byte) 0, id)
+                == HistoryEpochs.getHistoryId(0, streamEpoch, 0)) {
           return true;
         }
       }

@@ -22,4 +22,17 @@ class FirstTimelineTest {
       }
     }
   }
+
+  @Test
+  void claimOfTheFirstTimelineMatchesNoAncestorAfterARecovery() {
+    Random random = new Random(1);
+    HistoryClaim claim = new HistoryClaim(HistoryEpochs.getHistoryId(0, (byte) 0, 0), 0, 3);
+    for (int round = 0; round < 4000; round++) {
+      Timelines restored = Timelines.FIRST.createSuccessor(1, 0, 10, 100, random);
+      Timelines recovered = restored.createSuccessor(2, 1 + round % 16, 20, 200, random);
+      for (byte streamEpoch = 0; streamEpoch < 3; streamEpoch++) {
+        assertThat(recovered.findAncestor(claim, streamEpoch)).isNull();
+      }
+    }
+  }
 }
