@@ -1,6 +1,5 @@
 package io.tandemlog.server.control.admin;
 
-import java.util.List;
 import io.tandemlog.server.control.bootstrap.IncarnationService;
 import io.tandemlog.server.control.bootstrap.JoinProtocol;
 import io.tandemlog.server.control.bootstrap.MemberSearch;
@@ -13,6 +12,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.kernel.AdminService;
+import java.util.List;
 
 /** A member's side of {@link JoinProtocol}, and of {@code init}. */
 public record JoinCommands(
@@ -33,7 +33,11 @@ public record JoinCommands(
     switch (command) {
       case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
       case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
-      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().put(JoinProtocol.MEMBER_ADDRESSES, listMemberAddresses(arguments)).toString());
+      case JoinProtocol.IDENTIFY ->
+          reply.succeed(
+              describeSelf()
+                  .put(JoinProtocol.MEMBER_ADDRESSES, listMemberAddresses(arguments))
+                  .toString());
       case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
       case JoinProtocol.SEARCH -> reply.succeed(search.answerSearch(arguments).toString());
       case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());

@@ -10,6 +10,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.metadata.NodeIds;
+import io.tandemlog.server.session.PeerHandshake;
 import io.tandemlog.server.session.PeerRules;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -44,7 +45,8 @@ record Announcement(
     Map<Integer, KnownDisk> disks,
     Map<Integer, String> addresses) {
 
-  private static final String BODY = "announcement";
+  /** No handshake precedes the call, so this name keeps other releases from parsing the body. */
+  private static final String BODY = "announcement_" + PeerHandshake.MESSAGE_VERSION;
 
   /** A disk's history, which is complete for the starts up to {@code startCount}. */
   record KnownDisk(long startCount, AddressHistory history) {

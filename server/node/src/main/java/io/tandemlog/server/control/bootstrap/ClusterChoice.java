@@ -1,15 +1,15 @@
 package io.tandemlog.server.control.bootstrap;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.ArrayList;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeServices;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Selects the cluster that may admit an empty node. An old join address can lead to another. */
@@ -41,9 +41,7 @@ final class ClusterChoice {
     clusterIds.put(address, answer.getLong(JoinProtocol.CLUSTER_ID));
     if (!hasCalledJoinAddresses) {
       hasCalledJoinAddresses = true;
-      joinAddresses.stream()
-          .limit(MAX_CALL_COUNT)
-          .forEach(this::identifyNode);
+      joinAddresses.stream().limit(MAX_CALL_COUNT).forEach(this::identifyNode);
     }
   }
 
@@ -59,7 +57,9 @@ final class ClusterChoice {
         clusterIds.keySet().stream().filter(joinAddresses::contains).map(clusterIds::get).toList();
     return (listedIds.isEmpty() ? clusterIds.values() : listedIds)
         .stream()
-            .max(Comparator.comparingInt((Long id) -> Collections.frequency(listedIds, id)).thenComparingLong(this::countSilentMembers))
+            .max(
+                Comparator.comparingInt((Long id) -> Collections.frequency(listedIds, id))
+                    .thenComparingLong(this::countSilentMembers))
             .orElse(0L);
   }
 

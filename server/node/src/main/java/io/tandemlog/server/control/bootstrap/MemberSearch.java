@@ -323,6 +323,14 @@ public final class MemberSearch {
   private void finishRound(Answers answers) {
     if (isSearching() && !incarnation.isSaving()) {
       Problem found = chooseIncarnation(answers);
+      String incompatibleAddress = calls.findIncompatibleAddress();
+      if (found == null && incompatibleAddress != null) {
+        found =
+            Problem.ofUnavailable(
+                "the node at %s runs a release that cannot form a session with this one"
+                    .formatted(incompatibleAddress),
+                "upgrade and start all nodes of this cluster");
+      }
       if (found != null && !found.equals(obstacle)) {
         LOGGER.warn("Not joining, because {}; {}", found.cause(), found.nextStep());
       }

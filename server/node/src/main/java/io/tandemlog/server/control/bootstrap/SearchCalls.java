@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.bootstrap;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.kernel.ClusterView;
@@ -7,6 +8,8 @@ import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.SessionLayer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,9 @@ final class SearchCalls implements LinkListener {
   private final NodeServices services;
   private final SessionLayer sessions;
   private final Map<Integer, MemberCall> callsByNode = new HashMap<>();
+
+  /** The addresses whose node did not understand the last request. */
+  private final SortedSet<String> incompatibleAddresses = new TreeSet<>();
 
   SearchCalls(ControlContext context, NodeServices services, SessionLayer sessions) {
     this.context = context;
@@ -38,6 +44,7 @@ final class SearchCalls implements LinkListener {
       int nodeId,
       Announcement request,
       Consumer<@Nullable Announcement> onFinished) {
+    incompatibleAddresses.remove(address);
     if (nodeId == ClusterView.NO_NODE) {
       openConnection(address, request, onFinished);
       return;
@@ -52,6 +59,11 @@ final class SearchCalls implements LinkListener {
     } else {
       sessions.suspendDials(nodeId, () -> call.useOwnConnection(address));
     }
+  }
+
+  /** Returns an address at which the last call found a node of another release, or null. */
+  @Nullable String findIncompatibleAddress() {
+    return incompatibleAddresses.isEmpty() ? null : incompatibleAddresses.first();
   }
 
   void onAnswer(int sourceId, SearchMessage answer) {
@@ -85,7 +97,12 @@ final class SearchCalls implements LinkListener {
         JoinProtocol.SEARCH,
         request.encode(),
         answer -> onFinished.accept(Announcement.decode(answer)),
-        _ -> onFinished.accept(null));
+        error -> {
+          if (error.code() == ErrorCode.INVALID_REQUEST) {
+            incompatibleAddresses.add(address);
+          }
+          onFinished.accept(null);
+        });
   }
 
   private final class MemberCall {
