@@ -1,4 +1,4 @@
-# Volumes that are mounted again leave partitions without a leader (open)
+# Volumes that are mounted again leave partitions without a leader
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -11,4 +11,8 @@ been rebuilt on the first empty directory had no leader. No record was lost.
 The second displaced voter is demoted at once, which leaves the first mount point as one of two voters. Keeping that voter does not help either, because its returning
 disk has no proof, and a unanimous election needs the vanished one. We removed the change.
 
-**Test.** `testing/faults/operator/remount_two_volumes.py` shows the bug.
+**Fix.** The wait is right, because two disks of three are gone. The fault was that `status` and the manual told the operator to cause it, and `status` then said to start two nodes
+whose addresses were in use. It now names only voters of groups without a leader, and only as many as can be mounted without stopping another group. A member at whose address
+another member answers counts as hidden, not as down. A first version used the rules of `safe-to-stop`, and advised waiting for ever, because no node of a minority counts there. The fix has no cost.
+
+**Tests.** `UnmountedVolumeTest.adviceEndsTheWaitAfterSuccessiveUnmountedStarts`. `testing/faults/operator/remount_two_volumes.py` followed the old manual, and now follows `status`. Its mode `--both` keeps the old steps before that.

@@ -1,13 +1,16 @@
 """Volumes that are mounted again while their ids are `replaced` must take back their replicas.
 
 Two of three nodes start without their volumes, a few seconds apart, while one partition is too
-large to be rebuilt in that time. The operator then follows docs/operations.md: stop them, mount the
-volumes and start them. --control starts both without their volumes at the same time.
+large to be rebuilt in that time. The operator then mounts the disks that `status` names.
+--both first mounts both volumes, against that advice.
+--control starts both without their volumes at the same time.
 """
 
+import re
+import sys
 import time
 
-from rig import IS_CONTROL, Servers, log_step, run_scenario
+from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
 
 NODES = [0, 1, 2]
 UNMOUNTED_NODES = [1, 2]
@@ -17,6 +20,25 @@ STREAMS = [f"agent-{index}" for index in range(40)]
 def list_replaced_ids(servers):
     members = servers.get_status(0).get("nodes", [])
     return [member["id"] for member in members if member["state"] == "replaced"]
+
+
+def swap_disks(servers, nodes):
+    """Restarts each node on the directory that is hidden: its volume or its mount point."""
+    servers.stop_nodes(nodes)
+    for node in nodes:
+        visible = servers.get_data_directory(node).rename(servers.root / "visible")
+        (servers.root / f"volume-{node}").rename(servers.get_data_directory(node))
+        visible.rename(servers.root / f"volume-{node}")
+    servers.start_nodes(nodes)
+
+
+def find_advised_nodes(servers):
+    status = servers.get_status(0)
+    log_step(status["summary"])
+    advice = re.search(r"the data of nodes? (.*) still exists", status["summary"])
+    ids = advice[1].split(", ") if advice else []
+    addresses = [member["address"] for member in status["nodes"] if str(member["id"]) in ids]
+    return [node for node in NODES if servers.get_address(node) in addresses]
 
 
 def check_remount():
@@ -37,14 +59,19 @@ def check_remount():
     log_step("replaced ids:", list_replaced_ids(servers), servers.get_status(0)["summary"])
     assert IS_CONTROL or len(list_replaced_ids(servers)) == 2, "expected two replaced ids"
 
-    servers.stop_nodes(UNMOUNTED_NODES)
-    for node in UNMOUNTED_NODES:
-        servers.get_data_directory(node).rename(servers.root / f"mount-point-{node}")
-        (servers.root / f"volume-{node}").rename(servers.get_data_directory(node))
-    servers.start_nodes(UNMOUNTED_NODES)
-    if not servers.wait_healthy(0, 30):
+    if "--both" in sys.argv:
+        swap_disks(servers, UNMOUNTED_NODES)
+        servers.wait_healthy(0, 20)
+    for _ in UNMOUNTED_NODES:
+        swap_disks(servers, UNMOUNTED_NODES if IS_CONTROL else find_advised_nodes(servers))
+        if is_available := wait_until(
+            lambda: servers.get_status(0).get("state") in ("healthy", "degraded"), 30
+        ):
+            break
+    # The large partition's rebuild takes 80 s.
+    if not is_available or not servers.wait_healthy(0, 240):
         servers.show_command([0], "status", "--partitions")
-        return True, f"30 s after the remount: {servers.get_status(0).get('summary')}"
+        return True, f"after the remount: {servers.get_status(0).get('summary')}"
     lost_count = len(acknowledged.items() - servers.read_records(0, STREAMS).items())
     return lost_count, f"healthy, and {lost_count} of {len(acknowledged)} records lost"
 

@@ -5,11 +5,18 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Nodes start on empty mount points, and later on their volumes. No volume may be quarantined. */
 class UnmountedVolumeTest {
@@ -49,6 +56,65 @@ class UnmountedVolumeTest {
 
     fixture.waitUntilHealthy();
     assertThat(getNodeState(fixture, 5)).isEqualTo("draining");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void adviceEndsTheWaitAfterSuccessiveUnmountedStarts(boolean mountsBothFirst) {
+    for (int delayMillis = 100; delayMillis <= 1000; delayMillis += 100) {
+      ControlFixture fixture = startCluster(delayMillis, 3, 24);
+      fixture.commitRecords();
+      List<SimulatedNode> nodes = fixture.cluster.getNodes().subList(1, 3);
+      // A volume that the cluster has replaced completely is set aside when it returns.
+      nodes.forEach(SimulatedNode::allowQuarantine);
+      Map<SimulatedNode, MemoryStorage> hiddenDisks = new HashMap<>();
+      for (SimulatedNode node : nodes) {
+        swapDisk(node, hiddenDisks);
+        fixture.runFor(delayMillis * MILLISECOND);
+      }
+      fixture.runFor(10 * SECOND);
+      if (mountsBothFirst && fixture.getNodeFields("id").containsAll(List.of(2, 3))) {
+        nodes.forEach(node -> swapDisk(node, hiddenDisks));
+      }
+
+      for (int step = 0; step < 4; step++) {
+        fixture.runFor(10 * SECOND);
+        findAdvisedNodes(fixture).forEach(node -> swapDisk(node, hiddenDisks));
+      }
+
+      fixture.waitUntilHealthy();
+      fixture.assertAllRecordsRemain();
+    }
+  }
+
+  private static List<SimulatedNode> findAdvisedNodes(ControlFixture fixture) {
+    JsonNode status = fixture.getStatus();
+    Matcher advice =
+        Pattern.compile("(?:data of|reconnect) nodes? (\\d+(, \\d+)*)")
+            .matcher(status.path("summary").asString());
+    List<String> advisedIds = advice.find() ? List.of(advice.group(1).split(", ")) : List.of();
+    List<String> addresses =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(member -> advisedIds.contains(member.path("id").asString()))
+            .map(member -> member.path("address").asString())
+            .toList();
+    return fixture.cluster.getNodes().stream()
+        .filter(node -> addresses.contains(node.getAddress()))
+        .toList();
+  }
+
+  /** Restarts a node on its mount point if it ran on its volume, and the reverse. */
+  private static void swapDisk(SimulatedNode node, Map<SimulatedNode, MemoryStorage> hiddenDisks) {
+    node.kill();
+    MemoryStorage hidden = hiddenDisks.put(node, node.getDisk().getStorage().copy());
+    if (hidden == null) {
+      node.wipe();
+    } else {
+      node.getDisk().getStorage().restore(hidden);
+    }
+    node.start();
   }
 
   private static String getNodeState(ControlFixture fixture, int index) {

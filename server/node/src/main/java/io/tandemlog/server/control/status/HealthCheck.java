@@ -5,7 +5,6 @@ import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MemberCount;
-import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.TimelineStatus;
@@ -32,7 +31,7 @@ final class HealthCheck {
   HealthCheck(ClusterStatus status) {
     this.status = status;
     metadata = status.getMetadata();
-    restartStep = describeRestartStep();
+    restartStep = new RestartAdvice(status).describeStep();
     for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
       int leaderId = status.getLeader(partitionId);
       ReplicaReport leader = status.getReplica(partitionId, leaderId);
@@ -219,24 +218,6 @@ final class HealthCheck {
     return missingCount > 0
         ? "start %d more node%s, in any zone".formatted(missingCount, missingCount == 1 ? "" : "s")
         : "wait for the rebuild, and start any node that is down";
-  }
-
-  private String describeRestartStep() {
-    List<Integer> downIds = new ArrayList<>();
-    List<Integer> displacedIds = new ArrayList<>();
-    for (int nodeId : metadata.nodes().keySet()) {
-      if (!hasAnswered(nodeId) && !metadata.isRetired(nodeId)) {
-        (metadata.hasState(nodeId, NodeState.DISPLACED) ? displacedIds : downIds).add(nodeId);
-      }
-    }
-    if (!downIds.isEmpty()) {
-      return "start or reconnect " + ProblemList.formatIds("node", downIds);
-    }
-    return displacedIds.isEmpty()
-        ? "start a node with an empty disk for each lost one"
-        : "if the data of "
-            + ProblemList.formatIds("node", displacedIds)
-            + " still exists, mount it and restart the server at that address";
   }
 
   private boolean hasAnswered(int nodeId) {

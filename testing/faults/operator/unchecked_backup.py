@@ -1,0 +1,67 @@
+"""unchecked_backup.py partial|old-format [--control].
+
+A copy of five nodes from different times must not serve a record of an incomplete transaction.
+  partial     Only the three latest copies start at first.
+  old-format  The checkout of 8fe76806 in OLD_RELEASE has written the data.
+--control copies all directories while the whole cluster is stopped.
+"""
+
+import os
+import signal
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import rig
+from rig import IS_CONTROL, TANDEM, Servers, run_scenario, wait_until
+
+NODES = [0, 1, 2, 3, 4]
+COPY_NODES = [10, 11, 12, 13, 14]
+STREAMS = [f"agent-{index}" for index in range(100)]
+
+
+def create_backup(servers):
+    if "old-format" in sys.argv:
+        rig.TANDEM = os.environ["OLD_RELEASE"] + "/bin/tandem"
+    servers.form_cluster(NODES)
+    for source, target in zip(NODES, COPY_NODES, strict=True):
+        assert len(servers.commit_exchanges(source, f"round{source}", 200, STREAMS)) == 400
+        if not IS_CONTROL:
+            servers.signal_nodes([source], signal.SIGSTOP)
+            assert servers.copy_data(source, target) == 0
+            servers.signal_nodes([source], signal.SIGCONT)
+            assert servers.wait_healthy(source)
+    servers.stop_nodes(NODES)
+    if IS_CONTROL:
+        for source, target in zip(NODES, COPY_NODES, strict=True):
+            assert servers.copy_data(source, target) == 0
+    rig.TANDEM = TANDEM
+
+
+def read_available_streams(servers):
+    with ThreadPoolExecutor(len(STREAMS)) as pool:
+        reads = pool.map(lambda stream: servers.read_records(COPY_NODES[-1], [stream]), STREAMS)
+        return [data for records in reads if records for data in records.values()]
+
+
+def check_copy():
+    servers = Servers()
+    create_backup(servers)
+    late_count = 2 if "partial" in sys.argv else 0
+    servers.start_nodes(COPY_NODES[late_count:], join=COPY_NODES[:3])
+    assert wait_until(lambda: servers.get_status(COPY_NODES[-1]), 60)
+    time.sleep(25)
+    served = read_available_streams(servers)
+
+    servers.start_nodes(COPY_NODES[:late_count], join=COPY_NODES[:3])
+    if not servers.wait_healthy(COPY_NODES[-1], 40):
+        servers.show_command(COPY_NODES, "partition", "recover", "--accept-data-loss")
+    records = wait_until(lambda: servers.read_records(COPY_NODES[-1], STREAMS), 40)
+    assert records, "the copy serves no read"
+    record_counts = Counter(data.split("/")[0] for data in records.values())
+    half_count = sum(record_counts[data.split("/")[0]] != 2 for data in served)
+    return half_count, f"{half_count} of {len(served)} served records lack their counterpart"
+
+
+run_scenario(check_copy)
