@@ -19,10 +19,7 @@ A replica that has lost its tables gives up its pin while space is short and ano
 A replica that waits for damaged entries, or has lost its tables and has nothing more to replay, keeps only the log up to the node's start. The search for missing entries
 begins in the range that has the replica's unapplied entries, because an earlier gap could hide a record that has replaced an entry. It pins the older log until the entries that it has found are checkpointed.
 
-## Not solved
-
-A replica that has lost its tables, has no leader, and cannot finish its replay because the log is damaged too, still pins every later segment. A restart replays it again, and nothing
-stored says which gaps were made while it was pinned. A wrong guess could commit entries that a recovery has given up, so the pin stays until an operator acts.
+A replica with both kinds of damage was [fixed later](bug-doubly-damaged-replica-pins-log.md).
 
 ## Tests
 

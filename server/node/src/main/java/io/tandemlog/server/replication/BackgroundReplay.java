@@ -141,12 +141,12 @@ final class BackgroundReplay {
     }
   }
 
-  /** Returns the position from which no gap in the log can hide a record of the group. */
+  /** Returns the position from which no gap in the log can hide a record that the search needs. */
   private long findRangeStart(GroupState state) {
-    long position =
-        state.hasLostTables
-            ? Long.MAX_VALUE
-            : Math.min(state.checkpointPosition, state.endPosition - 1);
+    if (state.hasLostTables) {
+      return LostReplicas.ScanStart.findCurrent(host.log, state).position();
+    }
+    long position = Math.min(state.checkpointPosition, state.endPosition - 1);
     return host.log.listStoredRanges().stream()
         .filter(range -> position < range.end())
         .map(LogRange::start)

@@ -1,5 +1,6 @@
 package io.tandemlog.server.replication;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
@@ -55,6 +56,9 @@ final class GroupState {
 
   /** Whether damage has cost the replica its tables, and no leader has restored it yet. */
   boolean hasLostTables;
+
+  /** Null unless the replica had lost its tables when the node started. */
+  LostReplicas.@Nullable ScanStart scanStart;
 
   /**
    * Where the log data of the installed snapshot starts, as long as its tables are in {@link

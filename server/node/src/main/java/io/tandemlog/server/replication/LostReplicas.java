@@ -1,5 +1,7 @@
 package io.tandemlog.server.replication;
 
+import io.tandemlog.server.kernel.HistoryEpochs;
+import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Raft;
@@ -23,7 +25,7 @@ final class LostReplicas {
   // The values of a group's loss mark in the store.
   static final byte NO_MARK = 0;
   static final byte NEEDS_REPLAY = 1;
-  private static final byte NEEDS_PROOF = 2;
+  static final byte NEEDS_PROOF = 2;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LostReplicas.class);
   private static final long PROOF_POLL_NANOS = 1_000_000_000;
@@ -39,6 +41,21 @@ final class LostReplicas {
 
   private final long maxEntryCount;
   private long remainingEntryCount;
+
+  /**
+   * Where the search for a lost replica's entries starts. The log had no gap from {@code position}
+   * on while the replica's term was in {@code historyEpoch}. Until that epoch ends, no later gap can
+   * hide a record that has replaced a committed entry.
+   */
+  record ScanStart(long position, int historyEpoch) {
+    /** Returns the replica's stored value if that still holds, or else the end of the last gap. */
+    static ScanStart findCurrent(SharedLog log, GroupState state) {
+      int epoch = HistoryEpochs.getEpoch(state.hardState.term());
+      return state.scanStart != null && state.scanStart.historyEpoch == epoch
+          ? state.scanStart
+          : new ScanStart(log.hasReleasedRecords() ? log.getStartPosition() : 0, epoch);
+    }
+  }
 
   LostReplicas(ReplicationSettings settings) {
     maxEntryCount = Math.ceilDiv(settings.operationsBytes(), ENTRY_HEAP_BYTES);
@@ -96,7 +113,7 @@ final class LostReplicas {
   }
 
   /** Stores the replayed replicas durably, so that later starts recover them as usual. Blocks. */
-  void storeReplicas(KeyValueStore store) {
+  void storeReplicas(KeyValueStore store, SharedLog log, IntFunction<GroupState> states) {
     for (LostReplicaReplay replay : replays.values()) {
       GroupState state = replay.state;
       GroupCheckpoint checkpoint = replay.finishReplay();
@@ -113,7 +130,14 @@ final class LostReplicas {
             state.hardState.voteFloor().index());
       }
     }
-    if (!replays.isEmpty()) {
+    for (int groupId : markedGroupIds) {
+      GroupState state = states.apply(groupId);
+      state.scanStart = ReplicationTables.readScanStart(store, groupId);
+      ScanStart start = ScanStart.findCurrent(log, state);
+      state.scanStart = start;
+      store.write(batch -> ReplicationTables.putScanStart(batch, groupId, start));
+    }
+    if (!markedGroupIds.isEmpty()) {
       store.flush();
     }
   }
@@ -128,7 +152,6 @@ final class LostReplicas {
     if (replays.containsKey(group.state.groupId) && !group.state.isRemoved) {
       host.counters.increment("replication.tables_lost");
     }
-    group.state.hasLostTables = true;
     pollRestoration(host, group, pinLog(host, group));
   }
 
@@ -188,11 +211,12 @@ final class LostReplicas {
     }
   }
 
-  /** A replica whose replay may go on needs a log without gaps. Another needs no later segment. */
+  /** A running replay needs the whole log. Otherwise the replica needs no later segment. */
   private static Runnable pinLog(HostServices host, ReplicaGroup group) {
     GroupMember member = group.getMember();
     boolean mayReplay =
         member != null
+            && member.isReplayingLog
             && !member.raft.getVoterState().isLogComplete()
             && hasFirstEntry(host.log, group.state);
     Runnable unpinRecoveredLog = host.recoveredLogPins.pinPosition(0);
@@ -205,7 +229,7 @@ final class LostReplicas {
 
   /** Returns false if the log has released the beginning of a lost replica's history. */
   private static boolean hasFirstEntry(SharedLog log, GroupState state) {
-    return state.raftLog.getLastIndex() > 0 || !log.hasReleasedRecords();
+    return state.raftLog.getLastIndex() > 0 || ScanStart.findCurrent(log, state).position() == 0;
   }
 
   private static boolean hasRemoteLeader(HostServices host, ReplicaGroup group) {

@@ -92,7 +92,7 @@ public final class ReplicationNode {
     long replayPosition = ReplicationTables.readReplayPosition(store);
     replayLog(replayPosition, knownSyncedPosition);
     replayedRange = new LogRange(replayPosition, log.getEndPosition());
-    lostReplicas.storeReplicas(store);
+    lostReplicas.storeReplicas(store, log, id -> requireNonNull(getSlot(id).recovered.get(id)));
     long recoveryPosition = replayPosition;
     for (LoopSlot slot : slots) {
       for (GroupState state : slot.recovered.values()) {
@@ -171,9 +171,10 @@ public final class ReplicationNode {
     lostGroupIds.forEach(services.continuity::withdrawProof);
     ReplicationHost host =
         new ReplicationHost(services, rounds, slot.budget, slot.recovered.values());
+    lostGroupIds.forEach(id -> requireNonNull(slot.recovered.get(id)).hasLostTables = true);
+    lostReplicas.continueReplay(services);
     lostGroupIds.forEach(
         id -> lostReplicas.awaitRestoration(services, requireNonNull(services.groups.get(id))));
-    lostReplicas.continueReplay(services);
     slot.recovered.clear();
     slot.services = services;
     if (context.loop().getIndex() == 0) {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.replication;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -84,6 +85,22 @@ final class ReplicationTables {
 
   static void putLossMark(KeyValueStore.Batch batch, int groupId, byte mark) {
     batch.put(StoreKeys.getTableStart(groupId, LOSS_TABLE), new byte[] {mark});
+  }
+
+  /** Returns what {@link #putScanStart} has added to the group's loss mark, or null. */
+  static LostReplicas.@Nullable ScanStart readScanStart(KeyValueReader store, int groupId) {
+    byte[] value = store.get(StoreKeys.getTableStart(groupId, LOSS_TABLE));
+    if (value == null || value.length == 1) {
+      return null;
+    }
+    ByteBuf input = Unpooled.wrappedBuffer(value).skipBytes(1);
+    return new LostReplicas.ScanStart(input.readLong(), input.readInt());
+  }
+
+  static void putScanStart(KeyValueStore.Batch batch, int groupId, LostReplicas.ScanStart start) {
+    ByteBuf value = Unpooled.buffer().writeByte(LostReplicas.NEEDS_PROOF);
+    value.writeLong(start.position()).writeInt(start.historyEpoch());
+    batch.put(StoreKeys.getTableStart(groupId, LOSS_TABLE), ByteBufUtil.getBytes(value));
   }
 
   static void deleteLossMark(KeyValueStore.Batch batch, int groupId) {

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.scenarios;
 
+import io.tandemlog.simulator.cluster.LogContents;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -282,6 +283,33 @@ class StoreDamageTest {
     small.cluster.waitFor(writer.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
 
     assertThat(small.readTexts("stream")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void replicaWithDamagedStoreAndLogFreesTheLaterLogAndCanStillBeRebuilt(int damagedIndex) {
+    appendRecords(10);
+    for (SimulatedNode node : nodes) {
+      node.kill();
+      damageTable(node, 0, PartitionKeys.STATE_TABLE);
+      MemoryStorage storage = node.getDisk().getStorage();
+      LogContents.read(storage).records().stream()
+          .filter(each -> each.isEntry() && each.getGroupId() == 0)
+          .filter(entry -> entry.getIndex() == damagedIndex)
+          .forEach(entry -> storage.damageLog(entry.end() - 1, /* isUnreadable= */ true));
+    }
+    nodes.forEach(SimulatedNode::start);
+    awaitRepairedStores();
+    IntStream.range(0, 3).forEach(_ -> writeGarbage());
+
+    assertThat(cluster.findLeader(0)).isNull();
+    for (SimulatedNode node : nodes) {
+      assertThat(node.getDisk().getStorage().getDiskUsage().usedBytes()).isLessThan(3_000_000);
+      node.kill();
+      node.getDisk().getStorage().clearLogReadErrors();
+    }
+    nodes.forEach(SimulatedNode::start);
+    assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
   }
 
   private static byte[] createCheckpointKey(int groupId) {
