@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Budget;
@@ -59,6 +60,7 @@ public final class PartitionHost
   final LeaderServices leaderServices;
   final UndoQueue undoQueue;
   final Budget subscriptionBudget;
+  final BudgetQueue listingPages;
   final TimelineVerifier timelineVerifier;
   private final DataSettings settings;
   private final LeaderSettings leaderSettings;
@@ -110,6 +112,7 @@ public final class PartitionHost
             context.loop(),
             Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES),
             recentTrims);
+    listingPages = new BudgetQueue(leaderSettings.deliveryBudgetBytes());
     timelineVerifier = new TimelineVerifier(context);
     fetches =
         new FetchServer(

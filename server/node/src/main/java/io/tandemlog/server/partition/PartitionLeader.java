@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -59,7 +60,8 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
       PartitionState state,
       LeaderServices services,
       UndoQueue undoQueue,
-      Budget subscriptionBudget) {
+      Budget subscriptionBudget,
+      BudgetQueue listingPages) {
     LeaderSettings settings = services.settings();
     this.context = context;
     this.state = state;
@@ -71,7 +73,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
             context, state.getStreams(), commits.getClock(), settings.deliveryBudgetBytes());
     history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
     requests = new StreamRequests(context, replica, state, commits, barriers, history);
-    listings = new ListingQueue(context, replica, state.getStreams(), commits);
+    listings = new ListingQueue(context, replica, state.getStreams(), commits, listingPages);
     long batchBytes = settings.deliveryBudgetBytes() / 2 / context.cluster().getPartitionCount();
     retention =
         new RetentionEnforcer(

@@ -119,7 +119,7 @@ public final class PartitionMachine implements StateMachine {
             state,
             host.leaderServices,
             host.undoQueue,
-            host.subscriptionBudget);
+            host.subscriptionBudget, host.listingPages);
     host.setLeader(state.getPartitionId(), leader);
     leader.start();
     return true;

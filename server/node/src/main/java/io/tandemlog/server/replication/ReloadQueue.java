@@ -1,10 +1,9 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -14,40 +13,29 @@ import java.util.function.Supplier;
  */
 final class ReloadQueue {
   private final NodeLoop loop;
-  private final Budget budget;
-  private final ArrayDeque<Read> waiting = new ArrayDeque<>();
-
-  private record Read(long bytes, Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {}
+  private final BudgetQueue reads;
 
   ReloadQueue(NodeLoop loop, long limitBytes) {
     this.loop = loop;
-    budget = Budget.createRoot(limitBytes, /* reserveBytes= */ 0);
+    reads = new BudgetQueue(limitBytes);
   }
 
   /** Returns what each of {@code groupCount} groups may keep of its reads until it applies it. */
   long getShareBytes(int groupCount) {
-    return budget.getLimitBytes() / Math.max(1, groupCount);
+    return reads.getLimitBytes() / Math.max(1, groupCount);
   }
 
   /** Runs {@code work}, which reads {@code bytes}, on a worker, and then {@code completion}. */
   void submit(long bytes, Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
-    waiting.add(new Read(bytes, work, completion));
-    startReads();
-  }
-
-  private void startReads() {
-    while (!waiting.isEmpty()
-        && (budget.getUsedBytes() == 0 || waiting.element().bytes <= budget.getFreeBytes())) {
-      Read read = waiting.remove();
-      budget.chargeBytes(read.bytes);
-      loop.runBlocking(
-          Priority.COMMIT,
-          read.work,
-          entries -> {
-            read.completion.accept(entries);
-            budget.releaseBytes(read.bytes);
-            startReads();
-          });
-    }
+    reads.submitJob(
+        bytes,
+        release ->
+            loop.runBlocking(
+                Priority.COMMIT,
+                work,
+                entries -> {
+                  completion.accept(entries);
+                  release.run();
+                }));
   }
 }

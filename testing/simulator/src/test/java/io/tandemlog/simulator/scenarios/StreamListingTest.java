@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.scenarios;
 
+import io.tandemlog.server.partition.DataSettings;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,6 +64,26 @@ class StreamListingTest {
     long indexStepCount = STREAM_COUNT / BulkWork.ITEMS_PER_STEP;
     assertThat(stepCount[0] - LISTING_COUNT).isBetween(indexStepCount / 2, indexStepCount);
     assertThat(maxStepsPerTask[0]).isLessThan(indexStepCount / 2);
+  }
+
+  @Test
+  void partitionsOfANodeShareTheMemoryForPages() {
+    Scenario scenario =
+        new Scenario(
+            1, ClusterSettings.createDefault(3, 48).withData(DataSettings.createDefault(48 << 20)));
+    TandemClient client = scenario.connectClient();
+    scenario.commit(client, appendToAll("text", formatName(0)));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(node -> node.getProcess().setWorkersBlocked(true));
+
+    List<CompletableFuture<List<StreamSummary>>> pages =
+        nodes.stream().map(node -> scenario.connectClient(node).listStreams("", "", 10_000)).toList();
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    assertThat(scenario.getCount("read.listing_step"))
+        .isBetween(1L, (long) nodes.size() * scenario.cluster.getSettings().loopCount());
+    nodes.forEach(node -> node.getProcess().setWorkersBlocked(false));
+    pages.forEach(page -> assertThat(scenario.cluster.waitFor(page)).hasSize(1));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.read;
 
+import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
@@ -23,6 +24,7 @@ public final class ListingQueue {
   private final Replica replica;
   private final StreamCache streams;
   private final CommitDriver commits;
+  private final BudgetQueue pages;
   private final ArrayDeque<Request> confirmedRequests = new ArrayDeque<>();
   private int runningCount;
   private int unansweredCount;
@@ -30,8 +32,10 @@ public final class ListingQueue {
 
   private record Request(StreamListing listing, RequestResponder<List<ListEntry>> responder) {}
 
+  /** {@code pages} limits the heap of the running listings of all leaders on the loop. */
   public ListingQueue(
-      LoopContext context, Replica replica, StreamCache streams, CommitDriver commits) {
+      LoopContext context, Replica replica, StreamCache streams, CommitDriver commits, BudgetQueue pages) {
+    this.pages = pages;
     this.commits = commits;
     this.context = context;
     this.replica = replica;
@@ -64,13 +68,21 @@ public final class ListingQueue {
     while (runningCount < MAX_RUNNING_COUNT && !confirmedRequests.isEmpty()) {
       runningCount++;
       Request request = confirmedRequests.remove();
-      ChangedStreamView changed = streams.createChangedView();
-      context.bulkWork().submit(() -> !isClosed && runStep(request, changed));
+      pages.submitJob(
+          request.listing.estimateHeapBytes(),
+          release -> {
+            ChangedStreamView changed = streams.createChangedView();
+            context.bulkWork().submit(() -> runStep(request, changed, release));
+          });
     }
   }
 
   /** Returns whether steps remain. The last one passes the listing to a worker. */
-  private boolean runStep(Request request, ChangedStreamView changed) {
+  private boolean runStep(Request request, ChangedStreamView changed, Runnable release) {
+    if (isClosed) {
+      release.run();
+      return false;
+    }
     context.counters().increment("read.listing_step");
     if (!changed.indexStreams(BulkWork.ITEMS_PER_STEP)
         || !request.listing.addChanged(changed, BulkWork.ITEMS_PER_STEP)) {
@@ -85,10 +97,21 @@ public final class ListingQueue {
               runningCount--;
               unansweredCount--;
               if (!isClosed) {
-                request.responder.sendLargeResult(Lane.BULK, entries);
+                sendPage(request.responder, entries);
                 startListings();
               }
+              release.run();
             });
     return false;
+  }
+
+  private void sendPage(RequestResponder<List<ListEntry>> responder, List<ListEntry> entries) {
+    int nameBytes = entries.stream().mapToInt(entry -> entry.name().length).sum();
+    if (nameBytes
+        > context.messenger().getAvailableBytes(responder.nodeId(), Lane.BULK, pages.getLimitBytes())) {
+      responder.sendError(ErrorCode.OVERLOADED, "the node's undelivered results exceed its budget");
+    } else {
+      responder.sendLargeResult(Lane.BULK, entries);
+    }
   }
 }

@@ -17,6 +17,9 @@ import java.util.TreeMap;
 
 /** One page of a partition's streams that have records and are not deleted. */
 public final class StreamListing {
+  /** A name of the greatest length, with its state, its tree entry and its result. */
+  private static final int ENTRY_HEAP_BYTES = 400;
+
   private final int partitionId;
   private final byte[] startName;
   private final int limit;
@@ -34,6 +37,10 @@ public final class StreamListing {
     endName = range.endName();
     limit = range.limit();
     nextChangedName = startName;
+  }
+
+  long estimateHeapBytes() {
+    return (long) limit * ENTRY_HEAP_BYTES;
   }
 
   /** Adds up to {@code maxCount} changed streams, and returns whether the page needs no more. */
