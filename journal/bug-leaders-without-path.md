@@ -23,5 +23,5 @@ processes: `testing/faults/history/leaders_without_path.py`.
 
 ## Cost
 
-Each level of nesting adds one round of failed dials, which takes 2 to 4 s. Such a session admits one large message at a time outside the shared
-budgets, because its packets can queue behind a message that waits for them. With `no-relay`, a cut link still leaves no path, and `status` says `unavailable`.
+Each level of nesting adds one round of failed dials, which takes 2 to 4 s. The large messages of such sessions have
+[a budget for each depth](bug-memory-leads.md). With `no-relay`, a cut link still leaves no path, and `status` says `unavailable`.

@@ -15,7 +15,7 @@ import io.tandemlog.server.partition.index.RecentIndex;
  */
 public record MemorySettings(
     long streamCacheBytes, long unstoredBytes, long maxUnstoredBytes, long transactionBytes) {
-  /** The unit of the setting {@code cached-streams}: a stream with a name of 48 bytes. */
+  /** The unit of the setting {@code cached-streams}: a stream with a name of 24 bytes. */
   public static final int STREAM_BYTES = 160;
 
   /** The unit of the setting {@code recent-records}. */

@@ -12,8 +12,11 @@ final class OutboundLanes {
   /** The cost of a byte in each lane: backlogged lanes share the link 16 : 8 : 4 : 1. */
   private static final int[] BYTE_COSTS = {1, 2, 4, 16};
 
-  /** What a queued batch is charged for its objects and its unused capacity. */
+  /** What a queued batch is charged for its objects. */
   private static final int BATCH_OVERHEAD_BYTES = 512;
+
+  /** Above this unused capacity of all queued batches, a half-empty one is shrunk. */
+  private static final int MAX_UNUSED_BYTES = 256 << 10;
 
   private static final long NO_BATCH = Long.MIN_VALUE;
 
@@ -21,6 +24,7 @@ final class OutboundLanes {
   private final LaneQueue[] queues = new LaneQueue[PeerFrames.LANE_COUNT];
   private long virtualTime;
   private long queuedBytes;
+  private long unusedBytes;
 
   /** When the oldest batch of the commit lane was queued. Loop 0 reads it too. */
   private volatile long oldestCommitNanos = NO_BATCH;
@@ -47,6 +51,12 @@ final class OutboundLanes {
   boolean add(Batch batch) {
     LaneQueue queue = queues[PeerFrames.getIndex(batch.outbox.lane)];
     batch.enqueuedNanos = shard.loop.getNanos();
+    ByteBuf messages = batch.messages;
+    if (unusedBytes + messages.writableBytes() > MAX_UNUSED_BYTES
+        && messages.writableBytes() > messages.writerIndex()) {
+      messages.capacity(messages.writerIndex());
+    }
+    unusedBytes += messages.writableBytes();
     queue.batches.add(batch);
     publishOldestCommit(queue);
     largeMessageCount += batch.largeMessageBytes > 0 ? 1 : 0;
@@ -158,6 +168,7 @@ final class OutboundLanes {
   }
 
   private void releaseBatch(Batch batch) {
+    unusedBytes -= batch.messages.writableBytes();
     batch.messages.release();
     if (batch.largeMessageBytes > 0) {
       largeMessageCount--;

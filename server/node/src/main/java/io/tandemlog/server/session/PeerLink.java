@@ -63,7 +63,7 @@ final class PeerLink implements ConnectionHandler {
                         + shard.layer.settings.silenceTimeout().toMillis()
                         + " ms"));
     Runnable creditListener = this::requestFlush;
-    ReassemblyBudget budget = selectReassemblyBudget();
+    ReassemblyBudget budget = shard.layer.getReassemblyBudget(getDepth());
     Arrays.setAll(
         inbound,
         index ->
@@ -77,6 +77,11 @@ final class PeerLink implements ConnectionHandler {
     silenceDetector.start();
     watchLargeMessages();
     requestFlush();
+  }
+
+  /** Returns 0 for a direct link, and otherwise one more than the deepest link that carries it. */
+  int getDepth() {
+    return connection instanceof Tunnel tunnel ? tunnel.getDepth() : 0;
   }
 
   boolean isRelayed() {
@@ -168,16 +173,6 @@ final class PeerLink implements ConnectionHandler {
   @Override
   public void onClosed(String reason) {
     fail(connection instanceof Tunnel tunnel ? tunnel.getCloseCause() : Cause.CLOSED, reason);
-  }
-
-  /** A nested tunnel's packets can queue behind a message that waits for either shared budget. */
-  private ReassemblyBudget selectReassemblyBudget() {
-    if (!(connection instanceof Tunnel tunnel)) {
-      return shard.layer.directReassembly;
-    }
-    return Relay.allowsNesting(tunnel.route.tunnelId())
-        ? new ReassemblyBudget(shard.layer, /* limitBytes= */ 1)
-        : shard.layer.relayedReassembly;
   }
 
   private void fail(Cause cause, String reason) {

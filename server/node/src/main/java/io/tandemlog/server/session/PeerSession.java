@@ -74,6 +74,10 @@ final class PeerSession implements Dial.Outcome {
     return link == null ? !hasLostMessages : !link.isRelayed();
   }
 
+  int getLinkDepth() {
+    return link == null ? 0 : link.getDepth();
+  }
+
   boolean hasLink() {
     return link != null;
   }

@@ -40,13 +40,14 @@ final class Relay implements Messenger.Listener {
   private final Long2ObjectLinkedOpenHashMap<Tunnel> tunnelsById =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  private record Packet(int otherEndNodeId, long tunnelId, long sequence, ByteBuf bytes) {
+  /** {@code depth} is the tunnel's {@link PeerLink#getDepth}, as far as the sender knows it. */
+  private record Packet(int otherEndNodeId, long tunnelId, long sequence, int depth, ByteBuf bytes) {
     static Packet read(ByteBuf input) {
-      return new Packet(input.readInt(), input.readLong(), input.readLong(), input);
+      return new Packet(input.readInt(), input.readLong(), input.readLong(), input.readUnsignedByte(), input);
     }
 
     void write(ByteBuf output) {
-      output.writeInt(otherEndNodeId).writeLong(tunnelId).writeLong(sequence).writeBytes(bytes);
+      output.writeInt(otherEndNodeId).writeLong(tunnelId).writeLong(sequence).writeByte(depth).writeBytes(bytes);
     }
   }
 
@@ -82,11 +83,11 @@ final class Relay implements Messenger.Listener {
   }
 
   /** Sends a packet to the tunnel's other end. */
-  void send(Tunnel.Route route, long sequence, ByteBuf bytes) {
+  void send(Tunnel.Route route, long sequence, int depth, ByteBuf bytes) {
     sendPacket(
         route.relayNodeId(),
         FORWARD,
-        new Packet(route.peerNodeId(), route.tunnelId(), sequence, bytes));
+        new Packet(route.peerNodeId(), route.tunnelId(), sequence, depth, bytes));
   }
 
   void remove(Tunnel.Route route) {
@@ -179,15 +180,16 @@ final class Relay implements Messenger.Listener {
             ? shard.findAddress(destinationNodeId) != null
             : session.isDirectlyReachable() || (allowsNesting(tunnelId) && session.hasLink());
     if (isReachable && shard.layer.settings.isRelayEnabled()) {
+      int depth = Math.max(packet.depth, 1 + (session == null ? 0 : session.getLinkDepth()));
       sendPacket(
           destinationNodeId,
           DELIVER,
-          new Packet(originNodeId, tunnelId, packet.sequence, packet.bytes));
+          new Packet(originNodeId, tunnelId, packet.sequence, depth, packet.bytes));
     } else if (packet.sequence != Tunnel.CLOSE) {
       sendPacket(
           originNodeId,
           DELIVER,
-          new Packet(destinationNodeId, tunnelId, Tunnel.CLOSE, Unpooled.EMPTY_BUFFER));
+          new Packet(destinationNodeId, tunnelId, Tunnel.CLOSE, packet.depth, Unpooled.EMPTY_BUFFER));
     }
   }
 
@@ -199,15 +201,15 @@ final class Relay implements Messenger.Listener {
     if (tunnel == null && sequence == Tunnel.OPEN) {
       InboundHandshakeHandler arrival = new InboundHandshakeHandler(shard, null);
       tunnel = openTunnel(route, false, arrival);
-      tunnel.receive(sequence, packet.bytes);
+      tunnel.receive(sequence, packet.depth, packet.bytes);
       // The first packet holds the whole HELLO, so a tunnel needs no handshake timeout.
       if (!arrival.isAnswered()) {
         tunnel.close();
       }
     } else if (tunnel != null && tunnel.route.equals(route)) {
-      tunnel.receive(sequence, packet.bytes);
+      tunnel.receive(sequence, packet.depth, packet.bytes);
     } else if (sequence != Tunnel.CLOSE) {
-      send(route, Tunnel.CLOSE, Unpooled.EMPTY_BUFFER);
+      send(route, Tunnel.CLOSE, packet.depth, Unpooled.EMPTY_BUFFER);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.session;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterTime;
@@ -27,14 +28,11 @@ public final class SessionLayer {
   final Authenticator authenticator;
   final TokenVersions tokenVersions;
   final LinkTable links = new LinkTable();
-  final ReassemblyBudget directReassembly;
-
-  /** A tunnel's packets can queue behind a message that waits for {@link #directReassembly}. */
-  final ReassemblyBudget relayedReassembly;
 
   /** The unsent messages above the lane window, of all loops. */
   final Budget largeOutput;
 
+  private final Map<Integer, ReassemblyBudget> reassemblyByDepth = new ConcurrentHashMap<>();
   private final ClusterTime clusterTime;
   private final List<SessionShard> shards = new ArrayList<>();
   private volatile PeerRules rules = PeerRules.WITHOUT_METADATA;
@@ -49,14 +47,21 @@ public final class SessionLayer {
     this.identity = identity;
     this.settings = settings;
     this.authenticator = authenticator;
-    directReassembly = new ReassemblyBudget(this, settings.getReassemblyBytes());
-    relayedReassembly = new ReassemblyBudget(this, settings.getReassemblyBytes());
     largeOutput = Budget.createSharedRoot(settings.getLargeOutputBytes(), /* reserveBytes= */ 0);
     tokenVersions = authenticator.getTokenVersions();
     clusterTime = new ClusterTime(loops.getFirst()::readClockNanos);
     for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
       shards.add(new SessionShard(this, loops, loopIndex, counters.get(loopIndex)));
     }
+  }
+
+  /**
+   * Returns the budget of the links with this {@link PeerLink#getDepth}. A tunnel's packets can
+   * queue behind a message that waits for the budget of any lower depth. Thread-safe.
+   */
+  ReassemblyBudget getReassemblyBudget(int depth) {
+    long limitBytes = depth <= 1 ? settings.getReassemblyBytes() : 1;
+    return reassemblyByDepth.computeIfAbsent(depth, _ -> new ReassemblyBudget(this, limitBytes));
   }
 
   /** Returns this node's time, which every session raises to that of its peer. */

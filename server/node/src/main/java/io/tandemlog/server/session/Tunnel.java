@@ -27,6 +27,7 @@ final class Tunnel implements Connection {
   private final FrameSplitter splitter;
   private long nextSendSequence;
   private long nextReceiveSequence;
+  private int depth = 1;
   private @Nullable Cause closeCause;
 
   Tunnel(SessionShard shard, Route route, boolean isDialer, ConnectionHandler handler) {
@@ -42,7 +43,12 @@ final class Tunnel implements Connection {
     return requireNonNull(closeCause);
   }
 
-  void receive(long sequence, ByteBuf bytes) {
+  int getDepth() {
+    return depth;
+  }
+
+  void receive(long sequence, int packetDepth, ByteBuf bytes) {
+    depth = Math.max(depth, packetDepth);
     if (sequence == CLOSE) {
       fail(Cause.CLOSED, "closed by the peer or by relay node " + route.relayNodeId);
     } else if (sequence != nextReceiveSequence++) {
@@ -65,7 +71,7 @@ final class Tunnel implements Connection {
     splitter.close();
     shard.relay.remove(route);
     if (cause != Cause.CLOSED) {
-      shard.relay.send(route, CLOSE, Unpooled.EMPTY_BUFFER);
+      shard.relay.send(route, CLOSE, depth, Unpooled.EMPTY_BUFFER);
     }
     shard.loop.execute(() -> splitter.getHandler().onClosed(reason));
   }
@@ -73,7 +79,7 @@ final class Tunnel implements Connection {
   @Override
   public void write(ByteBuf bytes) {
     if (closeCause == null) {
-      shard.relay.send(route, nextSendSequence++, bytes);
+      shard.relay.send(route, nextSendSequence++, depth, bytes);
     }
     bytes.release();
   }

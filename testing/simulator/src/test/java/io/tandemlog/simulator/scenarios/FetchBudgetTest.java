@@ -1,5 +1,7 @@
 package io.tandemlog.simulator.scenarios;
 
+import java.util.Map;
+import java.util.Collection;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
@@ -83,5 +85,30 @@ class FetchBudgetTest {
 
   private static int countRecords(List<FollowEvents> follows) {
     return follows.stream().mapToInt(follow -> follow.texts.size()).sum();
+  }
+
+  @Test
+  void queuedFetchKeepsNoCursors() {
+    Scenario small = Scenario.startCluster(9, 1);
+    TandemClient appender = small.connectClient();
+    List<String> names = IntStream.range(0, 100).mapToObj(index -> "stream-" + index).toList();
+    for (String name : names) {
+      String[] copies = Collections.nCopies(16, name).toArray(String[]::new);
+      small.commit(appender, Scenario.appendToAll("text", copies).setCursor(name, "cursor", 1));
+    }
+    small.runFor(2 * small.cluster.getSettings().replication().checkpointInterval().toNanos());
+    List<TandemClient> readers = small.cluster.getNodes().stream().map(small::connectClient).toList();
+    small.cluster.getNodes().forEach(node -> node.getProcess().setWorkersBlocked(true));
+
+    readers.forEach(reader -> names.forEach(name -> reader.follow(name, 0, _ -> {})));
+    small.runFor(Scenario.STEP_NANOS);
+
+    assertThat(small.cluster.getNodes())
+        .map(node -> node.getDataPlane(0))
+        .extracting("partitions.fetches.diskFetches")
+        .flatExtracting("urgentFetches", "otherFetches")
+        .flatMap(queue -> List.<Object>copyOf((Collection<?>) queue))
+        .extracting("state.cursors")
+        .containsOnly(Map.of());
   }
 }

@@ -117,6 +117,39 @@ class FaultyLinkTest {
     cluster.waitUntil(() -> !sender.sessions.isConnected(nodeCount), 1000);
   }
 
+  @Test
+  void sessionsThroughAChainOfRelaysShareABudgetForLargeMessages() {
+    int messageBytes = 8 << 20;
+    SessionCluster cluster =
+        new SessionCluster(
+            1,
+            9,
+            NetworkSettings.createDefault(),
+            SessionCluster.createSettings(256 << 10, 1 << 20, 64 << 20));
+    List<TestNode> nodes = startMesh(cluster);
+    List<TestNode> senders = nodes.subList(3, nodes.size());
+    // The links that remain are 1-2, 2-3, and those from node 3 to the senders.
+    for (int first = 0; first < 2; first++) {
+      for (int second = first + 2; second < nodes.size(); second++) {
+        cluster.network.cutLink(cluster.hosts.get(first), cluster.hosts.get(second));
+        sendPeriodically(cluster, nodes.get(first), second + 1, 8);
+      }
+    }
+    TestNode receiver = nodes.getFirst();
+    cluster.waitUntil(() -> senders.stream().allMatch(node -> node.sessions.isRelayed(1)), 60_000);
+    long[] peakBytes = {0};
+    receiver.process.setTaskListener(
+        () -> peakBytes[0] = Math.max(peakBytes[0], receiver.process.getAllocator().getLiveBytes()));
+
+    senders.forEach(sender -> sender.send(1, CONTROL, messageBytes));
+    cluster.runForMillis(20_000);
+
+    assertThat(receiver.messages)
+        .filteredOn(message -> message.payloadBytes() == messageBytes)
+        .hasSameSizeAs(senders);
+    assertThat(peakBytes[0]).isLessThan(2L * messageBytes);
+  }
+
   private static boolean isDirect(TestNode node, int peerId) {
     return node.sessions.isConnected(peerId) && !node.sessions.isRelayed(peerId);
   }

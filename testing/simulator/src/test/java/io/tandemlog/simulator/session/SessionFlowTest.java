@@ -184,4 +184,26 @@ class SessionFlowTest {
             .toArray();
     return latencies[latencies.length / 2];
   }
+
+  @Test
+  void queuedSmallMessagesDoNotKeepBuffersOfAnEarlierLargeOnesSize() {
+    SessionCluster cluster = new SessionCluster(1, 2, SLOW_NETWORK, SessionSettings.createDefault());
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
+    sender.send(2, COMMIT, 1);
+    cluster.runForMillis(100);
+    receiver.process.pause();
+
+    long queuedBytes = 0;
+    for (int index = 0; index < 1000; index++) {
+      int payloadBytes = index % 50 == 0 ? 128 << 10 : 10;
+      sender.send(2, COMMIT, payloadBytes);
+      queuedBytes += payloadBytes;
+      cluster.scheduler.runFor(MILLISECOND / 2);
+    }
+
+    assertThat(sender.process.getAllocator().getLiveBytes()).isLessThan(5 * queuedBytes);
+    receiver.process.resume();
+    cluster.waitUntil(() -> receiver.messages.size() == 1001, 5000);
+  }
 }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.read;
 
+import io.tandemlog.protocol.StreamState;
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -66,10 +68,10 @@ public final class FetchServer {
     }
     StreamCache streams = partition.getStreams();
     Stream stream = streams.pin(fetch.name);
-    streams.whenLoaded(
+    streams.whenOffsetsLoaded(
         stream,
         () -> {
-          fetch.state = stream.getState();
+          fetch.state = new StreamState(stream.getFirstOffset(), stream.getNextOffset(), stream.isDeleted(), Map.of());
           fetch.epoch = stream.getEpoch();
           fetch.timelineId = partition.getTimelines().id();
           if (isReadable(fetch, stream, history)) {

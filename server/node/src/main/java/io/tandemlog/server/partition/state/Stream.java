@@ -23,7 +23,7 @@ public final class Stream extends StreamName {
   private static final long[] NO_SUBSCRIBERS = {};
 
   /** This object, the header of its name's array, and its slots in the cache's tables. */
-  static final int OVERHEAD_BYTES = 120;
+  static final int OVERHEAD_BYTES = 136;
 
   long firstOffset;
   long nextOffset;
