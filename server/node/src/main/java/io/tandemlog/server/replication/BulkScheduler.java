@@ -37,6 +37,7 @@ final class BulkScheduler {
   private long rampStartNanos;
   private long idleFromNanos;
   private int runningCount;
+  private int rateSuspensionCount;
   private boolean isTimerScheduled;
 
   BulkScheduler(NodeLoop loop, long bytesPerSecond) {
@@ -70,7 +71,7 @@ final class BulkScheduler {
                 work,
                 bytes -> {
                   runningCount--;
-                  availableBytes -= bytes.readableBytes();
+                  availableBytes -= rateSuspensionCount == 0 ? bytes.readableBytes() : 0;
                   completion.accept(bytes);
                   startJobs();
                 }));
@@ -85,6 +86,12 @@ final class BulkScheduler {
     double coveredBytes = Math.min(sharedBytes, (double) bytes);
     sharedBytes -= coveredBytes;
     availableBytes = Math.min(burstBytes, availableBytes + bytes - coveredBytes);
+  }
+
+  /** Limits only the number of jobs until the returned task runs. It must run only once. */
+  Runnable suspendRateLimit() {
+    rateSuspensionCount++;
+    return () -> rateSuspensionCount--;
   }
 
   private void startJobs() {

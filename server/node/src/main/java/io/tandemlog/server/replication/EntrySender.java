@@ -34,6 +34,10 @@ final class EntrySender {
   private Lane lane = Lane.COMMIT;
   private @Nullable CatchUpReader reader;
   private @Nullable Runnable unpin;
+  private @Nullable Runnable rateRestorer;
+
+  /** Whether a snapshot transfer has ended since the follower last kept up. */
+  private boolean hasSentSnapshot;
   private @Nullable SnapshotSender snapshotSender;
 
   EntrySender(HostServices host, GroupMember member, Progress follower) {
@@ -82,6 +86,9 @@ final class EntrySender {
       lane = Lane.COMMIT;
     }
     updatePin();
+    if (hasSentSnapshot && isReceivingRecentEntries()) {
+      restoreRateLimit();
+    }
   }
 
   void onSnapshotReply(int sourceNodeId, SnapshotReply reply) {
@@ -99,11 +106,31 @@ final class EntrySender {
   void close() {
     closeSources();
     unpinLog();
+    restoreRateLimit();
+  }
+
+  /** The log was released faster than the follower's rebuild read it, which would repeat for ever. */
+  private void suspendRateLimit() {
+    if (rateRestorer == null) {
+      rateRestorer = host.bulkScheduler.suspendRateLimit();
+    }
+  }
+
+  private void restoreRateLimit() {
+    hasSentSnapshot = false;
+    if (rateRestorer != null) {
+      rateRestorer.run();
+      rateRestorer = null;
+    }
   }
 
   private void closeSources() {
     closeReader();
     if (snapshotSender != null) {
+      if (snapshotSender.isLogReleased()) {
+        suspendRateLimit();
+      }
+      hasSentSnapshot = true;
       snapshotSender.close();
       snapshotSender = null;
     }
@@ -258,6 +285,8 @@ final class EntrySender {
       if (index < locations.getEndIndex()
           && locations.getPosition(index) >= host.log.getStartPosition()) {
         sendRepairHint(index);
+      } else if (hasSentSnapshot) {
+        suspendRateLimit();
       }
       requireSnapshot();
     } else {

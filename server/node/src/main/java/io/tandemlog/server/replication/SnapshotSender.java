@@ -70,6 +70,7 @@ final class SnapshotSender {
 
   private boolean isSuspended;
   private boolean isClosed;
+  private boolean isLogReleased;
 
   private record FilledPart(int endSequence, long heapBytes) {}
 
@@ -94,6 +95,11 @@ final class SnapshotSender {
    */
   long getNextEntryPosition() {
     return nextEntryPosition;
+  }
+
+  /** Returns whether the transfer has failed because the cleaner needed the space of its records. */
+  boolean isLogReleased() {
+    return isLogReleased;
   }
 
   void sendChunks() {
@@ -245,6 +251,7 @@ final class SnapshotSender {
   private boolean endOnFailure(SnapshotExport.PendingPart part) {
     if (part.failure == SnapshotExport.Failure.LOG_RELEASED) {
       host.counters.increment("replication.snapshot_log_released");
+      isLogReleased = true;
       endTransfer();
     } else if (part.failure == SnapshotExport.Failure.DAMAGED) {
       host.counters.increment("replication.snapshot_damaged");

@@ -76,6 +76,39 @@ class RebuildDiskUseTest {
   }
 
   @Test
+  void transferThatHadToStartAgainExceedsTheRateAndEndsUnderLoad() {
+    startCluster(1, 60_000, 20 << 20);
+    writeRecords(() -> true, 30 * SECOND, false);
+
+    replaceDisk();
+    writeRecords(() -> !isRebuilt(), REBUILD_TIMEOUT_NANOS, false);
+
+    assertThat(isRebuilt()).isTrue();
+    assertThat(scenario.getCount("replication.snapshot_log_released")).isOne();
+  }
+
+  @Test
+  void followerThatLostTheEntriesAfterItsSnapshotIsRebuiltUnderLoad() {
+    startCluster(1, 60_000, 20 << 20);
+    setRule("{'prefix':'','max_bytes':30000}");
+    setRule("{'prefix':'user/'}");
+    // The snapshot has only these permanent records, and so succeeds.
+    for (int index = 0; index < 1000; index++) {
+      scenario.commit(client, appendToAll(".".repeat(RECORD_BYTES), "user/permanent-records"));
+    }
+    writeRecords(() -> true, 30 * SECOND, false);
+    scenario.runFor(20 * SECOND);
+
+    replaceDisk();
+    scenario.runFor(10 * SECOND);
+    writeRecords(() -> !isRebuilt(), REBUILD_TIMEOUT_NANOS, false);
+
+    assertThat(isRebuilt()).isTrue();
+    assertThat(scenario.getCount("cleaner.released_pinned_log")).isPositive();
+    assertThat(scenario.getCount("replication.snapshot_log_released")).isZero();
+  }
+
+  @Test
   void importWithoutASenderIsAbandoned() {
     startCluster(1, 100_000, StorageSettings.UNLIMITED);
     writeRecords(() -> true, 30 * SECOND, false);
