@@ -18,7 +18,9 @@ public final class BudgetQueue {
     return budget.getLimitBytes();
   }
 
-  /** Calls {@code starter} with the task that releases {@code bytes}, to run once after the call. */
+  /**
+   * Calls {@code starter} with the task that releases {@code bytes}, to run once after the call.
+   */
   public void submitJob(long bytes, Consumer<Runnable> starter) {
     waiting.add(new Job(bytes, starter));
     startJobs();

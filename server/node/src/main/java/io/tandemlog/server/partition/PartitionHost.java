@@ -1,9 +1,9 @@
 package io.tandemlog.server.partition;
 
-import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;

@@ -1,7 +1,7 @@
 package io.tandemlog.server.partition;
 
-import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.FollowMessages;

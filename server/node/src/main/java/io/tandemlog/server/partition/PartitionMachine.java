@@ -119,7 +119,8 @@ public final class PartitionMachine implements StateMachine {
             state,
             host.leaderServices,
             host.undoQueue,
-            host.subscriptionBudget, host.listingPages);
+            host.subscriptionBudget,
+            host.listingPages);
     host.setLeader(state.getPartitionId(), leader);
     leader.start();
     return true;

@@ -38,6 +38,7 @@ final class EntrySender {
 
   /** Whether a snapshot transfer has ended since the follower last kept up. */
   private boolean hasSentSnapshot;
+
   private @Nullable SnapshotSender snapshotSender;
 
   EntrySender(HostServices host, GroupMember member, Progress follower) {
@@ -109,7 +110,9 @@ final class EntrySender {
     restoreRateLimit();
   }
 
-  /** The log was released faster than the follower's rebuild read it, which would repeat for ever. */
+  /**
+   * The log was released faster than the follower's rebuild read it, which would repeat for ever.
+   */
   private void suspendRateLimit() {
     if (rateRestorer == null) {
       rateRestorer = host.bulkScheduler.suspendRateLimit();

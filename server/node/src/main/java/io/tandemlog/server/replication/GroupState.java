@@ -1,12 +1,12 @@
 package io.tandemlog.server.replication;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
+import org.jspecify.annotations.Nullable;
 
 /** A group's persistent state, as its last checkpoint and its later log records define it. */
 final class GroupState {

@@ -1,17 +1,17 @@
 package io.tandemlog.server.replication;
 
-import io.tandemlog.server.kernel.HistoryEpochs;
-import java.util.function.IntFunction;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +44,8 @@ final class LostReplicas {
 
   /**
    * Where the search for a lost replica's entries starts. The log had no gap from {@code position}
-   * on while the replica's term was in {@code historyEpoch}. Until that epoch ends, no later gap can
-   * hide a record that has replaced a committed entry.
+   * on while the replica's term was in {@code historyEpoch}. Until that epoch ends, no later gap
+   * can hide a record that has replaced a committed entry.
    */
   record ScanStart(long position, int historyEpoch) {
     /** Returns the replica's stored value if that still holds, or else the end of the last gap. */

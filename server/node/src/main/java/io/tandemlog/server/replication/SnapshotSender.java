@@ -97,7 +97,9 @@ final class SnapshotSender {
     return nextEntryPosition;
   }
 
-  /** Returns whether the transfer has failed because the cleaner needed the space of its records. */
+  /**
+   * Returns whether the transfer has failed because the cleaner needed the space of its records.
+   */
   boolean isLogReleased() {
     return isLogReleased;
   }

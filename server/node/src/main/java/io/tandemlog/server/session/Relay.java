@@ -41,13 +41,20 @@ final class Relay implements Messenger.Listener {
       new Long2ObjectLinkedOpenHashMap<>();
 
   /** {@code depth} is the tunnel's {@link PeerLink#getDepth}, as far as the sender knows it. */
-  private record Packet(int otherEndNodeId, long tunnelId, long sequence, int depth, ByteBuf bytes) {
+  private record Packet(
+      int otherEndNodeId, long tunnelId, long sequence, int depth, ByteBuf bytes) {
     static Packet read(ByteBuf input) {
-      return new Packet(input.readInt(), input.readLong(), input.readLong(), input.readUnsignedByte(), input);
+      return new Packet(
+          input.readInt(), input.readLong(), input.readLong(), input.readUnsignedByte(), input);
     }
 
     void write(ByteBuf output) {
-      output.writeInt(otherEndNodeId).writeLong(tunnelId).writeLong(sequence).writeByte(depth).writeBytes(bytes);
+      output
+          .writeInt(otherEndNodeId)
+          .writeLong(tunnelId)
+          .writeLong(sequence)
+          .writeByte(depth)
+          .writeBytes(bytes);
     }
   }
 
@@ -189,7 +196,8 @@ final class Relay implements Messenger.Listener {
       sendPacket(
           originNodeId,
           DELIVER,
-          new Packet(destinationNodeId, tunnelId, Tunnel.CLOSE, packet.depth, Unpooled.EMPTY_BUFFER));
+          new Packet(
+              destinationNodeId, tunnelId, Tunnel.CLOSE, packet.depth, Unpooled.EMPTY_BUFFER));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tandemlog.server.session;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterTime;
@@ -15,6 +14,7 @@ import io.tandemlog.server.kernel.security.TokenVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

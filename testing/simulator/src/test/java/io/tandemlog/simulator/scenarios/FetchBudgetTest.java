@@ -1,7 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import java.util.Map;
-import java.util.Collection;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
@@ -10,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -97,7 +97,8 @@ class FetchBudgetTest {
       small.commit(appender, Scenario.appendToAll("text", copies).setCursor(name, "cursor", 1));
     }
     small.runFor(2 * small.cluster.getSettings().replication().checkpointInterval().toNanos());
-    List<TandemClient> readers = small.cluster.getNodes().stream().map(small::connectClient).toList();
+    List<TandemClient> readers =
+        small.cluster.getNodes().stream().map(small::connectClient).toList();
     small.cluster.getNodes().forEach(node -> node.getProcess().setWorkersBlocked(true));
 
     readers.forEach(reader -> names.forEach(name -> reader.follow(name, 0, _ -> {})));

@@ -1,6 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import io.tandemlog.server.partition.DataSettings;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.server.kernel.BulkWork;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -77,7 +77,9 @@ class StreamListingTest {
     nodes.forEach(node -> node.getProcess().setWorkersBlocked(true));
 
     List<CompletableFuture<List<StreamSummary>>> pages =
-        nodes.stream().map(node -> scenario.connectClient(node).listStreams("", "", 10_000)).toList();
+        nodes.stream()
+            .map(node -> scenario.connectClient(node).listStreams("", "", 10_000))
+            .toList();
     scenario.runFor(Scenario.STEP_NANOS);
 
     assertThat(scenario.getCount("read.listing_step"))

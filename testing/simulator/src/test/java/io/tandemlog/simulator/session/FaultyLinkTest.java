@@ -139,7 +139,8 @@ class FaultyLinkTest {
     cluster.waitUntil(() -> senders.stream().allMatch(node -> node.sessions.isRelayed(1)), 60_000);
     long[] peakBytes = {0};
     receiver.process.setTaskListener(
-        () -> peakBytes[0] = Math.max(peakBytes[0], receiver.process.getAllocator().getLiveBytes()));
+        () ->
+            peakBytes[0] = Math.max(peakBytes[0], receiver.process.getAllocator().getLiveBytes()));
 
     senders.forEach(sender -> sender.send(1, CONTROL, messageBytes));
     cluster.runForMillis(20_000);

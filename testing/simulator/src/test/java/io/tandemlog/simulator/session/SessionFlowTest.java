@@ -187,7 +187,8 @@ class SessionFlowTest {
 
   @Test
   void queuedSmallMessagesDoNotKeepBuffersOfAnEarlierLargeOnesSize() {
-    SessionCluster cluster = new SessionCluster(1, 2, SLOW_NETWORK, SessionSettings.createDefault());
+    SessionCluster cluster =
+        new SessionCluster(1, 2, SLOW_NETWORK, SessionSettings.createDefault());
     TestNode sender = cluster.startNode(1, 1);
     TestNode receiver = cluster.startNode(2, 1);
     sender.send(2, COMMIT, 1);

@@ -1,10 +1,9 @@
 package io.tandemlog.server.partition.read;
 
-import io.tandemlog.protocol.StreamState;
-import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -21,6 +20,7 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,9 @@ public final class FetchServer {
     streams.whenOffsetsLoaded(
         stream,
         () -> {
-          fetch.state = new StreamState(stream.getFirstOffset(), stream.getNextOffset(), stream.isDeleted(), Map.of());
+          fetch.state =
+              new StreamState(
+                  stream.getFirstOffset(), stream.getNextOffset(), stream.isDeleted(), Map.of());
           fetch.epoch = stream.getEpoch();
           fetch.timelineId = partition.getTimelines().id();
           if (isReadable(fetch, stream, history)) {

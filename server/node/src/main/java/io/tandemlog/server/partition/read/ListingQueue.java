@@ -1,7 +1,7 @@
 package io.tandemlog.server.partition.read;
 
-import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -34,7 +34,11 @@ public final class ListingQueue {
 
   /** {@code pages} limits the heap of the running listings of all leaders on the loop. */
   public ListingQueue(
-      LoopContext context, Replica replica, StreamCache streams, CommitDriver commits, BudgetQueue pages) {
+      LoopContext context,
+      Replica replica,
+      StreamCache streams,
+      CommitDriver commits,
+      BudgetQueue pages) {
     this.pages = pages;
     this.commits = commits;
     this.context = context;
@@ -108,7 +112,9 @@ public final class ListingQueue {
   private void sendPage(RequestResponder<List<ListEntry>> responder, List<ListEntry> entries) {
     int nameBytes = entries.stream().mapToInt(entry -> entry.name().length).sum();
     if (nameBytes
-        > context.messenger().getAvailableBytes(responder.nodeId(), Lane.BULK, pages.getLimitBytes())) {
+        > context
+            .messenger()
+            .getAvailableBytes(responder.nodeId(), Lane.BULK, pages.getLimitBytes())) {
       responder.sendError(ErrorCode.OVERLOADED, "the node's undelivered results exceed its budget");
     } else {
       responder.sendLargeResult(Lane.BULK, entries);

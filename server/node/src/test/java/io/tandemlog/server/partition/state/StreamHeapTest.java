@@ -21,7 +21,8 @@ class StreamHeapTest {
     for (Class<?> type = Stream.class; type != Object.class; type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())) {
-          objectBytes += field.getType() == long.class ? 8 : field.getType() == boolean.class ? 1 : 4;
+          objectBytes +=
+              field.getType() == long.class ? 8 : field.getType() == boolean.class ? 1 : 4;
         }
       }
     }
