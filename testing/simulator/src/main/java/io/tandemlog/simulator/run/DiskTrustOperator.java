@@ -59,12 +59,11 @@ public final class DiskTrustOperator {
     allowChangesOfWaitingGroups();
   }
 
-  /** The command starts a new history in each group that waits for proof while it runs. */
+  /** The command starts a new history wherever a replica waits for proof, even if it is only cut off from a leader. */
   private void allowChangesOfWaitingGroups() {
     cluster.getNodes().stream()
         .flatMap(node -> node.getReplicaStatuses().stream())
         .filter(replica -> replica.leaderId() == Raft.NO_MEMBER && !replica.hasProof())
-        .filter(replica -> cluster.findLeader(replica.groupId()) == null)
         .forEach(replica -> cluster.allowHistoryChange(replica.groupId()));
     if (isCommandRunning) {
       cluster.getScheduler().schedule(MILLISECOND, this::allowChangesOfWaitingGroups);
