@@ -29,4 +29,4 @@ One thread, and ten tasks per loop and second. SIGKILL loses the lines that are 
 directly; a loop that one of them blocks is detected like any other.
 
 The loops' new tasks changed the simulator's random draws, and `ClusterSizeTest.survivorsShareTheLeadershipsOfAKilledNode` failed. Its one seed had been lucky:
-before the change, 4 of 20 seeds also ended uneven. It now runs 20 seeds, and requires 12 even results.
+before the change, 4 of 20 seeds also ended uneven. It then required 12 even results of 20, until a [review](review-of-changed-tests.md#uneven-leaderships) made it strict again.

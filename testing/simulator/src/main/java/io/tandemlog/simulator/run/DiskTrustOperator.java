@@ -59,7 +59,10 @@ public final class DiskTrustOperator {
     allowChangesOfWaitingGroups();
   }
 
-  /** The command starts a new history wherever a replica waits for proof, even if it is only cut off from a leader. */
+  /**
+   * The command starts a new history wherever a replica waits for proof, even if it is only cut off
+   * from a leader.
+   */
   private void allowChangesOfWaitingGroups() {
     cluster.getNodes().stream()
         .flatMap(node -> node.getReplicaStatuses().stream())

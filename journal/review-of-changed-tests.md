@@ -1,0 +1,78 @@
+# Review of changed tests
+
+An independent reviewer (a model) read every line that was removed from a test, the simulator or a fault script between 8fe76806 and 2e89cc70,
+and ran all mutations. It also decided the points that the [release audit](release-audit.md#tests-that-accept-more-than-before) had left open.
+No edit hid a lost record. One hid a wrong order, and three had cost coverage.
+
+## Tests that the authors of fixes changed
+
+| Test | Verdict |
+|---|---|
+| `ClusterSizeTest.survivorsShare…` | **Loosened** to 12 of 20 seeds, and strict again; see [below](#uneven-leaderships). |
+| `OldDiskFaults.cloneNode` | **Narrowed.** Every clone had got a continuity file. Half of them lack it again. |
+| `RecoveryOperator` | **Too wide.** It allowed a new history in any leaderless group of a lost node. It now excludes a group with a majority that has proof. |
+| `FullLeaderDiskTest` | Stricter. For a time one of 10 seeds sufficed, but all must pass now. Its smaller chunks fit the test's log buffer of 256 KiB; real nodes have at least 32 MiB. |
+| `RequestIsolationTest` | New since 8fe76806. Both edits only make its trigger certain. |
+| `RecordingClient`, `ExpiryWorkload`, `RecoveryTest` | They accept unknown outcomes only for commits that span an operator's recovery, as documented. That `trust-disk` expires commits although it has lost nothing was already listed as a known issue. Duplicates are no longer accepted. |
+| `SocketSessionTest` | Right. The node must still close the session, and may only send relay frames before. One identity now has only one connection. |
+| `PartitionMemoryTest` | Right. It expects one load instead of three, and still fails without the eviction after a read. |
+| `LogUsageTest` | Rewritten for another algorithm, with all three earlier properties. |
+| `StoreDamageTest.lastCopies…` | Stricter. The log can have holes now, so it checks the whole range. |
+| `FollowTest` | Right. The old test required the bug that a stalled caller aborts a reader. |
+| `GatewayBalanceTest` | Right. With 24 clients, 11 of 50 seeds at 8fe76806 and 1 of 50 now end at 7, 8 and 9, which is within the documented 25%. With 18, all 50 are even in both builds. |
+| All others | Changed signatures or staging, and no weaker assertion. |
+
+### Uneven leaderships
+
+The product had not changed: 177 of 200 seeds were even at 8fe76806, and 184 at b4a894ab. The first guess was long simulated delays, but a seed failed with short ones too.
+The second was a cluster that had only just started, but 38 of 400 seeds were uneven after a wait.
+
+A survivor denies a pre-vote until it has noticed the kill itself. The retry takes at least 25 ms, and the next rank campaigns after 20 ms. With a slower link between the survivors, 400 of 400 seeds
+are even, and the test now requires that of every seed. The timing was left, because nothing promises an even share.
+
+## Fault scripts
+
+The testers' 188 files were compared with their copies as syntax trees. Apart from lint corrections and added options, these differ:
+
+| Script | Verdict |
+|---|---|
+| `commit_before_observed.py` | **Restaged.** The HTTP caller passes a timestamp now. Without it, 718 of 7,086 pairs are still inverted, by up to 86 ms; a shorter run had none in 656. That form [cannot be fixed](bug-commit-before-observed-transaction.md), and is now an open case and a known issue. |
+| `restore_after_one_reboot.py` | It follows a changed procedure, and keeps the old one as an option. At 8fe76806 the old one needed no operator, so this is a [cost of a fix](bug-restore-after-one-reboot.md). The changelog now has the step. |
+| `record_rate_counts_catch_up.py`, `read_mixes_histories.py`, `pending_commit_over_recovery.py`, `recover_dry_run.py`, `reused_address.py` | Right. Each still shows its bug on 8fe76806. |
+| `placeholder_served.py` | Right to accept `RECORD_DAMAGED`, since no copy is intact. Its control accepted that too, and now needs the record. |
+
+## Earlier points
+
+| Point | Result |
+|---|---|
+| Three damage tests require a wait | Right. The replicas [cannot tell](indistinguishable-losses.md) that state from one in which going on loses records. |
+| Simulated operators can hide hangs | `trust-disk` for a lost entry now needs an injected fault on the disk that lacks it. `recover` needs the rebuild delay to have elapsed. |
+| One raised epoch excused `HISTORY_CHANGED` on all streams | Each such stream of an intact partition must have a raised epoch in a store at the end. |
+| `storedAdvanceClockRaisesLaterProposals` was deleted | Restored in `LegacyEntryTest`, because only old logs have that operation. `CeilingTest` covers its successor. |
+| `RecoveryWorkload` allows 100 ms | Right, because a timestamp can lead by that much. None of 4,000 seeds needed the exemption at all. |
+| The idle check ran in 1 of 16 cases | Already restored before 8fe76806. |
+| The minimum of unstored bytes was raised | Right. It is at most 17 KB, and real nodes have megabytes. |
+| `PlacementTest` allows a group in one zone | Right. It does so only at the documented limit of three times the mean. |
+| Two fixes had no test | `RetentionIndexTest.cutoffThatIsSubtracted…` and `StreamCacheTest`. Like `LegacyEntryTest`, each failed with its rule removed. |
+| Browser and curl tests skip | Right. `.ci/run` installs both programs or fails, and a skip elsewhere is printed. |
+
+With the stricter checks, seeds 1 to 4,000 passed. The operators ran `trust-disk` for lost entries 10 times, and `recover` 3 times.
+
+## Two checks that were too narrow
+
+| Seeds at 2e89cc70 | Why the product was right |
+|---|---|
+| 4,002,866 and 4,012,166 | A commit wrote to two intact partitions, and its coordinator was recovered. That may have lost a vote after one participant had published, so the outcome is unknown. The check now counts that coordinator. |
+| 4,010,657 | `trust-disk --all` met a replica without proof that was cut off from its leader. It cannot know of that leader, and starts a new history. The records are still checked in full. |
+
+## Mutations
+
+43 of 44 were detected at b4a894ab. Those that need seeds took at most 801, and seeds 1 to 850 pass without a mutation.
+
+`vote-needs-proof` did not remove the rule that it names, not even at 8fe76806. It changed only the issuing of proofs. Seeds then failed for lack of progress, and the run was stopped after 6 minutes at 14 GB.
+It now changes the election, and the Raft tests report lost entries.
+
+## Not tried
+
+The recovery number is cluster-wide. By reading, a transaction between two intact partitions can therefore get mixed votes during the recovery of a third, and end follows after a change of leader.
+The guarantees name only transactions that include the recovered partition.
