@@ -1,7 +1,6 @@
 """A protocol client that records every commit, follow and request in a History."""
 
 import asyncio
-import hashlib
 import struct
 import time
 from dataclasses import dataclass
@@ -60,7 +59,6 @@ class Client(Connection):
 
     def __init__(self, endpoint: Endpoint, history: History) -> None:
         super().__init__(endpoint)
-        self.client_id = hashlib.sha256(self.identity).hexdigest()[:16]
         self.pending: dict[int, PendingCommit] = {}
         self.follows: dict[int, OpenFollow] = {}
         self.record_credit = RECORD_CREDIT
@@ -74,7 +72,7 @@ class Client(Connection):
     def submit(self, submission: Submission) -> asyncio.Event:
         """Returns an event that is set once `submission` has its result."""
         self._sequence += 1
-        self._history.add_submission(submission, self.client_id)
+        self._history.add_submission(submission, self.identity[:8].hex())
         submission.transaction_id = f"{self.client_id}-{self._sequence}"
         submission.seen_timestamp = self._seen_timestamp
         commit = PendingCommit(submission, encode_transaction(submission), asyncio.Event())
@@ -200,8 +198,10 @@ class Client(Connection):
                 self.send(FrameType.FOLLOW_CREDIT, encode_var(follow_id, 8, MAX_CREDIT))
 
     def on_connected(self) -> None:
-        for commit in self.pending.values():
+        for sequence, commit in self.pending.items():
             commit.charged_bytes = 0
+            if not commit.submission.transmissions:
+                commit.submission.transaction_id = f"{self.client_id}-{sequence}"
         for follow_id in self.follows:
             self._send_follow(follow_id)
         self.on_tick()

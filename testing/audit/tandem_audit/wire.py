@@ -124,6 +124,9 @@ class Decoder:
         self._data = data
         self._position = 0
 
+    def is_at_end(self) -> bool:
+        return self._position == len(self._data)
+
     def read_raw(self, length: int) -> bytes:
         end = self._position + length
         if end > len(self._data):
