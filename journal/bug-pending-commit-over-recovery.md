@@ -31,5 +31,7 @@ whether any partition had been recovered, and now asks only about the participan
 That check also rejected a correct `HISTORY_CHANGED` when a second client repeated a keyed commit that had been pending over a recovery (seeds 176 and 742).
 It compared the epochs with those of the same client's first call, and now uses the first call of any client.
 
-**Other content.** The fix's tester (a model) showed that `KEY_MISMATCH` still had lost offsets, because other content has other partitions. It now has none for any key from before a recovery.
-Keeping those of an intact original would need its partitions in every stored key, so `key_mismatch_after_recovery.py` stays open for that half.
+**Other content.** The fix's tester (a model) showed that `KEY_MISMATCH` still had lost offsets, because other content has other partitions. A first fix gave none for any key from before a recovery,
+which broke the promise for an intact original. A stored key now ends with its transaction's other partitions: one byte, and one or two for each. Rows and
+entries have a length, so earlier keys need no conversion, and keep the first fix. A separator among the offsets would have cost 9 more bytes.
+The tests are `repeatedKeyOfAPartlyLostTransactionGetsNoOffsets` and `operator/key_mismatch_after_recovery.py`.

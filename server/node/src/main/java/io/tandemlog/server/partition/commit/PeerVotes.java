@@ -43,6 +43,12 @@ final class PeerVotes {
     return peers[index] >> FLAG_BITS;
   }
 
+  long[] listPartitions() {
+    long[] partitionIds = new long[peers.length];
+    Arrays.setAll(partitionIds, this::getPartition);
+    return partitionIds;
+  }
+
   /** Returns the peer's index, or -1 if the partition is not a peer. */
   int findIndex(int partitionId) {
     int index = Arrays.binarySearch(peers, partitionId << FLAG_BITS);

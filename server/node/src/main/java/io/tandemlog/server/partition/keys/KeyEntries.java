@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a key with its result, the same in memory and in the store: {@code length:u32le
- * scoped_name:bytes timestamp:i64 content_digest:i64 offsets:varints}. A page is a sequence of
+ * scoped_name:bytes timestamp:i64 content_digest:i64 offsets:varints}, then optionally {@code peer_ids:varints}. A page is a sequence of
  * entries.
  */
 final class KeyEntries {
@@ -21,7 +21,8 @@ final class KeyEntries {
     return Integer.BYTES
         + scopedName.length
         + 2 * Long.BYTES
-        + Varints.MAX_BYTES * (2 + result.offsets().length);
+        + Varints.MAX_BYTES * (2 + result.offsets().length)
+ + (result.peerIds() == null ? 0 : Varints.MAX_BYTES * (1 + result.peerIds().length));
   }
 
   /** Writes an entry at {@code index} of a little-endian heap buffer, and returns its end. */
@@ -34,12 +35,20 @@ final class KeyEntries {
     next += scopedName.length;
     output.putLong(next - base, Long.reverseBytes(result.timestamp()));
     output.putLong(next - base + Long.BYTES, Long.reverseBytes(result.contentDigest()));
-    next = Varints.put(array, next + 2 * Long.BYTES, result.offsets().length);
-    for (long offset : result.offsets()) {
-      next = Varints.put(array, next, offset);
+    next = putVarints(array, next + 2 * Long.BYTES, result.offsets());
+    if (result.peerIds() != null) {
+      next = putVarints(array, next, result.peerIds());
     }
     output.putInt(index, next - base - index);
     return next - base;
+  }
+
+  private static int putVarints(byte[] array, int index, long[] values) {
+    int next = Varints.put(array, index, values.length);
+    for (long value : values) {
+      next = Varints.put(array, next, value);
+    }
+    return next;
   }
 
   /** Returns the result of the last entry for {@code scopedName} in a range of whole entries. */
@@ -54,7 +63,7 @@ final class KeyEntries {
               entries, index + nameOffset, nameEnd, scopedName, 0, scopedName.length)) {
         ByteBuf input = Unpooled.wrappedBuffer(entries).setIndex(index + Integer.BYTES, end);
         if (Wire.readLength(input) == scopedName.length) {
-          result = KeyResult.read(input.readerIndex(nameEnd));
+          result = KeyResult.read(input.setIndex(nameEnd, index + lengths.getInt(index)));
         }
       }
     }

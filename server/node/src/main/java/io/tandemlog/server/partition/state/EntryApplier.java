@@ -224,7 +224,7 @@ public final class EntryApplier {
                 state.timelines.isVerified());
         case Rows.TIMELINE ->
             state.setTimelines(Timelines.read(Unpooled.wrappedBuffer(rows.copyRemaining())));
-        case Rows.KEY -> applyKey(input);
+        case Rows.KEY -> applyKey(rows);
         case Rows.MARK ->
             state.transactions.applyMark(
                 input.readVarint(), input.readVarints(), input.readVarints());
@@ -278,12 +278,13 @@ public final class EntryApplier {
     }
   }
 
-  private void applyKey(ArrayReader input) {
+  private void applyKey(RowCursor row) {
+ ArrayReader input = row.body;
     state.transactions.checkLive(input.readVarint());
     IdempotencyKey key = IdempotencyKey.read(input);
     state.keys.add(
         key.scopedName(),
-        new KeyResult(input.readLong(), key.contentDigest(), input.readVarints()));
+        new KeyResult(input.readLong(), key.contentDigest(), input.readVarints(), row.hasRemaining() ? input.readVarints() : null));
   }
 
   private void applyClientRow(int type, ByteBuf body) {

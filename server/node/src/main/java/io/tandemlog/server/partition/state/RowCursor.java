@@ -34,6 +34,10 @@ final class RowCursor {
     return type;
   }
 
+  boolean hasRemaining() {
+    return body.getIndex() < endIndex;
+  }
+
   /** Returns the unread bytes of the current row. */
   byte[] copyRemaining() {
     return Arrays.copyOfRange(body.getArray(), body.getIndex(), endIndex);
