@@ -30,6 +30,8 @@ IN_REPLY_TO_HEADER = "in-reply-to"
 # The header of an empty reply that says why the input has no answer.
 ERROR_HEADER = "error"
 MAX_PENDING_REPLIES = 1024
+# The client has given up such a commit without learning its outcome.
+UNRESOLVED_CODES = (ErrorCode.EXPIRED, ErrorCode.HISTORY_CHANGED)
 
 
 async def commit_until_known(client: Client, transaction: Transaction) -> None:
@@ -53,7 +55,7 @@ async def try_commit(client: Client, create_transaction: Callable[[], Transactio
         except TandemError as error:
             if error.code == ErrorCode.CONDITION_FAILED:
                 return False
-            if error.code != ErrorCode.EXPIRED:
+            if error.code not in UNRESOLVED_CODES:
                 raise
 
 
@@ -81,9 +83,11 @@ async def claim_inbox(
     """Raises the epoch, and returns it. Returns None if a successor has replaced `owned_epoch`."""
     epoch = owned_epoch
     while not await raise_epoch(client, inbox, epoch + 1, position):
-        if owned_epoch:
-            return None
         epoch = (await client.stat(inbox)).cursors.get("epoch", 0)
+        # A successor raises the cursor, and a recovery can lower it.
+        if owned_epoch and epoch >= owned_epoch:
+            return None
+        owned_epoch, position = 0, None
     return epoch + 1
 
 
@@ -159,6 +163,8 @@ async def run_agent(
                 if isinstance(error, TandemError) and error.code == ErrorCode.OFFSET_TRIMMED:
                     print(f"skipping inputs: {error.message}", file=sys.stderr)
                     position = error.actual_value
+                elif isinstance(error, TandemError) and error.code == ErrorCode.HISTORY_CHANGED:
+                    print(f"replies may be lost or repeated: {error.message}", file=sys.stderr)
                 elif not needs_new_epoch(error, inbox):
                     raise
         # The new epoch fences the replies that are still pending. A replaced owner gets none.
@@ -168,7 +174,7 @@ async def run_agent(
 def needs_new_epoch(error: Exception, inbox: str) -> bool:
     return isinstance(error, TandemError) and (
         error.is_retryable
-        or error.code in (ErrorCode.EXPIRED, ErrorCode.CONDITION_FAILED)
+        or error.code in (*UNRESOLVED_CODES, ErrorCode.CONDITION_FAILED)
         or (error.code == ErrorCode.STREAM_DELETED and error.stream != inbox)
     )
 

@@ -193,3 +193,25 @@ async def test_example_keeps_an_inbox_only_if_its_expired_renewal_committed(
 
     monkeypatch.setattr(tandemlog.Client, "commit", expire_commit)
     assert await agent_host.claim_inbox(client, inbox, epoch) == (2 if has_committed else None)
+
+
+@pytest.mark.parametrize("is_epoch_lost", [False, True])
+async def test_example_goes_on_after_a_recovery(client, monkeypatch, is_epoch_lost):
+    inbox, caller = f"recovery/inbox-{is_epoch_lost}", f"recovery/caller-{is_epoch_lost}"
+    epoch = await agent_host.claim_inbox(client, inbox)
+    await client.commit(Transaction(sender=caller).append(inbox, "input"))
+    if is_epoch_lost:
+        await client.commit(Transaction().set_cursor(inbox, "epoch", 0))
+
+    def fail_commit(self, reply):
+        monkeypatch.undo()
+        future = asyncio.get_running_loop().create_future()
+        future.set_exception(tandemlog.TandemError(ErrorCode.HISTORY_CHANGED, "recovered"))
+        return future
+
+    monkeypatch.setattr(tandemlog.Client, "commit", fail_commit)
+    agent = asyncio.create_task(agent_host.run_agent(client, inbox, epoch, str.upper))
+    reply = asyncio.ensure_future(anext(client.follow(caller)))
+    await asyncio.wait([agent, reply], return_when=asyncio.FIRST_COMPLETED)
+    assert agent.cancel()
+    assert (await reply).text == "INPUT"

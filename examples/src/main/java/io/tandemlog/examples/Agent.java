@@ -143,7 +143,7 @@ public final class Agent {
       boolean canRestart =
           isSenderDeleted
               || error.isRetryable()
-              || error.getCode() == ErrorCode.EXPIRED
+              || isUnresolved(error)
               || error.getCode() == ErrorCode.CONDITION_FAILED;
       endEpoch(error, canRestart, UNCHANGED_POSITION);
     }
@@ -156,7 +156,7 @@ public final class Agent {
 
     @Override
     public void onError(String stream, TandemException error) {
-      endEpoch(error, error.isRetryable(), UNCHANGED_POSITION);
+      endEpoch(error, error.isRetryable() || hasCode(error, ErrorCode.HISTORY_CHANGED), UNCHANGED_POSITION);
     }
 
     private void endEpoch(TandemException error, boolean canRestart, long position) {
@@ -164,9 +164,12 @@ public final class Agent {
         return;
       }
       follow.join().close();
+      if (hasCode(error, ErrorCode.HISTORY_CHANGED)) {
+        LOGGER.log(System.Logger.Level.WARNING, "replies may be lost or repeated: {0}", error.getMessage());
+      }
       // The new epoch fences the replies that are still pending. A replaced owner gets none.
       CompletableFuture<Void> restart =
-          canRestart ? startEpoch(epoch + 1, position) : CompletableFuture.failedFuture(error);
+          canRestart ? renewEpoch(epoch, position) : CompletableFuture.failedFuture(error);
       var unused =
           restart.whenComplete(
               (result, cause) -> {
@@ -215,11 +218,22 @@ public final class Agent {
         .exceptionallyCompose(
             error ->
                 hasCode(error, ErrorCode.CONDITION_FAILED)
-                    ? client
-                        .stat(inbox)
-                        .thenCompose(
-                            state -> claimInbox(state.cursors().getOrDefault(EPOCH_CURSOR, 0L)))
+                    ? readEpoch().thenCompose(this::claimInbox)
                     : CompletableFuture.failedFuture(error));
+  }
+
+  /** Starts the epoch after {@code ownedEpoch}. A successor raises the cursor, and a recovery can lower it. */
+  private CompletableFuture<Void> renewEpoch(long ownedEpoch, long position) {
+    return startEpoch(ownedEpoch + 1, position)
+        .exceptionallyCompose(
+            error ->
+                hasCode(error, ErrorCode.CONDITION_FAILED)
+                    ? readEpoch().thenCompose(epoch -> epoch < ownedEpoch ? claimInbox(epoch) : CompletableFuture.failedFuture(error))
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<Long> readEpoch() {
+    return client.stat(inbox).thenApply(state -> state.cursors().getOrDefault(EPOCH_CURSOR, 0L));
   }
 
   /** Raises the epoch cursor from {@code epoch - 1} to {@code epoch}, and follows the inbox. */
@@ -240,7 +254,7 @@ public final class Agent {
         .thenRun(() -> {})
         .exceptionallyCompose(
             error ->
-                hasCode(error, ErrorCode.EXPIRED)
+                isUnresolved(error)
                     ? raiseEpoch(epoch, position)
                         .exceptionallyCompose(failure -> checkOwnClaim(epoch))
                     : CompletableFuture.failedFuture(error));
@@ -257,7 +271,7 @@ public final class Agent {
         .thenRun(() -> {})
         .exceptionallyCompose(
             error ->
-                hasCode(error, ErrorCode.EXPIRED)
+                isUnresolved(error)
                     ? checkOwnClaim(epoch)
                     : CompletableFuture.failedFuture(error));
   }
@@ -271,6 +285,11 @@ public final class Agent {
                 TandemException.unwrap(error).isRetryable()
                     ? client.whenWritable().thenCompose(writable -> commitUntilKnown(transaction))
                     : CompletableFuture.failedFuture(error));
+  }
+
+  /** Returns whether the client has given up a commit without learning its outcome. */
+  private static boolean isUnresolved(Throwable error) {
+    return hasCode(error, ErrorCode.EXPIRED) || hasCode(error, ErrorCode.HISTORY_CHANGED);
   }
 
   private static boolean hasCode(Throwable error, ErrorCode code) {

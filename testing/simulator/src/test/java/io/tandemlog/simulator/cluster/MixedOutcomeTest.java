@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.cluster;
 
+import io.tandemlog.examples.Agent;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -269,6 +270,8 @@ class MixedOutcomeTest {
     fixture.runFor(3 * SECOND);
     var client = connectClient(gateway).client();
     cluster.waitFor(client.commit(createExchange.apply("before")));
+    cluster.waitFor(
+        client.commit(Transaction.builder().idempotencyKey("intact").append(intact, "x").build()));
     fixture.runFor(SECOND);
     cluster.getNodes().subList(1, 3).forEach(SimulatedNode::powerOff);
     stale.start();
@@ -284,6 +287,61 @@ class MixedOutcomeTest {
         .isEqualTo(ErrorCode.HISTORY_CHANGED);
     assertThat(cluster.waitFor(client.commit(createExchange.apply("after"))).isDuplicate())
         .isTrue();
+
+    var lostMismatch =
+        client.commit(Transaction.builder().idempotencyKey("before").append(intact, "x").build());
+    var intactMismatch = client.commit(createExchange.apply("intact"));
+    cluster.waitUntil("both mismatches", () -> lostMismatch.isDone() && intactMismatch.isDone());
+
+    assertThat(TandemException.unwrap(lostMismatch.exceptionNow()).getOriginalResult().getOffsets())
+        .isEmpty();
+    assertThat(TandemException.unwrap(intactMismatch.exceptionNow()).getOriginalResult().getOffsets())
+        .containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exampleAgentGoesOnAfterARecovery(boolean isInboxRecovered) {
+    SimulatedNode stale = cluster.getNode(0);
+    SimulatedNode gateway = cluster.getNode(4);
+    String lost = findStream("lost", findPartitionOn(cluster.getNodes().subList(0, 3)));
+    String intact = findStream("intact", findPartitionOn(cluster.getNodes().subList(3, 5)));
+    String inbox = isInboxRecovered ? lost : intact;
+    String caller = isInboxRecovered ? intact : lost;
+    stale.kill();
+    fixture.runFor(3 * SECOND);
+    var client = connectClient(gateway).client();
+    var host = connectClient(gateway);
+    List<String> inputs = new ArrayList<>();
+    Agent agent =
+        cluster.waitFor(
+            Agent.start(
+                host.client(),
+                inbox,
+                text -> {
+                  inputs.add(text);
+                  return text;
+                }));
+    cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncDelayNanos(SECOND / 20));
+    var unused = client.commit(Transaction.builder().sender(caller).append(inbox, "before").build());
+    cluster.waitUntil("the first input", () -> !inputs.isEmpty());
+    // The reply reaches the gateway, and its result is lost.
+    fixture.runFor(SECOND / 100);
+    cluster.getNetwork().cutOneWay(gateway.getHost(), host.process().getHost());
+    fixture.runFor(SECOND / 2);
+    cluster.getNodes().subList(1, 3).forEach(SimulatedNode::powerOff);
+    stale.start();
+    fixture.pollCommand(
+        gateway, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+    cluster.waitFor(client.commit(Transaction.builder().sender(caller).append(inbox, "after").build()));
+    cluster.getNetwork().heal();
+    fixture.runFor(20 * SECOND);
+
+    assertThat(agent.whenFenced()).isNotDone();
+    assertThat(cluster.waitFor(client.readAll(List.of(caller), Position.earliest())))
+        .map(StreamRecord::getText)
+        .doesNotHaveDuplicates()
+        .endsWith("after");
   }
 
   private int findPartitionLedBy(List<SimulatedNode> voters) {
