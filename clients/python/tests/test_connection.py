@@ -234,3 +234,19 @@ async def test_a_lookup_may_take_longer_than_any_attempt(cluster, monkeypatch):
     client = Client(address, pin_gateway=True, silence_timeout=0.2, connect_timeout=15)
     await client.wait_connected()
     await client.close()
+
+
+async def test_connects_again_to_its_only_address_once_every_commit_is_refused(cluster, client):
+    cut_off_gateway = cluster.gateway
+    client._core.gateway._attempt.start_time -= 120
+    futures = [client.commit(Transaction().append(stream, "x")) for stream in "ab"]
+    first, second = await cluster.take_commits(2)
+    first.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
+    (repeat,) = await cluster.take_commits(1)
+    assert repeat.gateway is cut_off_gateway
+    for commit in second, repeat:
+        commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
+    for commit in await cluster.take_commits(2):
+        assert commit.gateway is not cut_off_gateway
+        commit.answer_offset()
+    await asyncio.gather(*futures)

@@ -145,7 +145,7 @@ class CommitPipeline:
             ErrorCode.UNAVAILABLE,
             _WHOLE_GATEWAY,
         ):
-            self._gateway.leave_gateway(refusal.message)
+            self._gateway.leave_cut_off_gateway(refusal.message, self._charged_bytes > 0)
 
     def send_queued(self) -> None:
         """Serves the chains in turn, so that one pipelining sender cannot keep the whole window."""

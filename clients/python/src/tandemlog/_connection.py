@@ -47,6 +47,8 @@ class ConnectionListener(Protocol):
 
     def on_disconnected(self) -> None: ...
 
+    def has_unanswered_requests(self) -> bool: ...
+
     def on_frame(self, frame_type: int, reader: Reader) -> None: ...
 
     def on_partial_record(self, follow_id: int) -> None: ...
@@ -130,6 +132,22 @@ class GatewayConnection:
         """Moves to another node, if one is known."""
         if self._attempt and len(self._addresses.known) > 1:
             self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
+
+    def leave_cut_off_gateway(self, reason: str, has_unanswered_commits: bool) -> None:
+        """Leaves a node that refuses all writes.
+
+        The only address may be a proxy, which can choose another node. That is tried only without
+        `has_unanswered_commits`, whose outcome would become unknown.
+        """
+        if (
+            self._attempt
+            and not has_unanswered_commits
+            and not self._listener.has_unanswered_requests()
+            and self.loop.time() - self._attempt.start_time > self._settings.silence_timeout
+        ):
+            self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
+        else:
+            self.leave_gateway(reason)
 
     def leave_full_gateway(self, reason: str, target: str | None) -> None:
         """Leaves a gateway that has no room for the client's follows, for `target` or any node."""

@@ -43,6 +43,9 @@ class ClientCore:
         self.follows.on_disconnected()
         self.requests.on_disconnected()
 
+    def has_unanswered_requests(self) -> bool:
+        return self.requests.has_unanswered_requests()
+
     def on_frame(self, frame_type: int, reader: Reader) -> None:
         if wire.FOLLOW_OPENED <= frame_type <= wire.FOLLOW_CLOSED:
             self.follows.on_frame(frame_type, reader)

@@ -72,6 +72,9 @@ class RequestTable:
             self._unfinished.remove(request)
             self._unsent.pop(request, None)
 
+    def has_unanswered_requests(self) -> bool:
+        return bool(self._in_flight)
+
     def on_disconnected(self) -> None:
         for request in self._in_flight.values():
             self._queue_to_send(request)

@@ -132,6 +132,11 @@ final class ClientCore implements GatewayConnection.Listener {
     return requests.hasAdminRequests();
   }
 
+  @Override
+  public boolean hasUnansweredRequests() {
+    return requests.hasUnansweredRequests();
+  }
+
   private void completeConnectWaiters() {
     if (gateway.isReady()) {
       connectWaiters

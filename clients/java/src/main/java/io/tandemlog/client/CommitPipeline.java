@@ -166,7 +166,7 @@ final class CommitPipeline {
     if (refusal != null
         && refusal.code() == ErrorCode.UNAVAILABLE
         && refusal.actualValue() == WHOLE_GATEWAY) {
-      gateway.leaveRefusingGateway(refusal.message());
+      gateway.leaveCutOffGateway(refusal.message(), chargedBytes > 0);
     }
   }
 

@@ -76,6 +76,8 @@ final class GatewayConnection {
 
     boolean hasAdminRequests();
 
+    boolean hasUnansweredRequests();
+
     /** Returns whether so many senders have transactions in flight that more will follow soon. */
     boolean isPipelining();
   }
@@ -235,9 +237,24 @@ final class GatewayConnection {
   }
 
   /** Moves to another node, if one is known, because this one cannot serve the client. */
-  void leaveRefusingGateway(String reason) {
+  private void leaveRefusingGateway(String reason) {
     if (attempt != null && addresses.hasAlternativeTo(attempt.address)) {
       attempt.fail(ErrorCode.UNAVAILABLE, reason);
+    }
+  }
+
+  /**
+   * Leaves a node that refuses all writes. The only address may be a proxy, which can choose another
+   * node. That is tried only without {@code hasUnansweredCommits}, whose outcome would become unknown.
+   */
+  void leaveCutOffGateway(String reason, boolean hasUnansweredCommits) {
+    if (attempt != null
+        && !hasUnansweredCommits
+        && !listener.hasUnansweredRequests()
+        && loop.getNanos() - attempt.startNanos > TICKS_PER_TIMEOUT * tickNanos) {
+      attempt.fail(ErrorCode.UNAVAILABLE, reason);
+    } else {
+      leaveRefusingGateway(reason);
     }
   }
 

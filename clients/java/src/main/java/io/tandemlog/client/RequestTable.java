@@ -95,6 +95,10 @@ final class RequestTable {
     sendQueued();
   }
 
+  boolean hasUnansweredRequests() {
+    return !inFlight.isEmpty();
+  }
+
   boolean hasAdminRequests() {
     return unfinished.stream().anyMatch(Request::isAdmin);
   }

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.client;
 
+import java.util.concurrent.CompletableFuture;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +38,28 @@ class ClientConnectionTest extends ScriptedClientFixture {
         () -> client.getGatewayAddress() != null && !client.getGatewayAddress().equals(oldAddress);
     assertThat(scheduler.runUntil(hasMoved, timeoutNanos)).isTrue();
     assertThat(network.getConnectedHosts(clientProcess.getHost())).hasSize(1);
+  }
+
+  @Test
+  void connectsAgainToItsOnlyAddressOnceACutOffNodeHasRefusedEveryCommit() {
+    TandemClient client = connect(createBuilder().pinGateway(true));
+    FakeGateway cutOffGateway = cluster.getGateway();
+    scheduler.runFor(2 * SECOND);
+    var first = client.commit(createAppend("a", "x").build());
+    var second = client.commit(createAppend("b", "x").build());
+    runUntilQuiet();
+
+    cluster.commits.get(0).answerRefused(-1);
+    runUntilQuiet();
+    assertThat(cluster.getGateway()).isSameAs(cutOffGateway);
+
+    List<ReceivedCommit> unanswered = List.copyOf(cluster.commits.subList(1, 3));
+    cluster.commits.clear();
+    unanswered.forEach(commit -> commit.answerRefused(-1));
+    runUntil(() -> cluster.commits.size() == 2);
+    assertThat(cluster.getGateway()).isNotSameAs(cutOffGateway);
+    cluster.commits.forEach(commit -> commit.answerCommitted(0));
+    await(CompletableFuture.allOf(first, second));
   }
 
   @Test
