@@ -12,4 +12,4 @@ Not counting a lookup as silence was rejected, because a dead name server would 
 
 ## Not fixed
 
-The Java client needs Netty 4.2, whose `ManualIoEventLoop` is the base of its event loop, and 4.1 cannot share a class path with it. A fix needs a second, shaded artifact. None was attempted.
+The Java client needs Netty 4.2, whose `ManualIoEventLoop` is the base of its event loop, and 4.1 cannot share a class path with it. A shaded artifact seemed to be the only fix, but [a simpler one](bug-client-needs-netty-4-2.md) was found later.

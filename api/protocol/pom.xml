@@ -13,6 +13,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <legacy-netty.version>4.1.85.Final</legacy-netty.version>
   </properties>
 
   <dependencies>
@@ -42,4 +43,40 @@
       <artifactId>netty-handler</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- An application can force Netty 4.1 on the client, as Spring Boot 3 does. -->
+          <execution>
+            <id>test-with-netty-4.1</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>netty-4.1</reportNameSuffix>
+              <classpathDependencyExcludes>
+                <exclude>io.netty:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>io.netty</groupId>
+                  <artifactId>netty-handler</artifactId>
+                  <version>${legacy-netty.version}</version>
+                </dependency>
+                <dependency>
+                  <groupId>io.netty</groupId>
+                  <artifactId>netty-transport-native-epoll</artifactId>
+                  <version>${legacy-netty.version}</version>
+                  <classifier>linux-x86_64</classifier>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

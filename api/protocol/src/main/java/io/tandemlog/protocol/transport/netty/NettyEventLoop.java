@@ -3,7 +3,6 @@ package io.tandemlog.protocol.transport.netty;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
@@ -25,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final int MAX_TASKS_PER_ITERATION = 16_384;
-  private static final long NO_WAIT = -1;
-  private static final long UNLIMITED_WAIT = 0;
+  static final long NO_WAIT = -1;
+  static final long UNLIMITED_WAIT = 0;
 
   /** The accepted connections that are open on this loop, for the listener's choice of a loop. */
   final AtomicInteger acceptedConnectionCount = new AtomicInteger();
 
   private final Thread thread;
-  private final ManualIoEventLoop ioLoop;
+  private final IoLoop ioLoop;
   private final Consumer<Throwable> failureHandler;
   private final Pacer pacer;
   private final RandomGenerator random = new SecureRandom();
@@ -58,13 +57,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     this.failureHandler = failureHandler;
     this.pacer = new Pacer(maxCadenceNanos, System.nanoTime());
     this.thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
-    this.ioLoop =
-        new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory()) {
-          @Override
-          protected boolean canBlock() {
-            return submittedTasks.isEmpty() && deferredWork.isEmpty() && !isStopped;
-          }
-        };
+    this.ioLoop = hasManualIoEventLoop() ? new ManualIoLoop(this, thread) : new LegacyIoLoop(this);
     thread.setDaemon(true);
   }
 
@@ -85,7 +78,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   public final boolean inEventLoop() {
-    return ioLoop.inEventLoop();
+    return Thread.currentThread().equals(thread);
   }
 
   @Override
@@ -117,7 +110,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   public final void execute(Runnable task) {
     if (!isStopped) {
       submittedTasks.add(task);
-      ioLoop.wakeup();
+      ioLoop.wakeUp();
     }
   }
 
@@ -167,7 +160,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Stops the loop after its running task, without a flush. May be called on any thread. */
   public final void abort() {
     isStopped = true;
-    ioLoop.wakeup();
+    ioLoop.wakeUp();
   }
 
   /** Starts a socket callback, and returns false if it must do nothing. */
@@ -184,32 +177,26 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  @SuppressWarnings("deprecation") // Its replacement registers a raw handle, not a pipeline.
   final ChannelFuture register(Channel channel) {
-    return ioLoop.register(channel);
+    return ioLoop.registerChannel(channel);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The loop below awaits termination.
-  private void runUntilStopped() {
-    try {
-      while (!isStopped && !isCloseRequested) {
-        runIteration();
-      }
-    } catch (Throwable e) {
-      fail(e);
-    } finally {
-      isStopped = true;
-      ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-      while (!ioLoop.isTerminated()) {
-        ioLoop.runNow();
-      }
-    }
+  final boolean isRunning() {
+    return !isStopped && !isCloseRequested;
   }
 
-  private void runIteration() {
-    long waitNanos = computeWaitNanos();
+  final boolean canBlock() {
+    return submittedTasks.isEmpty() && deferredWork.isEmpty() && !isStopped;
+  }
+
+  /** Returns how long the iteration may wait for socket events. */
+  final long beginIteration() {
     isClockCached = false;
-    ioLoop.run(waitNanos);
+    return computeWaitNanos();
+  }
+
+  /** Runs the part of an iteration that follows its socket events. */
+  final void finishIteration() {
     long startNanos = getNanos();
     collectSubmittedTasks();
     collectDueTimers(startNanos);
@@ -224,6 +211,14 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     if (pauseNanos > 0) {
       LockSupport.parkNanos(pauseNanos);
     }
+  }
+
+  private static boolean hasManualIoEventLoop() {
+    return Channel.class.getResource("ManualIoEventLoop.class") != null;
+  }
+
+  private void runUntilStopped() {
+    ioLoop.runIterations();
   }
 
   private long computeWaitNanos() {

@@ -79,7 +79,7 @@ public final class TlsContexts {
     }
   }
 
-  /** Returns the context that verifies a server's host name, and presents any own certificate. */
+  /** Returns the context that verifies a server's certificate, and presents any own certificate. */
   SslContext getDialingContext() {
     return contexts.dialing;
   }
@@ -110,8 +110,7 @@ public final class TlsContexts {
     SslContextBuilder dialing =
         SslContextBuilder.forClient()
             .protocols(PROTOCOL)
-            .trustManager(trust)
-            .endpointIdentificationAlgorithm("HTTPS");
+            .trustManager(trust);
     Path certificateFile = files.certificateFile();
     if (certificateFile == null) {
       return new Contexts(dialing.build(), null, null, Instant.MAX);

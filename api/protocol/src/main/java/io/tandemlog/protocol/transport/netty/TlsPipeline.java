@@ -1,5 +1,6 @@
 package io.tandemlog.protocol.transport.netty;
 
+import javax.net.ssl.SSLParameters;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,6 +35,10 @@ final class TlsPipeline {
     SslHandler handler =
         tls.getDialingContext()
             .newHandler(channel.alloc(), address.getHostString(), address.getPort());
+    // Netty 4.1 does not verify the host name by default.
+    SSLParameters parameters = handler.engine().getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    handler.engine().setSSLParameters(parameters);
     channel
         .pipeline()
         .addLast(
