@@ -77,6 +77,8 @@ class FakeFollow:
 
 class FakeCluster:
     def __init__(self) -> None:
+        self.is_token_at_limit = False
+        self.token_refusal_count = 0
         self.addresses: list[str] = []
         self.gateways: list[FakeGateway] = []
         self.commits: asyncio.Queue[ReceivedCommit] = asyncio.Queue()
@@ -250,7 +252,10 @@ class FakeGateway(asyncio.Protocol):
         follow.flags = flags
         follow.history_id = reader.data[reader.index :]
         self.follows[follow_id] = follow
-        if self.is_refusing_follows:
+        if self.cluster.is_token_at_limit:
+            self.end_follow(follow, ErrorCode.OVERLOADED if flags & 64 else ErrorCode.LIMIT_EXCEEDED)
+            self.cluster.token_refusal_count += 1
+        elif self.is_refusing_follows:
             self.end_follow(follow, ErrorCode.OVERLOADED)
         elif offset < state.first_offset:
             self.end_follow(follow, ErrorCode.OFFSET_TRIMMED, state.first_offset)

@@ -215,3 +215,20 @@ async def test_reopened_follow_repeats_its_timeline(cluster, client, is_past_tai
         await wait_until(lambda: any(gateway.follows for gateway in cluster.gateways))
         end_offset = b"\0" if is_past_tail else b""
         assert cluster.gateway.find_follow("a").history_id == history_id + end_offset
+
+
+async def test_a_read_waits_for_room_at_its_next_gateway(cluster, client):
+    for stream in "ab":
+        cluster.append_records(stream, 3000)
+    records = client.read(["a", "b"])
+    await anext(records)
+    cluster.is_token_at_limit = True
+    cluster.gateway.transport.abort()
+
+    async def collect_offsets():
+        return [record.offset async for record in records]
+
+    task = asyncio.create_task(collect_offsets())
+    await wait_until(lambda: task.done() or cluster.token_refusal_count > 5)
+    cluster.is_token_at_limit = False
+    assert await task == [*range(1, 3000), *range(3000)]

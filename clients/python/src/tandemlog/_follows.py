@@ -268,7 +268,7 @@ class FollowTable:
                 self._gateway.get_address(),
                 len(self._refused),
                 self._subscription_count - len(self._refused) - len(self._open_queue),
-                subscription.next_offset != UNRESOLVED_OFFSET,
+                subscription.next_offset != UNRESOLVED_OFFSET or subscription.is_continued_read,
             ):
                 self._gateway.leave_full_gateway(error.message, self._refusals.target_address)
             return

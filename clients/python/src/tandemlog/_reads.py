@@ -81,6 +81,7 @@ class SnapshotReader(ResumableIterator[Record]):
         self._request = ResumableRequest[StatResult]()
         self._snapshot_count = 0
         self._has_yielded = False
+        self._is_continued_read = False
         self._max_open_count = _MAX_PREFETCH_RECORDS
         # None while the read has no snapshot.
         self._unopened: deque[ReadRange] | None = None
@@ -125,13 +126,17 @@ class SnapshotReader(ResumableIterator[Record]):
             stream, start, end_offset = next_range = unopened.popleft()
             follow = Follow(self._table, stream, start, False, end_offset)
             follow._subscription.is_prefetch = bool(self._opened)
+            follow._subscription.is_continued_read = self._is_continued_read
             self._opened.append((next_range, follow))
             self._prefetch_count += next_range.prefetch_count
 
     def _reduce_open_count(self, error: TandemError, unopened: deque[ReadRange]) -> bool:
         """Opens fewer ranges ahead if `error` is the token's limit. Returns whether it does."""
-        if error.code != ErrorCode.LIMIT_EXCEEDED or self._max_open_count == 1:
+        can_reopen = self._max_open_count > 1 or (self._has_yielded and not self._is_continued_read)
+        if error.code != ErrorCode.LIMIT_EXCEEDED or not can_reopen:
             return False
+        # It waits only with one follow, because its others could hold the room that it waits for.
+        self._is_continued_read = self._max_open_count == 1
         self._max_open_count = max(1, len(self._opened) // 2)
         for (stream, start, end_offset), follow in reversed(self._opened):
             # A range that is refused when it reopens has yielded its earlier records.

@@ -24,6 +24,7 @@ _CAUGHT_UP_FLAG = 4
 _SNAPSHOT_FLAG = 8
 _STARTING_FLAG = 16
 _PREFETCH_FLAG = 32
+_CONTINUED_READ_FLAG = 64
 _HISTORY_AND_TIMELINE_BYTES = 9
 
 
@@ -42,6 +43,7 @@ class Subscription:
         "follow_id",
         "history_id",
         "is_closed",
+        "is_continued_read",
         "is_in_ready_queue",
         "is_past_tail",
         "is_prefetch",
@@ -87,6 +89,8 @@ class Subscription:
         self.is_starting = start.kind != StartKind.OFFSET
         # Whether it belongs to a read that has not reached its stream yet.
         self.is_prefetch = False
+        # Whether it continues a read, and so waits at its token's limit instead of failing.
+        self.is_continued_read = False
         self._start = start
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
@@ -111,6 +115,7 @@ class Subscription:
         # Only a read has an end offset, and its start comes from a STAT.
         if self.end_offset != MAX_INT64:
             flags |= _RESUMED_FLAG | _SNAPSHOT_FLAG | (_PREFETCH_FLAG if self.is_prefetch else 0)
+            flags |= _CONTINUED_READ_FLAG if self.is_continued_read else 0
         elif self._caught_up_offset != MAX_INT64:
             flags |= _RESUMED_FLAG | _CAUGHT_UP_FLAG
         elif is_resolved:

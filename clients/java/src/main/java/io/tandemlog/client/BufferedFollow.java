@@ -26,6 +26,7 @@ abstract class BufferedFollow implements Follow {
   private static final int SNAPSHOT_FLAG = 8;
   private static final int STARTING_FLAG = 16;
   private static final int PREFETCH_FLAG = 32;
+  private static final int CONTINUED_READ_FLAG = 64;
 
   /** A follow is slow if its queue would take more than this many stall checks to drain. */
   private static final int MAX_BACKLOG_CHECKS = 8;
@@ -116,6 +117,11 @@ abstract class BufferedFollow implements Follow {
 
   /** Returns whether it belongs to a read that has not reached its stream yet. */
   boolean isPrefetch() {
+    return false;
+  }
+
+  /** Returns whether it continues a read, and so waits at its token's limit instead of failing. */
+  boolean isContinuedRead() {
     return false;
   }
 
@@ -293,6 +299,7 @@ abstract class BufferedFollow implements Follow {
         (options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0)
             | (nextOffset >= 0 ? RESUMED_FLAG : 0)
             | (isPrefetch() ? PREFETCH_FLAG : 0)
+ | (isContinuedRead() ? CONTINUED_READ_FLAG : 0)
             | (nextOffset >= 0 && isStarting ? STARTING_FLAG : 0)
             | (caughtUpOffset != Long.MAX_VALUE ? CAUGHT_UP_FLAG : 0)
             | (isSnapshot() ? RESUMED_FLAG | SNAPSHOT_FLAG : 0);

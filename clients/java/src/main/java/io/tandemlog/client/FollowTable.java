@@ -204,7 +204,7 @@ final class FollowTable {
               gateway.getGatewayAddress(),
               refusedFollows.size(),
               followCount - refusedFollows.size() - openQueue.size(),
-              follow.getNextOffset() >= 0)) {
+              follow.getNextOffset() >= 0 || follow.isContinuedRead())) {
         gateway.leaveFullGateway(error.message(), refusals.getTargetAddress());
       }
     } else {

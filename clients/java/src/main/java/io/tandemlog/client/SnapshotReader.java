@@ -34,6 +34,8 @@ final class SnapshotReader implements Runnable {
   private final Snapshot result;
   private volatile @Nullable Range current;
   private volatile boolean hasProgressed;
+  private volatile boolean isContinuedRead;
+  private boolean hasDelivered;
   private int prefetchRecordCount;
   private int maxOpenCount = Integer.MAX_VALUE;
 
@@ -64,6 +66,11 @@ final class SnapshotReader implements Runnable {
     @Override
     boolean isPrefetch() {
       return isPrefetch;
+    }
+
+    @Override
+    boolean isContinuedRead() {
+      return isContinuedRead;
     }
 
     /** On a slow link, one record or those of later streams can take longer than the timeout. */
@@ -173,12 +180,16 @@ final class SnapshotReader implements Runnable {
       if (item == null) {
         return;
       } else if (item instanceof TandemException error) {
-        if (error.getCode() != ErrorCode.LIMIT_EXCEEDED || maxOpenCount == 1) {
+        if (error.getCode() != ErrorCode.LIMIT_EXCEEDED || isContinuedRead
+            || (maxOpenCount == 1 && !hasDelivered)) {
           throw error;
         }
+        // It waits only with one follow, because its others could hold the room that it waits for.
+        isContinuedRead = maxOpenCount == 1;
         reduceOpenCount();
       } else if (item instanceof StreamRecord record) {
         consumer.accept(record);
+        hasDelivered = true;
         hasProgressed = true;
         averageRecordBytes +=
             (record.frameBytes + DeliveryBudget.RECORD_OVERHEAD_BYTES - averageRecordBytes) / 16;

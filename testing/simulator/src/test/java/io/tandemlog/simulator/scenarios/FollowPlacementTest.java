@@ -1,5 +1,10 @@
 package io.tandemlog.simulator.scenarios;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tandemlog.client.Transaction;
+import java.util.stream.LongStream;
+import java.util.ArrayList;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -216,6 +221,43 @@ class FollowPlacementTest {
 
     cluster.waitFor(read);
     assertThat(positions).isEqualTo(expectedPositions);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5000})
+  void readWaitsForRoomAtItsNextGateway(int recordsPerStream) {
+    createToken("\"max_follows\":4");
+    String[] streams = listStreams(recordsPerStream == 1 ? 200 : 10);
+    TandemClient writer = scenario.connectClient();
+    for (String stream : streams) {
+      Transaction.Builder appends = Transaction.builder();
+      IntStream.range(0, recordsPerStream).forEach(_ -> appends.append(stream, "x"));
+      scenario.commit(writer, appends);
+    }
+    List<String> addresses = List.of(cluster.getNode(0).getAddress(), cluster.getNode(1).getAddress());
+    TandemClient reader =
+        cluster
+            .addClient(builder -> builder.servers(String.join(",", addresses)).pinGateway(true).token(TOKEN))
+            .client();
+    cluster.waitFor(reader.whenConnected());
+    int gatewayIndex = addresses.indexOf(reader.getGatewayAddress());
+    TandemClient follower = scenario.connectClient(cluster.getNode(1 - gatewayIndex), TOKEN);
+    openFollows(follower, 4);
+    List<Long> offsets = new ArrayList<>();
+    var read =
+        reader.read(
+            List.of(streams), Position.earliest(), Long.MAX_VALUE, record -> offsets.add(record.getOffset()));
+    cluster.waitUntil("a record", () -> !offsets.isEmpty());
+
+    cluster.getNode(gatewayIndex).kill();
+    scenario.runFor(3 * SECOND);
+    assertThat(read).isNotDone();
+    follower.close();
+
+    cluster.waitFor(read);
+    assertThat(offsets)
+        .isEqualTo(
+            LongStream.range(0, (long) streams.length * recordsPerStream).map(index -> index % recordsPerStream).boxed().toList());
   }
 
   private void createToken(String limit) {

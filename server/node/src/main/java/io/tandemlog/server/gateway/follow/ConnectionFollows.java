@@ -40,6 +40,7 @@ public final class ConnectionFollows {
   private static final int SNAPSHOT_FLAG = 8;
   private static final int STARTING_FLAG = 16;
   private static final int PREFETCH_FLAG = 32;
+  private static final int CONTINUED_READ_FLAG = 64;
 
   /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
   private static final int MAX_CLOSED_OPENINGS = 1024;
@@ -105,7 +106,7 @@ public final class ConnectionFollows {
     }
     ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
     error = error == null && (flags & PREFETCH_FLAG) != 0 ? access.checkPrefetch() : error;
-    boolean isReopened = (flags & (RESUMED_FLAG | SNAPSHOT_FLAG)) == RESUMED_FLAG;
+    boolean isReopened = (flags & (RESUMED_FLAG | SNAPSHOT_FLAG)) == RESUMED_FLAG || (flags & CONTINUED_READ_FLAG) != 0;
     error = error == null ? admitFollow(name, isReopened) : error;
     if (error != null) {
       sendEnded(followId, error);
