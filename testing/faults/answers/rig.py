@@ -21,8 +21,10 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
+from client_selection import get_client_path
+
 sys.dont_write_bytecode = True
-sys.path.insert(0, "clients/python/src")
+sys.path.insert(0, get_client_path())
 TANDEM = str(Path(os.environ.get("TANDEM_HOME", ".")) / "bin/tandem")
 FIRST_PORT = int(os.environ.get("TEST_PORT", "12000"))
 HTTP_PORT_OFFSET = 10

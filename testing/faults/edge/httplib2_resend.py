@@ -2,7 +2,8 @@
 
 A TCP proxy closes the call's first connection instead of forwarding the response. With --kill, the
 node is also killed, and the proxy sends later connections to another node, as a load balancer does.
-With --control, the proxy forwards the response. Needs the package httplib2.
+With --control, the proxy forwards the response. --other-user-agent hides the library from the node.
+Needs the package httplib2.
 """
 
 import json
@@ -46,6 +47,7 @@ def check_single_copy():
         f"http://127.0.0.1:{listener.getsockname()[1]}/v1/commit",
         "POST",
         json.dumps({"appends": appends}),
+        {"User-Agent": "agent-host"} if "--other-user-agent" in sys.argv else {},
     )
     print(body.decode().strip())
     status, records = cluster.request_json(1, "GET", "/v1/read?stream=agent-2")
