@@ -27,7 +27,8 @@ two sets. The second set cannot tell this run from one in which its request came
 | A commit first asks all partitions, or one sequencer | One unavailable group would stop every commit. |
 | The caller passes the timestamp (chosen) | It is what the client libraries do. |
 
-The same holds for successive commands, each of which is a new client.
+The same holds for successive commands, each of which is a new client. Two running `tandem commit` processes inverted 40 of 561 pairs during leader changes
+(`answers/commands_commit_out_of_order.py`, expected to fail). A timestamp in a shared file was not built: it would order only the commands of one user on one machine.
 
 ## Tests
 

@@ -10,6 +10,6 @@ A review of the code found this, in both clients.
 Repeating `GOAWAY`, as the node does for readers, would also have helped older clients. It was rejected because each commit in flight would get an
 unknown outcome, also those of HTTP callers, who cannot resolve it without a key.
 
-**Tests.** `ClientConnectionTest.connectsAgainToItsOnlyAddressOnceACutOffNodeHasRefusedEveryCommit` and its Python counterpart fail without the fix.
+**Tests.** `ClientConnectionTest.leavesACutOffNodeOnceItHasRefusedEveryCommit` and its Python counterpart fail without the fix.
 
 **Cost.** A client that is pinned to the cut-off node itself reconnects about once a second while it commits.

@@ -253,7 +253,9 @@ class FakeGateway(asyncio.Protocol):
         follow.history_id = reader.data[reader.index :]
         self.follows[follow_id] = follow
         if self.cluster.is_token_at_limit:
-            self.end_follow(follow, ErrorCode.OVERLOADED if flags & 64 else ErrorCode.LIMIT_EXCEEDED)
+            self.end_follow(
+                follow, ErrorCode.OVERLOADED if flags & 64 else ErrorCode.LIMIT_EXCEEDED
+            )
             self.cluster.token_refusal_count += 1
         elif self.is_refusing_follows:
             self.end_follow(follow, ErrorCode.OVERLOADED)

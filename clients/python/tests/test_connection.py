@@ -236,16 +236,21 @@ async def test_a_lookup_may_take_longer_than_any_attempt(cluster, monkeypatch):
     await client.close()
 
 
-async def test_connects_again_to_its_only_address_once_every_commit_is_refused(cluster, client):
+@pytest.mark.parametrize("has_other_address", [False, True])
+async def test_leaves_a_cut_off_node_once_it_has_refused_every_commit(
+    cluster, create_client, has_other_address
+):
+    if has_other_address:
+        await cluster.add_node()
+    client = await create_client(pin_gateway=True)
     cut_off_gateway = cluster.gateway
     client._core.gateway._attempt.start_time -= 120
     futures = [client.commit(Transaction().append(stream, "x")) for stream in "ab"]
     first, second = await cluster.take_commits(2)
     first.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
-    (repeat,) = await cluster.take_commits(1)
-    assert repeat.gateway is cut_off_gateway
-    for commit in second, repeat:
-        commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
+    await wait_until(lambda: client.statistics.refusals == 1)
+    assert client.statistics.reconnects == 0
+    second.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
     for commit in await cluster.take_commits(2):
         assert commit.gateway is not cut_off_gateway
         commit.answer_offset()

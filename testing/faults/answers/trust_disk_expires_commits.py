@@ -2,12 +2,13 @@
 
 All three machines reboot, and one stays down. Commits begin while no partition has a leader, so no
 replica has logged them. --control starts the third node instead of running the command.
-Uses answers/rig.py.
+Their first copies go to the dead connection, unless --after-disconnect lets the client notice it.
 """
 
 import asyncio
 import os
 import shutil
+import sys
 from collections import Counter
 
 from rig import IS_CONTROL, Cluster, run_scenario
@@ -25,6 +26,8 @@ async def run_test():
     shutil.rmtree(cluster.continuity_directory)
     os.mkdir(cluster.continuity_directory)
     cluster.start_nodes(0, 1)
+    if "--after-disconnect" in sys.argv:
+        await asyncio.sleep(0.2)
     names = [f"agent-{index}" for index in range(COMMIT_COUNT)]
     futures = [client.commit(Transaction().append(name, "record"), timeout=90) for name in names]
     await asyncio.sleep(12)

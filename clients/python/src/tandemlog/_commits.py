@@ -43,6 +43,8 @@ class CommitPipeline:
         # Whether a commit has been answered during an outage, or has found the buffer full.
         self._has_other_demand = False
         self._charged_bytes = 0
+        # Set from a refusal by the whole gateway until it has answered every transmission.
+        self._cut_off_reason: str | None = None
         self._scan_time = math.inf
         self._close_reason: TandemError | None = None
 
@@ -112,6 +114,7 @@ class CommitPipeline:
 
     def on_disconnected(self) -> None:
         self._charged_bytes = 0
+        self._cut_off_reason = None
         for commit in self._sequences.unfinished.values():
             if commit.state == IN_FLIGHT:
                 commit.chain.mark_unresolved(commit)
@@ -145,7 +148,12 @@ class CommitPipeline:
             ErrorCode.UNAVAILABLE,
             _WHOLE_GATEWAY,
         ):
-            self._gateway.leave_cut_off_gateway(refusal.message, self._charged_bytes > 0)
+            self._cut_off_reason = refusal.message
+        # Leaving earlier would turn the other refusals into unknown outcomes.
+        if self._cut_off_reason is not None and self._charged_bytes == 0:
+            self._gateway.leave_cut_off_gateway(self._cut_off_reason)
+            self._cut_off_reason = None
+            self._gateway.defer_flush()
 
     def send_queued(self) -> None:
         """Serves the chains in turn, so that one pipelining sender cannot keep the whole window."""
@@ -266,7 +274,11 @@ class CommitPipeline:
             self._gateway.defer_flush()
 
     def _can_send(self) -> bool:
-        return self._charged_bytes < self.window_bytes and self._gateway.is_writable()
+        return (
+            self._cut_off_reason is None
+            and self._charged_bytes < self.window_bytes
+            and self._gateway.is_writable()
+        )
 
     def _send_turn(self, chain: SenderChain) -> bool:
         """Returns whether `chain` may have more to send."""

@@ -133,15 +133,13 @@ class GatewayConnection:
         if self._attempt and len(self._addresses.known) > 1:
             self._fail_attempt(ErrorCode.UNAVAILABLE, reason)
 
-    def leave_cut_off_gateway(self, reason: str, has_unanswered_commits: bool) -> None:
+    def leave_cut_off_gateway(self, reason: str) -> None:
         """Leaves a node that refuses all writes.
 
-        The only address may be a proxy, which can choose another node. That is tried only without
-        `has_unanswered_commits`, whose outcome would become unknown.
+        The only address may be a proxy, which can choose another node.
         """
         if (
             self._attempt
-            and not has_unanswered_commits
             and not self._listener.has_unanswered_requests()
             and self.loop.time() - self._attempt.start_time > self._settings.silence_timeout
         ):

@@ -156,7 +156,10 @@ public final class Agent {
 
     @Override
     public void onError(String stream, TandemException error) {
-      endEpoch(error, error.isRetryable() || hasCode(error, ErrorCode.HISTORY_CHANGED), UNCHANGED_POSITION);
+      endEpoch(
+          error,
+          error.isRetryable() || hasCode(error, ErrorCode.HISTORY_CHANGED),
+          UNCHANGED_POSITION);
     }
 
     private void endEpoch(TandemException error, boolean canRestart, long position) {
@@ -165,7 +168,10 @@ public final class Agent {
       }
       follow.join().close();
       if (hasCode(error, ErrorCode.HISTORY_CHANGED)) {
-        LOGGER.log(System.Logger.Level.WARNING, "replies may be lost or repeated: {0}", error.getMessage());
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "replies may be lost or repeated: {0}",
+            error.getMessage());
       }
       // The new epoch fences the replies that are still pending. A replaced owner gets none.
       CompletableFuture<Void> restart =
@@ -222,13 +228,21 @@ public final class Agent {
                     : CompletableFuture.failedFuture(error));
   }
 
-  /** Starts the epoch after {@code ownedEpoch}. A successor raises the cursor, and a recovery can lower it. */
+  /**
+   * Starts the epoch after {@code ownedEpoch}. A successor raises the cursor, and a recovery can
+   * lower it.
+   */
   private CompletableFuture<Void> renewEpoch(long ownedEpoch, long position) {
     return startEpoch(ownedEpoch + 1, position)
         .exceptionallyCompose(
             error ->
                 hasCode(error, ErrorCode.CONDITION_FAILED)
-                    ? readEpoch().thenCompose(epoch -> epoch < ownedEpoch ? claimInbox(epoch) : CompletableFuture.failedFuture(error))
+                    ? readEpoch()
+                        .thenCompose(
+                            epoch ->
+                                epoch < ownedEpoch
+                                    ? claimInbox(epoch)
+                                    : CompletableFuture.failedFuture(error))
                     : CompletableFuture.failedFuture(error));
   }
 
@@ -271,9 +285,7 @@ public final class Agent {
         .thenRun(() -> {})
         .exceptionallyCompose(
             error ->
-                isUnresolved(error)
-                    ? checkOwnClaim(epoch)
-                    : CompletableFuture.failedFuture(error));
+                isUnresolved(error) ? checkOwnClaim(epoch) : CompletableFuture.failedFuture(error));
   }
 
   /** Committing the same object again is a retry, never a second copy. */

@@ -299,7 +299,7 @@ abstract class BufferedFollow implements Follow {
         (options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0)
             | (nextOffset >= 0 ? RESUMED_FLAG : 0)
             | (isPrefetch() ? PREFETCH_FLAG : 0)
- | (isContinuedRead() ? CONTINUED_READ_FLAG : 0)
+            | (isContinuedRead() ? CONTINUED_READ_FLAG : 0)
             | (nextOffset >= 0 && isStarting ? STARTING_FLAG : 0)
             | (caughtUpOffset != Long.MAX_VALUE ? CAUGHT_UP_FLAG : 0)
             | (isSnapshot() ? RESUMED_FLAG | SNAPSHOT_FLAG : 0);

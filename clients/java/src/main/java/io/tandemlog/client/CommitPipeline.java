@@ -51,6 +51,9 @@ final class CommitPipeline {
   private final PriorityQueue<SenderChain> retryQueue =
       new PriorityQueue<>(Comparator.comparingLong(chain -> chain.retryOrdinal));
 
+  /** Set from a refusal by the whole gateway until it has answered every transmission. */
+  private @Nullable String cutOffReason;
+
   private long submissionCount;
   private long windowBytes;
   private long chargedBytes;
@@ -125,6 +128,7 @@ final class CommitPipeline {
 
   void onDisconnected() {
     chargedBytes = 0;
+    cutOffReason = null;
     for (PendingCommit commit : sequences.getUnfinished()) {
       if (commit.state == State.IN_FLIGHT) {
         SenderChain chain = requireNonNull(commit.chain);
@@ -166,7 +170,12 @@ final class CommitPipeline {
     if (refusal != null
         && refusal.code() == ErrorCode.UNAVAILABLE
         && refusal.actualValue() == WHOLE_GATEWAY) {
-      gateway.leaveCutOffGateway(refusal.message(), chargedBytes > 0);
+      cutOffReason = refusal.message();
+    }
+    // Leaving earlier would turn the other refusals into unknown outcomes.
+    if (cutOffReason != null && chargedBytes == 0) {
+      gateway.leaveCutOffGateway(cutOffReason);
+      cutOffReason = null;
     }
   }
 
@@ -332,7 +341,7 @@ final class CommitPipeline {
   }
 
   private boolean canSend() {
-    return chargedBytes < windowBytes && gateway.isWritable();
+    return cutOffReason == null && chargedBytes < windowBytes && gateway.isWritable();
   }
 
   /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */

@@ -244,12 +244,11 @@ final class GatewayConnection {
   }
 
   /**
-   * Leaves a node that refuses all writes. The only address may be a proxy, which can choose another
-   * node. That is tried only without {@code hasUnansweredCommits}, whose outcome would become unknown.
+   * Leaves a node that refuses all writes. The only address may be a proxy, which can choose
+   * another node.
    */
-  void leaveCutOffGateway(String reason, boolean hasUnansweredCommits) {
+  void leaveCutOffGateway(String reason) {
     if (attempt != null
-        && !hasUnansweredCommits
         && !listener.hasUnansweredRequests()
         && loop.getNanos() - attempt.startNanos > TICKS_PER_TIMEOUT * tickNanos) {
       attempt.fail(ErrorCode.UNAVAILABLE, reason);

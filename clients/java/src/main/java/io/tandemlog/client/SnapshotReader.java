@@ -180,7 +180,8 @@ final class SnapshotReader implements Runnable {
       if (item == null) {
         return;
       } else if (item instanceof TandemException error) {
-        if (error.getCode() != ErrorCode.LIMIT_EXCEEDED || isContinuedRead
+        if (error.getCode() != ErrorCode.LIMIT_EXCEEDED
+            || isContinuedRead
             || (maxOpenCount == 1 && !hasDelivered)) {
           throw error;
         }

@@ -1,6 +1,5 @@
 package io.tandemlog.simulator.client;
 
-import java.util.concurrent.CompletableFuture;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,11 +15,13 @@ import io.tandemlog.protocol.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientConnectionTest extends ScriptedClientFixture {
   private TandemClient connectToThreeNodes() {
@@ -40,9 +41,11 @@ class ClientConnectionTest extends ScriptedClientFixture {
     assertThat(network.getConnectedHosts(clientProcess.getHost())).hasSize(1);
   }
 
-  @Test
-  void connectsAgainToItsOnlyAddressOnceACutOffNodeHasRefusedEveryCommit() {
-    TandemClient client = connect(createBuilder().pinGateway(true));
+  @ParameterizedTest
+  @ValueSource(strings = {"n1:7400", "n1:7400,n2:7400"})
+  void leavesACutOffNodeOnceItHasRefusedEveryCommit(String servers) {
+    startNode("n2", cluster);
+    TandemClient client = connect(createBuilder().servers(servers).pinGateway(true));
     FakeGateway cutOffGateway = cluster.getGateway();
     scheduler.runFor(2 * SECOND);
     var first = client.commit(createAppend("a", "x").build());
@@ -53,9 +56,8 @@ class ClientConnectionTest extends ScriptedClientFixture {
     runUntilQuiet();
     assertThat(cluster.getGateway()).isSameAs(cutOffGateway);
 
-    List<ReceivedCommit> unanswered = List.copyOf(cluster.commits.subList(1, 3));
+    cluster.commits.get(1).answerRefused(-1);
     cluster.commits.clear();
-    unanswered.forEach(commit -> commit.answerRefused(-1));
     runUntil(() -> cluster.commits.size() == 2);
     assertThat(cluster.getGateway()).isNotSameAs(cutOffGateway);
     cluster.commits.forEach(commit -> commit.answerCommitted(0));

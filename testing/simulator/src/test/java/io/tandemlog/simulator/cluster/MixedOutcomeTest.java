@@ -1,6 +1,5 @@
 package io.tandemlog.simulator.cluster;
 
-import io.tandemlog.examples.Agent;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -13,6 +12,7 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.examples.Agent;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Names;
 import java.util.ArrayList;
@@ -295,7 +295,8 @@ class MixedOutcomeTest {
 
     assertThat(TandemException.unwrap(lostMismatch.exceptionNow()).getOriginalResult().getOffsets())
         .isEmpty();
-    assertThat(TandemException.unwrap(intactMismatch.exceptionNow()).getOriginalResult().getOffsets())
+    assertThat(
+            TandemException.unwrap(intactMismatch.exceptionNow()).getOriginalResult().getOffsets())
         .containsExactly(1L);
   }
 
@@ -323,7 +324,7 @@ class MixedOutcomeTest {
                   return text;
                 }));
     cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncDelayNanos(SECOND / 20));
-    var unused = client.commit(Transaction.builder().sender(caller).append(inbox, "before").build());
+    var _ = client.commit(Transaction.builder().sender(caller).append(inbox, "before").build());
     cluster.waitUntil("the first input", () -> !inputs.isEmpty());
     // The reply reaches the gateway, and its result is lost.
     fixture.runFor(SECOND / 100);
@@ -333,7 +334,8 @@ class MixedOutcomeTest {
     stale.start();
     fixture.pollCommand(
         gateway, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
-    cluster.waitFor(client.commit(Transaction.builder().sender(caller).append(inbox, "after").build()));
+    cluster.waitFor(
+        client.commit(Transaction.builder().sender(caller).append(inbox, "after").build()));
     cluster.getNetwork().heal();
     fixture.runFor(20 * SECOND);
 

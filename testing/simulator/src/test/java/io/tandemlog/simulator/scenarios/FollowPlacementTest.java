@@ -1,10 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tandemlog.client.Transaction;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,8 +17,11 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open follows continue although some gateway has no room for them. */
 class FollowPlacementTest {
@@ -234,10 +232,13 @@ class FollowPlacementTest {
       IntStream.range(0, recordsPerStream).forEach(_ -> appends.append(stream, "x"));
       scenario.commit(writer, appends);
     }
-    List<String> addresses = List.of(cluster.getNode(0).getAddress(), cluster.getNode(1).getAddress());
+    List<String> addresses =
+        List.of(cluster.getNode(0).getAddress(), cluster.getNode(1).getAddress());
     TandemClient reader =
         cluster
-            .addClient(builder -> builder.servers(String.join(",", addresses)).pinGateway(true).token(TOKEN))
+            .addClient(
+                builder ->
+                    builder.servers(String.join(",", addresses)).pinGateway(true).token(TOKEN))
             .client();
     cluster.waitFor(reader.whenConnected());
     int gatewayIndex = addresses.indexOf(reader.getGatewayAddress());
@@ -246,7 +247,10 @@ class FollowPlacementTest {
     List<Long> offsets = new ArrayList<>();
     var read =
         reader.read(
-            List.of(streams), Position.earliest(), Long.MAX_VALUE, record -> offsets.add(record.getOffset()));
+            List.of(streams),
+            Position.earliest(),
+            Long.MAX_VALUE,
+            record -> offsets.add(record.getOffset()));
     cluster.waitUntil("a record", () -> !offsets.isEmpty());
 
     cluster.getNode(gatewayIndex).kill();
@@ -257,7 +261,10 @@ class FollowPlacementTest {
     cluster.waitFor(read);
     assertThat(offsets)
         .isEqualTo(
-            LongStream.range(0, (long) streams.length * recordsPerStream).map(index -> index % recordsPerStream).boxed().toList());
+            LongStream.range(0, (long) streams.length * recordsPerStream)
+                .map(index -> index % recordsPerStream)
+                .boxed()
+                .toList());
   }
 
   private void createToken(String limit) {

@@ -21,8 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link IoLoop} for Netty 4.1, which an application can force on the client. Its loop cannot be
- * stepped, so the owner's tasks run in the callback that precedes each wait.
+ * The {@link IoLoop} for Netty 4.1, which an application can force on the client. Its loop cannot
+ * be stepped, so the owner's tasks run in the callback that precedes each wait.
  */
 @SuppressWarnings({"deprecation", "FutureReturnValueIgnored"}) // Netty 4.2 deprecates these groups.
 final class LegacyIoLoop implements IoLoop {

@@ -108,9 +108,7 @@ public final class TlsContexts {
   private Contexts createContexts(List<String> texts) throws IOException {
     TrustManagerFactory trust = createTrust(texts.get(0));
     SslContextBuilder dialing =
-        SslContextBuilder.forClient()
-            .protocols(PROTOCOL)
-            .trustManager(trust);
+        SslContextBuilder.forClient().protocols(PROTOCOL).trustManager(trust);
     Path certificateFile = files.certificateFile();
     if (certificateFile == null) {
       return new Contexts(dialing.build(), null, null, Instant.MAX);

@@ -1,6 +1,5 @@
 package io.tandemlog.protocol.transport.netty;
 
-import javax.net.ssl.SSLParameters;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,6 +12,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
 import java.net.InetSocketAddress;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 

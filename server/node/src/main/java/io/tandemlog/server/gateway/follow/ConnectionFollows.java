@@ -106,7 +106,9 @@ public final class ConnectionFollows {
     }
     ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
     error = error == null && (flags & PREFETCH_FLAG) != 0 ? access.checkPrefetch() : error;
-    boolean isReopened = (flags & (RESUMED_FLAG | SNAPSHOT_FLAG)) == RESUMED_FLAG || (flags & CONTINUED_READ_FLAG) != 0;
+    boolean isReopened =
+        (flags & (RESUMED_FLAG | SNAPSHOT_FLAG)) == RESUMED_FLAG
+            || (flags & CONTINUED_READ_FLAG) != 0;
     error = error == null ? admitFollow(name, isReopened) : error;
     if (error != null) {
       sendEnded(followId, error);

@@ -305,7 +305,12 @@ final class AttemptDriver {
   private void logKey(Attempt attempt) {
     IdempotencyKey key = requireNonNull(attempt.getPrepare().getKey());
     Rows.writeKey(
-        entries.addRow(), attempt.ordinal, key, attempt.outcome, attempt.getResultOffsets(), attempt.votes.listPartitions());
+        entries.addRow(),
+        attempt.ordinal,
+        key,
+        attempt.outcome,
+        attempt.getResultOffsets(),
+        attempt.votes.listPartitions());
     attempt.needsKeyRow = false;
     attempt.lastRowEntry = entries.getLastNumber();
     entries.whenApplied(() -> keys.releaseKey(attempt));

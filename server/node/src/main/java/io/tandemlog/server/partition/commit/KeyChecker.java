@@ -78,7 +78,8 @@ final class KeyChecker {
           : new KeyResult(
               original.timestamp(),
               original.contentDigest(),
-              key.layout().truncateStoredOffsets(original.offsets(), prepare.getStreamCount()), original.peerIds());
+              key.layout().truncateStoredOffsets(original.offsets(), prepare.getStreamCount()),
+              original.peerIds());
     }
   }
 
@@ -129,7 +130,8 @@ final class KeyChecker {
           new KeyResult(
               holder.outcome,
               heldKey.contentDigest(),
-              lookup.key.layout().truncateStoredOffsets(offsets, lookup.prepare.getStreamCount()), holder.votes.listPartitions());
+              lookup.key.layout().truncateStoredOffsets(offsets, lookup.prepare.getStreamCount()),
+              holder.votes.listPartitions());
     } else if (original == null
         || original.timestamp() <= overlay.replica.getExpiredTimestamp(windowMicros)) {
       return callAgeMicros > graceMicros ? KEY_CHECK_TOO_LATE : null;
@@ -147,7 +149,8 @@ final class KeyChecker {
         overlay.entries.getRecoveryNumber() > overlay.state.getRecoveryNumber()
             || original.timestamp() <= overlay.state.getRecoveryTimestamp();
     if (isBeforeRecovery && original.peerIds() != null) {
-      return overlay.isAnyRecoveredSince(Arrays.stream(original.peerIds()).mapToInt(Math::toIntExact), 0);
+      return overlay.isAnyRecoveredSince(
+          Arrays.stream(original.peerIds()).mapToInt(Math::toIntExact), 0);
     }
     // Other content does not show which partitions the original had.
     return isBeforeRecovery

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a key with its result, the same in memory and in the store: {@code length:u32le
- * scoped_name:bytes timestamp:i64 content_digest:i64 offsets:varints}, then optionally {@code peer_ids:varints}. A page is a sequence of
- * entries.
+ * scoped_name:bytes timestamp:i64 content_digest:i64 offsets:varints}, then optionally {@code
+ * peer_ids:varints}. A page is a sequence of entries.
  */
 final class KeyEntries {
   private KeyEntries() {}
@@ -22,7 +22,7 @@ final class KeyEntries {
         + scopedName.length
         + 2 * Long.BYTES
         + Varints.MAX_BYTES * (2 + result.offsets().length)
- + (result.peerIds() == null ? 0 : Varints.MAX_BYTES * (1 + result.peerIds().length));
+        + (result.peerIds() == null ? 0 : Varints.MAX_BYTES * (1 + result.peerIds().length));
   }
 
   /** Writes an entry at {@code index} of a little-endian heap buffer, and returns its end. */

@@ -279,12 +279,16 @@ public final class EntryApplier {
   }
 
   private void applyKey(RowCursor row) {
- ArrayReader input = row.body;
+    ArrayReader input = row.body;
     state.transactions.checkLive(input.readVarint());
     IdempotencyKey key = IdempotencyKey.read(input);
     state.keys.add(
         key.scopedName(),
-        new KeyResult(input.readLong(), key.contentDigest(), input.readVarints(), row.hasRemaining() ? input.readVarints() : null));
+        new KeyResult(
+            input.readLong(),
+            key.contentDigest(),
+            input.readVarints(),
+            row.hasRemaining() ? input.readVarints() : null));
   }
 
   private void applyClientRow(int type, ByteBuf body) {

@@ -95,13 +95,18 @@ public final class Rows {
 
   /** An idempotency key with the offsets in all streams, or none if a recovery has lost some. */
   public static void writeKey(
-      ArrayWriter output, long ordinal, IdempotencyKey key, long timestamp, long[] offsets, long[] peerIds) {
+      ArrayWriter output,
+      long ordinal,
+      IdempotencyKey key,
+      long timestamp,
+      long[] offsets,
+      long[] peerIds) {
     int startIndex = beginRow(output, KEY);
     key.writeNameAndDigest(output.writeVarint(ordinal));
     output
         .writeLong(timestamp)
         .writeVarints(key.layout().toStoredOffsets(offsets))
-.writeVarints(peerIds)
+        .writeVarints(peerIds)
         .endSection(startIndex);
   }
 
