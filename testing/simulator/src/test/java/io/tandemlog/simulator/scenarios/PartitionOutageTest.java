@@ -73,6 +73,29 @@ class PartitionOutageTest extends TwoPartitionFixture {
     assertThat(scenario.readTexts(sender)).hasSameSizeAs(blocked);
   }
 
+  @Test
+  void transactionsInDoubtLeaveLeaderMemoryToOtherStreams() {
+    scenario.holdMessages(participant, coordinator);
+    for (var node : List.of(coordinator, thirdLeader, gateway)) {
+      TandemClient submitter = scenario.connectClient(node);
+      for (int index = 0; index < 1000; index++) {
+        String stream = scenario.findStream(coordinator, "agent" + blocked.size() + "-");
+        submitBlocked(submitter, appendToAll("", stream, scenario.findStream(participant, stream)));
+      }
+    }
+    cluster.waitUntil(
+        "a full leader", () -> scenario.getCount("commit.refused_by_leader.OVERLOADED") > 0);
+    scenario.runFor(5 * SECOND);
+    participant.kill();
+    scenario.runFor(10 * SECOND);
+
+    scenario.commit(otherClient, appendToAll("", sender, thirdStream));
+
+    scenario.network.heal();
+    participant.start();
+    blocked.forEach(cluster::waitFor);
+  }
+
   private void submitBlocked(TandemClient submitter, Transaction.Builder builder) {
     blocked.add(submitter.commit(builder.build(), Duration.ofMinutes(2)));
   }

@@ -117,7 +117,7 @@ final class Admission {
    */
   void admit(Attempt attempt, long seenTimestamp, long tokenVersion, ByteBuf payload) {
     Candidate candidate = new Candidate(attempt, seenTimestamp, payload);
-    ErrorDetail refusal = findRefusal(attempt.getPrepare(), seenTimestamp, tokenVersion);
+    ErrorDetail refusal = findRefusal(attempt, seenTimestamp, tokenVersion);
     if (refusal != null) {
       overlay.countEvent("commit.refused_by_leader." + refusal.code());
       if (refusal.code() == ErrorCode.DISK_FULL) {
@@ -186,12 +186,14 @@ final class Admission {
   }
 
   private @Nullable ErrorDetail findRefusal(
-      Prepare prepare, long seenTimestamp, long tokenVersion) {
+      Attempt attempt, long seenTimestamp, long tokenVersion) {
     String refusal = overlay.replica.findWriteRefusal(tokenVersion);
     if (refusal != null) {
       return createRefusal(ErrorCode.UNAVAILABLE, refusal);
     }
-    if (!overlay.memory.tryAdmit(prepare)) {
+    // The remaining memory is for the transactions that can finish during the outage.
+    if ((overlay.memory.isBlockedShareExceeded() && overlay.findLeaderlessPeer(attempt) >= 0)
+        || !overlay.memory.tryAdmit(attempt.getPrepare())) {
       return createRefusal(ErrorCode.OVERLOADED, "its leader's queue is full");
     }
     if (isAnyDiskFull()) {

@@ -1,5 +1,8 @@
 package io.tandemlog.server.partition.commit;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.partition.state.ClientTable;
@@ -10,13 +13,15 @@ import java.util.concurrent.TimeUnit;
 final class ExpiryDriver {
   private static final long MAX_HORIZON_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private final Overlay overlay;
   private final LoopContext context;
   private final ClientTable clients;
   private final long horizonIntervalNanos;
 
+  /** Null once it is closed, because the timers outlive the term and its share of the budget. */
+  private @Nullable Overlay openOverlay;
+
   ExpiryDriver(Overlay overlay) {
-    this.overlay = overlay;
+    openOverlay = overlay;
     context = overlay.context;
     clients = overlay.state.getClients();
     horizonIntervalNanos =
@@ -26,6 +31,8 @@ final class ExpiryDriver {
   }
 
   void start() {
+    Overlay overlay = requireNonNull(openOverlay);
+    overlay.setCloseListener(() -> openOverlay = null);
     // After a crash, or in data of release 0.1.0, both can be ahead of every running node. Clients
     // would then submit below the horizon, and other leaders would refuse this one's timestamps.
     long clockMicros = overlay.clock.getMicros() - ClusterTime.MAX_TIMESTAMP_LEAD_MICROS;
@@ -37,11 +44,13 @@ final class ExpiryDriver {
 
   /** The logged clock is the limit, so that an election alone causes no age mark. */
   private long getCompleteTimestamp() {
-    return Math.min(overlay.state.getClock(), overlay.watermarks.getLocalWatermark());
+    Overlay overlay = openOverlay;
+    return overlay == null ? 0 : Math.min(overlay.state.getClock(), overlay.watermarks.getLocalWatermark());
   }
 
   private void advanceHorizon() {
-    if (overlay.isClosed()) {
+    Overlay overlay = openOverlay;
+    if (overlay == null) {
       return;
     }
     long horizonMicros = overlay.replica.getExpiredTimestamp(overlay.settings.retryWindowMicros());

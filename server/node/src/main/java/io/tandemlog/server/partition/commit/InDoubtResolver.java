@@ -123,6 +123,7 @@ final class InDoubtResolver {
       return;
     }
     reviewAttempt(attempt, nowNanos);
+    overlay.memory.setBlocked(attempt, waitsForOutage(attempt));
     boolean isChangeExpected =
         mayAbortAlone(attempt) || (attempt.hasAllRows() && !overlay.watermarks.isDurable(attempt));
     overlay.timeouts.setDeadline(attempt, isChangeExpected ? nowNanos + 1 : attempt.nextQueryNanos);
@@ -154,6 +155,10 @@ final class InDoubtResolver {
     } else {
       requestQuery(attempt);
     }
+  }
+
+  private boolean waitsForOutage(Attempt attempt) {
+    return overlay.findLeaderlessPeer(attempt) >= 0 || overlay.findBlockingPartition(attempt) >= 0;
   }
 
   private static boolean mayAbortAlone(Attempt attempt) {

@@ -1,5 +1,8 @@
 package io.tandemlog.server.partition.commit;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionHeap;
@@ -22,6 +25,9 @@ final class LeaderMemory {
 
   private final LeaderBudgets loopBudgets;
   private final Budget heapBudget;
+
+  /** These are charged to the loop, and not to {@code heapBudget}. */
+  private final Set<Attempt> blockedAttempts = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   LeaderMemory(LeaderServices services) {
     loopBudgets = services.budgets();
@@ -76,17 +82,41 @@ final class LeaderMemory {
 
   void releaseAttempt(Attempt attempt) {
     changeCharge(attempt, -attempt.chargedBytes);
+    if (!blockedAttempts.isEmpty()) {
+      blockedAttempts.remove(attempt);
+    }
+  }
+
+  boolean isBlockedShareExceeded() {
+    return loopBudgets.isBlockedShareExceeded();
+  }
+
+  /** Records whether the attempt waits for a partition without a leader. */
+  void setBlocked(Attempt attempt, boolean isBlocked) {
+    if (isBlocked != blockedAttempts.contains(attempt)) {
+      int bytes = attempt.chargedBytes;
+      releaseAttempt(attempt);
+      if (isBlocked) {
+        blockedAttempts.add(attempt);
+      }
+      changeCharge(attempt, bytes);
+    }
   }
 
   /** Returns all that this leader has charged to its loop. */
   void close() {
+    blockedAttempts.forEach(attempt -> loopBudgets.chargeBlockedBytes(-attempt.chargedBytes));
     heapBudget.releaseBytes(heapBudget.getUsedBytes());
     queueBudget.releaseBytes(queueBudget.getUsedBytes());
   }
 
   private void changeCharge(Attempt attempt, int bytes) {
     attempt.chargedBytes += bytes;
-    heapBudget.chargeBytes(bytes);
+    if (!blockedAttempts.isEmpty() && blockedAttempts.contains(attempt)) {
+      loopBudgets.chargeBlockedBytes(bytes);
+    } else {
+      heapBudget.chargeBytes(bytes);
+    }
   }
 
   private static int estimateWriteBytes(Attempt attempt) {

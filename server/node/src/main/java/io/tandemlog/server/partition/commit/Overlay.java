@@ -41,6 +41,7 @@ final class Overlay {
 
   private final PendingWrite.Parser writeParser;
   private boolean isClosed;
+  private Runnable closeListener = () -> {};
 
   Overlay(LoopContext context, Replica replica, PartitionState state, LeaderServices services) {
     this.context = context;
@@ -142,6 +143,16 @@ final class Overlay {
     return attempt.stage == Attempt.Stage.PREPARED && entries.isApplied(attempt.prepareEntry);
   }
 
+  /** Returns one of the attempt's other partitions that has no leader, or -1. */
+  int findLeaderlessPeer(Attempt attempt) {
+    for (int i = 0; i < attempt.votes.getCount(); i++) {
+      if (context.cluster().getLeader(attempt.votes.getPartition(i)) == ClusterView.NO_NODE) {
+        return attempt.votes.getPartition(i);
+      }
+    }
+    return -1;
+  }
+
   /**
    * Returns a partition without a leader for which one of the attempt's streams has waited longer
    * than a failover takes, or -1.
@@ -170,8 +181,13 @@ final class Overlay {
     return isClosed;
   }
 
+  void setCloseListener(Runnable listener) {
+    closeListener = listener;
+  }
+
   void close() {
     isClosed = true;
+    closeListener.run();
     entries.close();
     for (Attempt attempt : listAttempts()) {
       for (PendingWrite write : attempt.writes) {
