@@ -27,7 +27,9 @@ async def run_test() -> tuple[bool, str]:
     ]
     for client in clients:
         await client.commit(Transaction().append("start", "record"))
-    senders = cluster.find_names("agent", outage.healthy_partitions[0], CLIENT_COUNT * TRANSACTION_COUNT)
+    senders = cluster.find_names(
+        "agent", outage.healthy_partitions[0], CLIENT_COUNT * TRANSACTION_COUNT
+    )
     [inbox] = cluster.find_names("inbox", outage.dead_partition)
     transactions = [
         (client, Transaction().append(senders.pop(), "receipt").append(inbox, "result"))

@@ -34,7 +34,8 @@ record RetentionAdapter(
   }
 
   @Override
-  public void appendTrim(StreamName name, long firstOffset) {
+  public void appendTrim(StreamName name, long firstOffset, int stateBytes) {
+    entries.reserveStreamState(name, stateBytes);
     Rows.writeTrim(entries.addRemovalRow(/* seenTimestamp= */ 0), name, firstOffset);
   }
 

@@ -8,15 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.MemorySettings;
 import io.tandemlog.server.replication.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 
 /** One partition, whose only checkpoints are those that its memory budget triggers. */
@@ -75,6 +79,42 @@ class PartitionMemoryTest {
     scenario.cluster.waitUntilQuiescent();
     assertThat(follower.getDataPlane(0).computeStateHash(0))
         .isEqualTo(leader.getDataPlane(0).computeStateHash(0));
+  }
+
+  @Test
+  void limitCountsTheCopiesOfCursorsInACheckpointsBatch() {
+    writeStreamsWithCursors();
+
+    // A replica requests a checkpoint at 2 * UNSTORED_BYTES, and a stream takes 3 * STREAM_BYTES.
+    assertThat(scenario.getCount("replication.checkpoint_written") / 3)
+        .isGreaterThanOrEqualTo(STREAM_COUNT * 3L * STREAM_BYTES / (2 * UNSTORED_BYTES));
+  }
+
+  @Test
+  void wideAppendIsSpreadOverCheckpoints() {
+    String[] streams = createNames("stream-", STREAM_COUNT).toArray(String[]::new);
+    assertCheckpointsStayWithinLimit(() -> scenario.commit(client, appendToAll("text", streams)));
+  }
+
+  @Test
+  void retentionTrimsAreSpreadOverCheckpoints() {
+    assertCheckpointsStayWithinLimit(
+        () -> {
+          scenario.cluster.waitFor(
+              client.admin("retention", "{\"prefix\":\"stream-\",\"max_age_s\":1}"));
+          scenario.runFor(30 * SECOND);
+        });
+  }
+
+  @Test
+  void formerLeaderReleasesItsTransactions() {
+    scenario.commit(client, appendToAll("text", "stream"));
+    WeakReference<Object> overlay = referenceOverlay();
+    scenario.listOtherNodes(leader).forEach(node -> scenario.holdMessages(node, leader));
+    scenario.runFor(10 * SECOND);
+
+    System.gc();
+    assertThat(overlay.get()).isNull();
   }
 
   @Test
@@ -158,6 +198,30 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void readsOfOneStreamShareTheLoadOfItsCursors() {
+    writeStreamsWithCursors();
+    scenario.runFor(60 * SECOND);
+    leader.getProcess().setWorkDelayNanos(20 * MILLISECOND);
+
+    var all = client.stat(createNames("stream-", STREAM_COUNT));
+    var repeated = client.stat("stream-0");
+    scenario.runFor(200 * MILLISECOND);
+
+    assertThat(all).isNotDone();
+    assertThat(repeated).as("a read that would keep the cursors in memory").isCompleted();
+  }
+
+  @Test
+  void statFailsIfItsCursorsExceedTheGatewaysHeap() {
+    writeStreamsWithCursors();
+
+    // The cursors have 20 MB, and the heap 32 MiB.
+    var states = client.stat(Collections.nCopies(1000, "stream-0"));
+
+    assertThat(scenario.awaitError(states).getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void readsAboveTheLimitOfPendingLoadsAreRefusedAndRepeated() {
     writeStreamsWithCursors();
     leader.getProcess().setWorkersBlocked(true);
@@ -170,6 +234,27 @@ class PartitionMemoryTest {
     assertThat(scenario.getCount("read.load_queue_full")).isPositive();
     leader.getProcess().setWorkersBlocked(false);
     results.forEach(result -> assertThat(scenario.cluster.waitFor(result)).hasSize(500));
+  }
+
+  private WeakReference<Object> referenceOverlay() {
+    FieldSupport fields = FieldSupport.extraction();
+    Object[] leaders =
+        fields.fieldValue("partitions.leaders", Object[].class, leader.getDataPlane(0));
+    return new WeakReference<>(fields.fieldValue("commits.overlay", Object.class, leaders[0]));
+  }
+
+  /** {@code change} changes most streams, whose cursors a checkpoint then writes again. */
+  private void assertCheckpointsStayWithinLimit(Runnable change) {
+    writeStreamsWithCursors();
+    scenario.cluster.waitUntilQuiescent();
+    long checkpointCount = scenario.getCount("replication.checkpoint_written");
+
+    change.run();
+    scenario.cluster.waitUntilQuiescent();
+
+    assertThat((scenario.getCount("replication.checkpoint_written") - checkpointCount) / 3)
+        .as("checkpoints per replica")
+        .isGreaterThanOrEqualTo(STREAM_COUNT * STREAM_BYTES / MAX_UNSTORED_BYTES);
   }
 
   private void assertCursorCommitLoadsStream(

@@ -104,6 +104,10 @@ final class ClientRequest {
     owner.budget.chargeBytes(bytes);
   }
 
+  long getMaxResultBytes() {
+    return owner.getMaxResultBytes();
+  }
+
   boolean isHardLimitExceeded() {
     return owner.isHardLimitExceeded(chargedBytes);
   }

@@ -4,7 +4,6 @@ import static io.tandemlog.server.gateway.output.InvalidRequestException.readStr
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -56,6 +55,8 @@ public final class ConnectionRequests {
   /** The estimated heap memory of an unanswered request. */
   private static final int REQUEST_BYTES = 512;
 
+  private static final int MIN_RESULT_LIMIT_BYTES = 8 << 20;
+  private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
   private static final int MINIMUM_SHARE_BYTES = REQUEST_BYTES + SMALL_FRAME_BYTES;
 
   final Budget budget;
@@ -185,7 +186,7 @@ public final class ConnectionRequests {
   }
 
   void sendResponse(long requestId, boolean isError, Consumer<ByteBuf> writer) {
-    ByteBuf body = Unpooled.buffer();
+    ByteBuf body = loop.getAllocator().buffer();
     writer.accept(body.writeBoolean(isError));
     if (body.readableBytes() > Math.max(SMALL_FRAME_BYTES, output.getAvailableBudgetBytes(0))) {
       ClientRequest.MEMORY_EXHAUSTED.write(body.clear().writeBoolean(true));
@@ -193,7 +194,13 @@ public final class ConnectionRequests {
     ByteBuf frame = output.beginFrame(FrameType.RESPONSE);
     Wire.writeVarint(frame, requestId);
     Wire.reserveBytes(frame, body.readableBytes()).writeBytes(body);
+    body.release();
     output.endFrame();
+  }
+
+  /** Returns the size of the largest result that this node's heap can collect. */
+  long getMaxResultBytes() {
+    return Math.clamp(2 * loopBudget.getLimitBytes(), MIN_RESULT_LIMIT_BYTES, MAX_RESULT_BYTES);
   }
 
   /** Returns whether a request that holds {@code requestBytes} must stop collecting results. */

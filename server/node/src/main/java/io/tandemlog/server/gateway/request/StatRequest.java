@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * A partition that has no disk space to log that timestamp confirms its leader in a third phase.
  */
 final class StatRequest {
-  private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
 
   /** Bounds the heap that one request takes at its gateway and at the leaders. */
   private static final int MAX_OUTSTANDING_STREAMS = 4096;
@@ -176,9 +175,10 @@ final class StatRequest {
         encoded.readableBytes() - (encodedStates[index] == null ? 0 : encodedStates[index].length));
     encodedStates[index] = ByteBufUtil.getBytes(encoded);
     resultBytes += encodedStates[index].length;
-    if (resultBytes > MAX_RESULT_BYTES) {
+    if (resultBytes > request.getMaxResultBytes()) {
       request.fail(
-          ErrorDetail.ofLimit("the size of the streams' cursors", resultBytes, MAX_RESULT_BYTES));
+          ErrorDetail.ofLimit(
+              "the size of the streams' cursors", resultBytes, request.getMaxResultBytes()));
     } else if (request.isHardLimitExceeded()) {
       request.fail(ClientRequest.MEMORY_EXHAUSTED);
     } else if (--remainingCount == 0) {
@@ -192,6 +192,7 @@ final class StatRequest {
     request.succeed(
         output -> {
           Wire.writeVarint(output.writeLong(timestamp), encodedStates.length);
+          Wire.reserveBytes(output, (int) resultBytes);
           Arrays.stream(encodedStates).forEach(output::writeBytes);
           output.writeBytes(historyIds);
         });

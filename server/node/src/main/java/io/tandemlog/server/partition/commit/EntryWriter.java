@@ -7,9 +7,12 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.ArrayWriter;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,12 @@ public final class EntryWriter {
   /** Above this, copying into a buffer costs far more than allocating it. */
   private static final int MAX_SPARE_BYTES = 64 << 10;
 
+  /** The stream states that an entry may make a checkpoint write, in units of its target size. */
+  private static final int STATE_BYTES_FACTOR = 4;
+
+  /** A smaller state counts for each of its rows, which is cheaper than a lookup. */
+  private static final int LARGE_STATE_BYTES = 1 << 10;
+
   private final LoopContext context;
   private final Replica replica;
   private final LeaderClock clock;
@@ -49,6 +58,8 @@ public final class EntryWriter {
   private @Nullable ByteBuf payload;
   private boolean isOpen;
   private boolean hasRows;
+  private long changedStateBytes;
+  private final Set<StreamName> largeStates = new HashSet<>();
 
   // The buffers of the last proposed entry, which the next reuses. The flush timeout releases them.
   private @Nullable ByteBuf spareOperations;
@@ -114,6 +125,24 @@ public final class EntryWriter {
     clock.takeProposal(seenTimestamp);
     lastRemovalNumber = lastNumber;
     return output;
+  }
+
+  /**
+   * Must precede a row that changes the stream {@code name}. A checkpoint writes all {@code
+   * stateBytes} of a changed stream, and a replica can wait for one only between entries.
+   */
+  public void reserveStreamState(StreamName name, int stateBytes) {
+    if (stateBytes == 0 || (stateBytes >= LARGE_STATE_BYTES && largeStates.contains(name))) {
+      return;
+    }
+    if (changedStateBytes >= (long) STATE_BYTES_FACTOR * targetEntryBytes) {
+      sealOpenEntry();
+      requestSeal();
+    }
+    changedStateBytes += stateBytes;
+    if (stateBytes >= LARGE_STATE_BYTES) {
+      largeStates.add(name);
+    }
   }
 
   /** Runs {@code callback} once the trims and deletes so far are applied. */
@@ -341,6 +370,8 @@ public final class EntryWriter {
     payload = null;
     isOpen = false;
     hasRows = false;
+    changedStateBytes = 0;
+    largeStates.clear();
     isSealPostponed = false;
   }
 }

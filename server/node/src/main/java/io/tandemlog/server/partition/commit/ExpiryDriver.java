@@ -2,12 +2,12 @@ package io.tandemlog.server.partition.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.partition.state.ClientTable;
 import io.tandemlog.server.partition.state.Rows;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the timestamps of a leader's age marks, and advances the retry horizon by them. */
 final class ExpiryDriver {
@@ -45,7 +45,9 @@ final class ExpiryDriver {
   /** The logged clock is the limit, so that an election alone causes no age mark. */
   private long getCompleteTimestamp() {
     Overlay overlay = openOverlay;
-    return overlay == null ? 0 : Math.min(overlay.state.getClock(), overlay.watermarks.getLocalWatermark());
+    return overlay == null
+        ? 0
+        : Math.min(overlay.state.getClock(), overlay.watermarks.getLocalWatermark());
   }
 
   private void advanceHorizon() {

@@ -1,13 +1,13 @@
 package io.tandemlog.server.partition.commit;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionHeap;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 
 /**
  * One leader's share of the memory that all leaders of its loop have for transactions. An attempt

@@ -132,6 +132,7 @@ final class WritePublisher {
     write.stream.getOverlay().publishWrite(write);
     write.payloadPosition = attempt.payloadPosition;
     overlay.state.addPublication(write);
+    entries.reserveStreamState(write.stream, write.stream.getCheckpointBytes());
     Rows.writePublish(entries.addRow(), attempt.ordinal, write);
     attempt.lastRowEntry = entries.getLastNumber();
     attempt.onWritePublished(write);

@@ -147,6 +147,7 @@ public final class StreamRequests {
             sendState(responder, stream);
             return;
           }
+          entries.reserveStreamState(name, stream.getCheckpointBytes());
           Rows.writeTrim(entries.addRemovalRow(request.seenTimestamp()), name, offset);
           entries.commitRows(
               () -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
@@ -169,6 +170,7 @@ public final class StreamRequests {
             return;
           }
           if (!stream.isDeleted()) {
+            entries.reserveStreamState(name, stream.getCheckpointBytes());
             Rows.writeDelete(entries.addRemovalRow(request.seenTimestamp()), name);
           }
           entries.commitRows(

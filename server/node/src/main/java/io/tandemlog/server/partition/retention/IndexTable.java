@@ -209,6 +209,11 @@ record IndexTable(KeyValueReader store, int partitionId) {
     return PartitionKeys.readFirstOffset(store, partitionId, name);
   }
 
+  int readStateBytes(StreamName name) {
+    byte[] state = store.get(PartitionKeys.getStreamKey(partitionId, name));
+    return state == null ? 0 : state.length;
+  }
+
   RecordScan createRecordScan() {
     return new RecordScan(store, partitionId);
   }

@@ -21,7 +21,8 @@ public interface RetainedPartition {
   /** Returns the heap that a pass may use to sort expired streams. */
   long getBatchBudgetBytes();
 
-  void appendTrim(StreamName name, long firstOffset);
+  /** {@code stateBytes} is the size of the stream's stored state. */
+  void appendTrim(StreamName name, long firstOffset, int stateBytes);
 
   /** Appends an entry, and runs {@code callback} once that and all before it are applied. */
   void whenApplied(Runnable callback);

@@ -5,6 +5,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -175,11 +176,19 @@ public final class RetentionEnforcer {
       if (!runningPasses.isEmpty()) {
         context.counters().increment("retention.page_read");
         RetentionPass pass = runningPasses.element();
-        readIndex(pass::selectTrims, page -> appendTrims(pass, page));
+        Map<StreamName, Integer> stateBytes = new HashMap<>();
+        readIndex(
+            table -> {
+              RetentionPass.Page page = pass.selectTrims(table);
+              page.forEachTrim((name, _) -> stateBytes.put(name, table.readStateBytes(name)));
+              return page;
+            },
+            page -> appendTrims(pass, page, stateBytes));
       }
     }
 
-    private void appendTrims(RetentionPass pass, RetentionPass.Page page) {
+    private void appendTrims(
+        RetentionPass pass, RetentionPass.Page page, Map<StreamName, Integer> stateBytes) {
       if (page.getTrimCount() == 0) {
         runNextPage();
         return;
@@ -191,7 +200,8 @@ public final class RetentionEnforcer {
         return;
       }
       context.counters().increment("retention.trimmed");
-      page.forEachTrim(partition::appendTrim);
+      page.forEachTrim(
+          (name, offset) -> partition.appendTrim(name, offset, stateBytes.getOrDefault(name, 0)));
       unappliedPageCount++;
       partition.whenApplied(
           () -> {

@@ -22,6 +22,12 @@ final class CursorMap extends TreeMap<String, Long> {
   /** A tree entry, a boxed value, a string and the header of its array. */
   private static final int CURSOR_BYTES = 96;
 
+  /** The length of the name, and the value. */
+  private static final int ENCODED_CURSOR_BYTES = 10;
+
+  /** The store keeps each value of a batch, and then copies them all into one array. */
+  private static final int BATCH_COPY_COUNT = 2;
+
   private static final int UNKNOWN_COUNT = -1;
 
   private int heapBytes = MAP_BYTES;
@@ -128,9 +134,14 @@ final class CursorMap extends TreeMap<String, Long> {
     return size() + omittedCount;
   }
 
-  /** Returns the heap during a checkpoint, which reads the omitted cursors to write them again. */
+  /** Returns about the length of all the stream's cursors in the store. */
+  int getEncodedBytes() {
+    return omittedBytes + heapBytes - size() * (CURSOR_BYTES - ENCODED_CURSOR_BYTES);
+  }
+
+  /** Returns the heap during a checkpoint, whose batch also has the omitted cursors. */
   int getCheckpointBytes() {
-    return heapBytes + omittedBytes;
+    return heapBytes + BATCH_COPY_COUNT * getEncodedBytes();
   }
 
   int getHeapBytes() {

@@ -158,6 +158,12 @@ public final class Stream extends StreamName {
     return overlay != null && overlay.cursors != null ? overlay.cursors : cursors;
   }
 
+  /** Returns the heap that a checkpoint needs for the cursors, including the omitted ones. */
+  public int getCheckpointBytes() {
+    CursorMap current = getPublishedCursors();
+    return current == null ? 0 : current.getCheckpointBytes();
+  }
+
   int getCursorBytes() {
     return cursors == null ? 0 : cursors.getHeapBytes();
   }
@@ -212,7 +218,7 @@ public final class Stream extends StreamName {
 
   /** Drops the cursors, which must be in the store, until a load needs them. */
   void omitCursors() {
-    cursors = CursorMap.createPlaceholder(requireNonNull(cursors).getCheckpointBytes());
+    cursors = CursorMap.createPlaceholder(requireNonNull(cursors).getEncodedBytes());
   }
 
   void appendRecord(

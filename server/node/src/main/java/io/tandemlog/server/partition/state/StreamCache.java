@@ -14,7 +14,9 @@ import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,14 @@ public final class StreamCache {
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
   private final ObjectArrayFIFOQueue<Load> readLoads = new ObjectArrayFIFOQueue<>();
+
+  /**
+   * The further reads that wait for a queued load of cursors. With a load of its own, each would
+   * keep those cursors in memory until its turn.
+   */
+  private final Map<Stream, List<Runnable>> joinedReads = new HashMap<>();
+
+  private int joinedReadCount;
   private ChangedStreams changes = new ChangedStreams(0);
 
   /** The changes of the running checkpoint, or else {@code changes}. */
@@ -157,7 +167,7 @@ public final class StreamCache {
 
   /** Returns whether requests must be refused, because too many of them wait for a load. */
   public boolean isReadQueueFull() {
-    return readLoads.size() >= getMaxLoadCount();
+    return readLoads.size() + joinedReadCount >= getMaxLoadCount();
   }
 
   /** Returns the limit of pending loads, for reads and for queued entries each. */
@@ -178,8 +188,22 @@ public final class StreamCache {
   private void loadForRead(Stream stream, boolean needsCursors, Runnable callback) {
     if (stream.isLoaded(needsCursors)) {
       callback.run();
+    } else if (joinedReads.containsKey(stream)) {
+      joinedReads.get(stream).add(callback);
+      joinedReadCount++;
+    } else if (needsCursors) {
+      List<Runnable> joined = new ArrayList<>();
+      joinedReads.put(stream, joined);
+      Runnable completion =
+          () -> {
+            joinedReads.remove(stream);
+            joinedReadCount -= joined.size();
+            callback.run();
+            joined.forEach(Runnable::run);
+          };
+      enqueueLoad(readLoads, new Load(stream, true, List.of(), false, completion));
     } else {
-      enqueueLoad(readLoads, new Load(stream, needsCursors, List.of(), false, callback));
+      enqueueLoad(readLoads, new Load(stream, false, List.of(), false, callback));
     }
   }
 
