@@ -35,4 +35,5 @@ The Raft log's hashes are now dropped after a checkpoint, not before it. There a
 
 ## Tests
 
-`InconsistentReplicaTest` changes stored rows behind their checksums. It was not staged with real processes. The simulator and the audit still fail at such an exception.
+`InconsistentReplicaTest` changes stored rows behind their checksums. `storage/inconsistent_replica.py` does so on real processes, where the node of 8fe76806 exits.
+With `--leader` it is expected to fail. The simulator and the audit still fail at such an exception.

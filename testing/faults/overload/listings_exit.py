@@ -26,8 +26,11 @@ def check_listings():
     def count_pages(caller_index):
         page_count = 0
         while time.monotonic() < deadline and not cluster.get_exited_nodes():
-            code, text = cluster.send_http(caller_index % 3, "GET", f"/v1/streams?limit={limit}")
+            code, text = cluster.send_http(
+                caller_index % 3, "GET", f"/v1/streams?limit={limit}", timeout_seconds=60
+            )
             page_count += code == 200 and text.count('"stream"') >= limit
+            time.sleep(0 if code == 200 else 0.05)
         return page_count
 
     with ThreadPoolExecutor(CALLER_COUNT) as executor:
