@@ -82,6 +82,19 @@ class RecoveryTest {
   }
 
   @Test
+  void recoveryWaitsForASurvivorThatIsStarting() {
+    SimulatedCluster cluster = ControlFixture.startCluster(1, 3, 3).cluster;
+    SimulatedNode survivor = cluster.getNode(0);
+    String arguments = createArguments(cluster.getNodes().subList(1, 3), false);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    survivor.getDisk().setExtraSyncDelayNanos(SECOND);
+    survivor.start();
+
+    assertThat(cluster.waitFor(connectClient(cluster, survivor).admin("recover", arguments)))
+        .contains("survivor");
+  }
+
+  @Test
   void controllerRestartsFromTheMetadataOfANodeThatWasNoMember() {
     ControlFixture fixture =
         new ControlFixture(

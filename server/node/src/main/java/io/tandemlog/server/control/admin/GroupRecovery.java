@@ -3,6 +3,7 @@ package io.tandemlog.server.control.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
@@ -301,7 +302,9 @@ public final class GroupRecovery {
             .boxed()
             .toList();
     if (!silentIds.isEmpty()) {
-      throw CommandException.ofInvalid(
+      boolean areAllStarting = silentIds.stream().allMatch(id -> status.getReport(id) != null);
+      throw new CommandException(
+          areAllStarting ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST,
           "nodes " + silentIds + " are down or starting; start them, or name them as lost");
     }
   }
