@@ -44,4 +44,4 @@ Of the simulator's seeds 1 to 300, 115 released segments while the log had a gap
 ## Cost
 
 A disk that is short of space copies up to 31 bytes to free one, and scans its index continually, with the usual pauses. It also gives up the history from which a
-replica could be rebuilt locally earlier than before, when it did so only at the reserve. Older builds cannot read a manifest with gaps; data format 5 was not released.
+replica could be rebuilt locally earlier than before, when it did so only at the reserve. That was [undone](bug-cleaner-ends-local-rebuild.md). Older builds cannot read a manifest with gaps; data format 5 was not released.

@@ -146,6 +146,28 @@ class LogCleanerTest {
   }
 
   @Test
+  void logWithoutTrimsRebuildsLostTablesWhileSpaceIsShort() {
+    startCluster(1, 1, 2);
+    // The entries of tiny records are mostly garbage once they are applied.
+    for (int index = 0; index < 2000; index++) {
+      scenario.commit(client, appendToAll("text", "tiny"));
+    }
+    appendRecords(STREAMS, 400);
+    SimulatedNode node = cluster.getNode(0);
+    MemoryStorage storage = node.getDisk().getStorage();
+    storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + RESERVE_BYTES * 9 / 8);
+    scenario.runFor(20 * SECOND);
+    assertThat(storage.getLog().getSpacePressure()).isStrictlyBetween(0.0, 1.0);
+
+    node.kill();
+    node.damageStore(StoreKeys.getTableStart(0, 0), StoreKeys.getTableStart(2, 0), false);
+    node.start();
+
+    cluster.waitUntil("lost tables", () -> scenario.getCount("replication.tables_lost") == 2);
+    assertRecords();
+  }
+
+  @Test
   void transactionInDoubtPinsOnlyItsOwnSegment() {
     startCluster(3, 1, 3);
     SimulatedNode node = cluster.getNode(0);

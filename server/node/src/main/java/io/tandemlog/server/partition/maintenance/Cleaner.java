@@ -173,7 +173,9 @@ public final class Cleaner {
   private void runIfDue() {
     SharedLog log = context.log();
     // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
-    boolean isShortOfSpace = log.getSpacePressure() > 0;
+    // But only a whole log can rebuild a damaged store, so it stays whole down to the reserve.
+    boolean keepsWholeLog = garbageEndPosition == 0 && !log.hasReleasedRecords();
+    boolean isShortOfSpace = log.getSpacePressure() > 0 && !keepsWholeLog;
     if (log.isNearlyFull()
         || (isShortOfSpace
             && log.getEndPosition() - logOwner.getLowestNeededPosition()
