@@ -3,11 +3,15 @@
 Five nodes are copied while exchanges between two partitions commit, and all five are restored. One
 node starts late. Two others are paused for about 15 s while it starts, and clients keep committing.
 --control leaves out the pause.
+
+--after-refusal starts all five together, and waits for the refusal. All then stop, and only the
+nodes of a refusing partition start again. --control then restarts all five.
 """
 
 import asyncio
 import itertools
 import signal
+import sys
 import threading
 import time
 from collections import Counter
@@ -58,6 +62,21 @@ async def commit_exchanges(address, streams, is_stopped):
         await asyncio.sleep(0.005)
 
 
+def check_refusal_lasts(servers, placements):
+    servers.start_nodes(NODES)
+    assert wait_until(lambda: "different times" in servers.get_status(0).get("summary", ""), 60)
+    # The partition that elects its leader first may pass the comparison.
+    stream, nodes = next(
+        (stream, nodes)
+        for stream, nodes in placements.items()
+        if servers.read_records(0, [stream], 15) is None
+    )
+    servers.stop_nodes(NODES)
+    servers.start_nodes(NODES if IS_CONTROL else nodes)
+    records = wait_until(lambda: servers.read_records(min(nodes), [stream], 3), 45) or {}
+    return records, f"a partition that had refused serves {len(records)} records"
+
+
 def check_restore():
     servers = Servers()
     servers.form_cluster(NODES, "--partitions", "10")
@@ -73,6 +92,8 @@ def check_restore():
     for node in NODES:
         assert servers.copy_data(BACKUP_OFFSET + node, node) == 0
     servers.clear_continuity(NODES)
+    if "--after-refusal" in sys.argv:
+        return check_refusal_lasts(servers, {older_stream: older_nodes, newer_stream: newer_nodes})
     servers.start_nodes(set(NODES) - {late_node})
     assert wait_until(lambda: servers.read_records(shared_node, [newer_stream], 3), 60)
     is_stopped = threading.Event()

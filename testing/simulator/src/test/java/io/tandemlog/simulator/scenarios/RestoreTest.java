@@ -305,6 +305,40 @@ class RestoreTest {
     assertThat(getStatus()).contains("disks from different times");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conflictOutlastsItsLeaderWhileTheOtherPartitionIsDown(boolean isRebooted) {
+    scenario = Scenario.startUnreplicated(3, 3);
+    SimulatedNode restored = scenario.cluster.getNode(1);
+    SimulatedNode newer = scenario.cluster.getNode(2);
+    client = scenario.connectClient(scenario.cluster.getNode(0));
+    String stream = scenario.findStream(newer, "stream");
+    MemoryStorage backup = copyDisks().get(1);
+    scenario.commit(client, appendToAll("half", stream, scenario.findStream(restored, "stream")));
+    scenario.runFor(SECOND);
+    List<MemoryStorage> current = copyDisks();
+    restoreDisks(List.of(current.get(0), backup, current.get(2)));
+    scenario.runFor(10 * SECOND);
+    assertThat(getStatus()).contains("disks from different times");
+
+    restored.kill();
+    if (isRebooted) {
+      newer.powerOff();
+    } else {
+      newer.kill();
+    }
+    newer.start();
+    var read = client.readAll(List.of(stream), Position.earliest());
+    scenario.runFor(25 * SECOND);
+
+    assertThat(read).isNotCompleted();
+    assertThat(getStatus()).contains("disks from different times");
+    restored.getDisk().getStorage().restore(current.get(1));
+    restored.start();
+    rebootNodes(List.of(restored));
+    assertThat(scenario.readTexts(stream)).containsExactly("half");
+  }
+
   @Test
   void recoveredConflictDoesNotReturnAfterAReboot() {
     scenario = Scenario.startUnreplicated(3, 3);

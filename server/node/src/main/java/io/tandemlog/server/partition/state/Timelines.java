@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.HistoryEpochs;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param id 0 at first. Then the timeline's number, above random bits that differ between copies.
  * @param unprovenTerm the value of {@code Replica.getUnprovenTerm} when it started
  * @param epoch the partition's {@link HistoryEpochs epoch} when it started
- * @param isVerified whether it needs no further comparison with the other partitions
+ * @param status the outcome of the last comparison with the other partitions
  * @param minCheckedId the loss of entries of a lower timeline is accepted, or no longer detected
  * @param ancestors the latest ended timelines, oldest first
  */
@@ -27,10 +28,14 @@ public record Timelines(
     long id,
     long unprovenTerm,
     int epoch,
-    boolean isVerified,
+    TimelineStatus status,
     long minCheckedId,
     List<Ancestor> ancestors) {
-  static final Timelines FIRST = new Timelines(0, 0, 0, true, 0, List.of());
+  static final Timelines FIRST = new Timelines(0, 0, 0, TimelineStatus.VERIFIED, 0, List.of());
+
+  /** In the order of their stored values. */
+  private static final List<TimelineStatus> STATUSES =
+      List.of(TimelineStatus.UNVERIFIED, TimelineStatus.VERIFIED, TimelineStatus.CONFLICTING);
 
   private static final int MAX_ANCESTOR_COUNT = 64;
   private static final int RANDOM_BITS = 40;
@@ -84,13 +89,18 @@ public record Timelines(
         newId,
         newUnprovenTerm,
         newEpoch,
-        isRecovered,
+        isRecovered ? TimelineStatus.VERIFIED : isVerified() ? TimelineStatus.UNVERIFIED : status,
         isRecovered ? newId : Math.max(minCheckedId, kept.getFirst().id),
         kept);
   }
 
-  public Timelines withVerification() {
-    return new Timelines(id, unprovenTerm, epoch, true, minCheckedId, ancestors);
+  /** Returns whether it needs no further comparison with the other partitions. */
+  public boolean isVerified() {
+    return status == TimelineStatus.VERIFIED;
+  }
+
+  public Timelines withStatus(TimelineStatus newStatus) {
+    return new Timelines(id, unprovenTerm, epoch, newStatus, minCheckedId, ancestors);
   }
 
   /** Returns whether this partition, with entries up to {@code lastEntryIndex}, has lost one. */
@@ -161,7 +171,7 @@ public record Timelines(
         Wire.readVarint(input),
         Wire.readVarint(input),
         Wire.readVarintAsInt(input),
-        input.readBoolean(),
+        STATUSES.get(input.readByte()),
         Wire.readVarint(input),
         ancestors);
   }
@@ -176,6 +186,6 @@ public record Timelines(
     Wire.writeVarint(output, id);
     Wire.writeVarint(output, unprovenTerm);
     Wire.writeVarint(output, epoch);
-    Wire.writeVarint(output.writeBoolean(isVerified), minCheckedId);
+    Wire.writeVarint(output.writeByte(STATUSES.indexOf(status)), minCheckedId);
   }
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * A leader's steps before it serves: it starts a timeline if an election without proof or a
  * recovery calls for one, and has it verified. Both steps are logged, so a successor continues
  * them. Unavailable partitions hold up no other: the verification then goes on while the leader
- * serves.
+ * serves, unless an earlier one has logged a conflict.
  */
 public final class TimelineStarter {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimelineStarter.class);
@@ -62,16 +62,18 @@ public final class TimelineStarter {
       verification = verifier.startVerification(state, this::onVerificationChange);
     }
     if (!verification.isFinished()) {
-      isServingUnverified = verification.hasTimedOut();
+      isServingUnverified = verification.hasTimedOut() && !hasLoggedConflict();
       return isServingUnverified;
     } else if (verification.getConflict() == null) {
-      proposeTimelines(current.withVerification(), "partition.timeline_verified");
+      proposeTimelines(current.withStatus(TimelineStatus.VERIFIED), "partition.timeline_verified");
+    } else if (!hasLoggedConflict()) {
+      proposeTimelines(current.withStatus(TimelineStatus.CONFLICTING), "partition.timeline_conflicting");
     }
     return false;
   }
 
   public TimelineStatus getStatus() {
-    return verification != null && verification.getConflict() != null
+    return hasLoggedConflict() || (verification != null && verification.getConflict() != null)
         ? TimelineStatus.CONFLICTING
         : TimelineStatus.UNVERIFIED;
   }
@@ -82,16 +84,20 @@ public final class TimelineStarter {
     }
   }
 
+  private boolean hasLoggedConflict() {
+    return state.getTimelines().status() == TimelineStatus.CONFLICTING;
+  }
+
   private void onVerificationChange() {
     String conflict = requireNonNull(verification).getConflict();
     if (isServingUnverified) {
       // The dependencies have changed meanwhile, so the next leader compares them before it serves.
       replica.resign();
+      return;
     } else if (conflict != null) {
       LOGGER.warn("Partition {} does not serve, because {}", state.getPartitionId(), conflict);
-    } else {
-      replica.resumeApply();
     }
+    replica.resumeApply();
   }
 
   private void proposeTimelines(Timelines timelines, String counterName) {

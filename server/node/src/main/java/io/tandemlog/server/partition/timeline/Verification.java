@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.timeline;
 
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.timeline.TimelineMessages.LeaderReport;
@@ -84,13 +85,13 @@ final class Verification {
 
   /**
    * If no majority of a partition's voters can have proof, it has no leader, and its next one will
-   * start a timeline. That leader then compares the two partitions.
+   * start a timeline. That leader then compares the two partitions. Only leaders can refute a known conflict.
    */
   void onVoterReport(int nodeId, VoterReport report) {
     IntArraySet nodeIds =
         unprovenVoters.computeIfAbsent(report.partitionId(), _ -> new IntArraySet());
     nodeIds.add(nodeId);
-    if (2 * nodeIds.size() >= report.voterCount()) {
+    if (2 * nodeIds.size() >= report.voterCount() && state.getTimelines().status() != TimelineStatus.CONFLICTING) {
       finishPartition(report.partitionId());
     }
   }
