@@ -90,7 +90,7 @@ public final class Rebalancer {
     updatePresences(editor, health);
     Rebalancer rebalancer = new Rebalancer(editor, health);
     ClusterMetadata metadata = editor.getResult();
-    int controllerSize = InitialPlacement.getControllerSize(rebalancer.remainingNodeCount);
+    int controllerSize = computeControllerSize(metadata);
     rebalancer.repairGroup(
         MessageTargets.CONTROLLER_GROUP,
         controllerSize,
@@ -108,6 +108,17 @@ public final class Rebalancer {
     if (!rebalancer.hasActiveMove()) {
       LeaderBalancer.balanceLeaders(editor);
     }
+  }
+
+  /** A node that has long been down can take no seat, so no drain may wait for it to take one. */
+  private static int computeControllerSize(ClusterMetadata metadata) {
+    IntList memberIds = metadata.getPlacement(MessageTargets.CONTROLLER_GROUP).target();
+    return InitialPlacement.getControllerSize(
+        (int)
+            metadata.nodes().values().stream()
+                .filter(node -> !node.state().mustMoveReplicas())
+                .filter(node -> node.presence() == Presence.PRESENT || memberIds.contains(node.id()))
+                .count());
   }
 
   /** The groups' leaders read from the metadata which voters are lost. */
