@@ -119,6 +119,22 @@ class RecoveryTest {
   }
 
   @Test
+  void statusNamesThePartitionsWithoutASurvivor() {
+    ControlFixture fixture = startCluster(1, 7, 7);
+    List<SimulatedNode> lostNodes = fixture.cluster.getNodes().subList(3, 6);
+    String arguments = createArguments(lostNodes, true);
+    lostNodes.forEach(SimulatedNode::powerOff);
+    fixture.runFor(5 * SECOND);
+    assertThat(fixture.getStatus().path("summary").asString()).contains("start or reconnect");
+
+    fixture.pollCommand(fixture.cluster.getNode(0), "recover", arguments, "done");
+    fixture.runFor(20 * SECOND);
+
+    assertThat(fixture.getStatus().path("summary").asString())
+        .contains("no surviving replica", "restore a backup");
+  }
+
+  @Test
   void restartsFromAStaleSurvivorAndEndsFollowsOfTheOldHistory() {
     ControlFixture fixture = startCluster(1, 3, 3);
     SimulatedCluster cluster = fixture.cluster;

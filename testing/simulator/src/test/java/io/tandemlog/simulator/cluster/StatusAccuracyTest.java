@@ -24,6 +24,28 @@ class StatusAccuracyTest {
   }
 
   @Test
+  void drainOfAControllerMemberFinishesBesideALongDownNode() {
+    ControlFixture fixture = startClusterWithLongDownNode(6);
+
+    fixture.runCommand(fixture.cluster.getNode(0), "drain", "{\"node\":3}");
+    fixture.runFor(SECOND);
+    fixture.pollCommand(fixture.cluster.getNode(0), "drain", "{\"node\":3,\"progress_only\":true}", "done");
+
+    fixture.waitUntilHealthy();
+  }
+
+  @Test
+  void drainWithoutADestinationIsReported() {
+    ControlFixture fixture = startClusterWithLongDownNode(4);
+    fixture.runCommand(fixture.cluster.getNode(0), "drain", "{\"node\":3}");
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.getStatus().path("summary").asString()).contains("must leave node 3", "add a node");
+    fixture.cluster.addNode().start();
+    fixture.waitUntilHealthy();
+  }
+
+  @Test
   void onlyRelayIsNotSafeToStop() {
     ControlFixture fixture = startClusterWithCutLink(3);
 
@@ -158,6 +180,15 @@ class StatusAccuracyTest {
     fixture.runFor(10 * SECOND);
 
     assertUnavailable(fixture, "no leader", "reconnect node 2", "partition recover");
+  }
+
+  private static ControlFixture startClusterWithLongDownNode(int nodeCount) {
+    ControlFixture fixture =
+        startCluster(1, ClusterSettings.createDefault(nodeCount, 6).withPlacement(0, Duration.ofSeconds(10)));
+    fixture.cluster.getNode(3).kill();
+    fixture.runFor(20 * SECOND);
+    fixture.waitUntilHealthy();
+    return fixture;
   }
 
   private static ControlFixture startClusterWithCutLink(int nodeCount) {

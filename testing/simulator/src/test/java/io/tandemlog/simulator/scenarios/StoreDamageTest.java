@@ -312,6 +312,23 @@ class StoreDamageTest {
     assertThat(scenario.readTexts(streams[0])).isEqualTo(texts);
   }
 
+  @Test
+  void operatorIsToldThatNoReplicaHasSurvived() {
+    releaseLogs();
+    for (SimulatedNode node : nodes) {
+      node.kill();
+      damageTable(node, 0, PartitionKeys.STATE_TABLE);
+    }
+    nodes.forEach(SimulatedNode::start);
+    scenario.runFor(20 * SECOND);
+
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("no surviving replica: partition 0")
+        .doesNotContain("trust-disk");
+    assertThat(cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}")))
+        .contains("\"trusted\":false");
+  }
+
   private static byte[] createCheckpointKey(int groupId) {
     return StoreKeys.allocateKey(StoreKeys.NODE_GROUP, 0, Integer.BYTES).putInt(groupId).array();
   }

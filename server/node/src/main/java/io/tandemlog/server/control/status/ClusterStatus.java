@@ -76,6 +76,14 @@ public final class ClusterStatus {
         : List.of();
   }
 
+  /** Returns whether the group is a partition whose hosts are all retired or have no entry. */
+  boolean hasNoSurvivor(int groupId) {
+    return groupId != MessageTargets.CONTROLLER_GROUP
+        && Electability.areAllEmpty(getReplicas(groupId))
+        && metadata.getPlacement(groupId).streamHosts()
+            .allMatch(id -> metadata.isRetired(id) || getReplica(groupId, id) != null);
+  }
+
   /** Returns the members whose damaged entries keep a group from electing a leader. */
   public List<Integer> findNodesLackingEntries(int groupId) {
     return getLeader(groupId) == ClusterView.NO_NODE

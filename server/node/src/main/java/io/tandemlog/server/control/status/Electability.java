@@ -65,10 +65,10 @@ public final class Electability {
 
   /**
    * Returns the members that have lost entries, to damage or a rollback, which no complete log may
-   * have, or nothing if the group can elect a leader regardless.
+   * have, or nothing if the group can elect a leader regardless, or has no log to continue from.
    */
   static List<Integer> findNodesLackingEntries(Map<Integer, ReplicaReport> replicas) {
-    if (canElectLeader(replicas)) {
+    if (canElectLeader(replicas) || areAllEmpty(replicas)) {
       return List.of();
     } else if (needsNewHistory(replicas)) {
       return replicas.entrySet().stream()
@@ -94,6 +94,12 @@ public final class Electability {
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /** Returns whether no replica has an entry, even behind a damaged one. */
+  static boolean areAllEmpty(Map<Integer, ReplicaReport> replicas) {
+    return replicas.values().stream()
+        .allMatch(replica -> replica.getLastEntry().index() == 0 && !replica.lacksEntries());
   }
 
   /** Returns the configuration in the most recent log. */

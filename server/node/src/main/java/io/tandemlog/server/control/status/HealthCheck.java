@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.status;
 
+import io.tandemlog.server.control.metadata.NodeState;
+import java.util.OptionalInt;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.command.ProblemList;
@@ -74,6 +76,10 @@ final class HealthCheck {
     int groupId = placement.groupId();
     ReplicaReport leader = status.getReplica(groupId, status.getLeader(groupId));
     long answerCount = placement.target().intStream().filter(this::hasAnswered).count();
+    OptionalInt leavingId =
+        placement.target().intStream()
+            .filter(id -> metadata.hasState(id, NodeState.DRAINING) || metadata.hasState(id, NodeState.REMOVING))
+            .findFirst();
     List<Integer> awaitedIds = leader == null ? status.findAwaitedNodes(groupId) : List.of();
     List<List<Integer>> branches =
         leader == null ? Electability.findForkBranches(status.getReplicas(groupId)) : List.of();
@@ -102,6 +108,9 @@ final class HealthCheck {
     } else if (status.isReplayingLog(groupId)) {
       return Problem.ofUnavailable(
           "no leader while a replica is rebuilt from its own log", "wait for the rebuild");
+    } else if (status.hasNoSurvivor(groupId)) {
+      return Problem.ofUnavailable(
+          "no surviving replica", "restore a backup, or copy the other streams to a new cluster");
     } else if (!status.findBlockedExporters(groupId).isEmpty()) {
       String cause =
           "damaged records on "
@@ -127,6 +136,10 @@ final class HealthCheck {
     } else if (status.hasTooFewVoters(groupId)) {
       return Problem.ofUnavailable(
           "too few replicas to accept writes", describeRebuildStep(placement));
+    } else if (leavingId.isPresent() && !placement.isMoving()) {
+      return Problem.ofDegraded(
+          "a replica that must leave node " + leavingId.getAsInt(),
+          "wait for its move; if none starts, start or remove the nodes that are down, or add a node");
     } else if (answerCount < placement.target().size()) {
       int nodeId =
           placement.target().intStream().filter(id -> !hasAnswered(id)).findFirst().orElseThrow();
@@ -172,6 +185,9 @@ final class HealthCheck {
             .streamHosts()
             .anyMatch(id -> status.hasReport(id, report -> !report.isServing()))) {
       return "wait for the election";
+    } else if (stalledIds.isEmpty()
+        && placement.streamHosts().allMatch(id -> hasAnswered(id) || metadata.isRetired(id))) {
+      return "if this lasts, see \"tandem partition recover --help\"";
     }
     return (stalledIds.isEmpty()
             ? restartStep
