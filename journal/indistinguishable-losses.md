@@ -26,6 +26,18 @@ two disks that are both rolled back, so it covers only damage to the same last b
 **A new timeline whenever all replicas of a partition restart** would end the follows after a revert of stopped nodes. It misses a revert of running ones. A
 position stays valid for a limited number of [timelines](timelines.md), so ordinary restarts would then end the follows of clients that have lost nothing.
 
+## Review
+
+An independent tester (a model) compared the table with the scripts and the code, and staged nothing new. The argument holds for `--members-stopped`, both cases of
+`copy_on_removed_machine` and `old_disk_of_first_node`. For the others there is evidence that no node uses:
+
+| Case | Unused evidence | What a fix from it would miss |
+|---|---|---|
+| `restore_follow --revert-continuity` | A follow that reconnects early claims 20 records of a stream that has 10, which no restart causes. `ClaimChecker` compares them only for an ended timeline. A running client also knows its last record's timestamp. | The count misses a stream that has grown again. The timestamp misses stored positions and released clients. |
+| `vanished_tail --reboot` | A torn write loses whole sectors. Here the batch has a valid seal, and its record is one bit away from its checksum. | Damage to a whole sector, and two rollbacks |
+| `lost_nodes_keep_serving --move-before-recovery` | The operator has named the lost addresses. Beside a test copy, the survivor's old address usually still answers. The runs are equal only if that node is down too, and we then prefer the original's availability. | Lost nodes that the survivor cannot reach |
+| `machine_snapshot --same-inode` | None in the script. A real hypervisor may offer a [generation id](bug-restored-continuity-file.md). | Hypervisors without one |
+
 ## Decision
 
 The cases stay in `cases.txt` as expected failures, and in the README's known issues with the step that avoids each.

@@ -29,7 +29,8 @@ class StatusAccuracyTest {
 
     fixture.runCommand(fixture.cluster.getNode(0), "drain", "{\"node\":3}");
     fixture.runFor(SECOND);
-    fixture.pollCommand(fixture.cluster.getNode(0), "drain", "{\"node\":3,\"progress_only\":true}", "done");
+    fixture.pollCommand(
+        fixture.cluster.getNode(0), "drain", "{\"node\":3,\"progress_only\":true}", "done");
 
     fixture.waitUntilHealthy();
   }
@@ -40,7 +41,8 @@ class StatusAccuracyTest {
     fixture.runCommand(fixture.cluster.getNode(0), "drain", "{\"node\":3}");
     fixture.runFor(10 * SECOND);
 
-    assertThat(fixture.getStatus().path("summary").asString()).contains("must leave node 3", "add a node");
+    assertThat(fixture.getStatus().path("summary").asString())
+        .contains("must leave node 3", "add a node");
     fixture.cluster.addNode().start();
     fixture.waitUntilHealthy();
   }
@@ -184,7 +186,9 @@ class StatusAccuracyTest {
 
   private static ControlFixture startClusterWithLongDownNode(int nodeCount) {
     ControlFixture fixture =
-        startCluster(1, ClusterSettings.createDefault(nodeCount, 6).withPlacement(0, Duration.ofSeconds(10)));
+        startCluster(
+            1,
+            ClusterSettings.createDefault(nodeCount, 6).withPlacement(0, Duration.ofSeconds(10)));
     fixture.cluster.getNode(3).kill();
     fixture.runFor(20 * SECOND);
     fixture.waitUntilHealthy();

@@ -325,7 +325,8 @@ class StoreDamageTest {
     assertThat(cluster.waitFor(client.admin("status", "{}")))
         .contains("no surviving replica: partition 0")
         .doesNotContain("trust-disk");
-    assertThat(cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}")))
+    assertThat(
+            cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}")))
         .contains("\"trusted\":false");
   }
 

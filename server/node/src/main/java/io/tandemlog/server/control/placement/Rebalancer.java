@@ -117,7 +117,8 @@ public final class Rebalancer {
         (int)
             metadata.nodes().values().stream()
                 .filter(node -> !node.state().mustMoveReplicas())
-                .filter(node -> node.presence() == Presence.PRESENT || memberIds.contains(node.id()))
+                .filter(
+                    node -> node.presence() == Presence.PRESENT || memberIds.contains(node.id()))
                 .count());
   }
 

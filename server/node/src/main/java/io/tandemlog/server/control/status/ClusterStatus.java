@@ -80,7 +80,9 @@ public final class ClusterStatus {
   boolean hasNoSurvivor(int groupId) {
     return groupId != MessageTargets.CONTROLLER_GROUP
         && Electability.areAllEmpty(getReplicas(groupId))
-        && metadata.getPlacement(groupId).streamHosts()
+        && metadata
+            .getPlacement(groupId)
+            .streamHosts()
             .allMatch(id -> metadata.isRetired(id) || getReplica(groupId, id) != null);
   }
 

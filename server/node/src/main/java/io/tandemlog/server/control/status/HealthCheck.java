@@ -1,12 +1,11 @@
 package io.tandemlog.server.control.status;
 
-import io.tandemlog.server.control.metadata.NodeState;
-import java.util.OptionalInt;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MemberCount;
+import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.TimelineStatus;
@@ -15,6 +14,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +77,13 @@ final class HealthCheck {
     ReplicaReport leader = status.getReplica(groupId, status.getLeader(groupId));
     long answerCount = placement.target().intStream().filter(this::hasAnswered).count();
     OptionalInt leavingId =
-        placement.target().intStream()
-            .filter(id -> metadata.hasState(id, NodeState.DRAINING) || metadata.hasState(id, NodeState.REMOVING))
+        placement
+            .target()
+            .intStream()
+            .filter(
+                id ->
+                    metadata.hasState(id, NodeState.DRAINING)
+                        || metadata.hasState(id, NodeState.REMOVING))
             .findFirst();
     List<Integer> awaitedIds = leader == null ? status.findAwaitedNodes(groupId) : List.of();
     List<List<Integer>> branches =

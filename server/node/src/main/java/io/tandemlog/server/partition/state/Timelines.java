@@ -1,9 +1,9 @@
 package io.tandemlog.server.partition.state;
 
-import io.tandemlog.server.kernel.TimelineStatus;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.messages.HistoryClaim;
 import io.tandemlog.server.messages.operation.Dependency;
 import java.util.ArrayList;

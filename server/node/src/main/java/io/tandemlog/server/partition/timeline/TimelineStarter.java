@@ -67,7 +67,8 @@ public final class TimelineStarter {
     } else if (verification.getConflict() == null) {
       proposeTimelines(current.withStatus(TimelineStatus.VERIFIED), "partition.timeline_verified");
     } else if (!hasLoggedConflict()) {
-      proposeTimelines(current.withStatus(TimelineStatus.CONFLICTING), "partition.timeline_conflicting");
+      proposeTimelines(
+          current.withStatus(TimelineStatus.CONFLICTING), "partition.timeline_conflicting");
     }
     return false;
   }

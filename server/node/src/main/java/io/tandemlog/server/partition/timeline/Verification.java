@@ -85,13 +85,15 @@ final class Verification {
 
   /**
    * If no majority of a partition's voters can have proof, it has no leader, and its next one will
-   * start a timeline. That leader then compares the two partitions. Only leaders can refute a known conflict.
+   * start a timeline. That leader then compares the two partitions. Only leaders can refute a known
+   * conflict.
    */
   void onVoterReport(int nodeId, VoterReport report) {
     IntArraySet nodeIds =
         unprovenVoters.computeIfAbsent(report.partitionId(), _ -> new IntArraySet());
     nodeIds.add(nodeId);
-    if (2 * nodeIds.size() >= report.voterCount() && state.getTimelines().status() != TimelineStatus.CONFLICTING) {
+    if (2 * nodeIds.size() >= report.voterCount()
+        && state.getTimelines().status() != TimelineStatus.CONFLICTING) {
       finishPartition(report.partitionId());
     }
   }
