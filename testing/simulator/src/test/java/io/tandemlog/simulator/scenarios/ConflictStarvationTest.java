@@ -10,10 +10,12 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +87,22 @@ class ConflictStarvationTest extends TwoPartitionFixture {
   }
 
   @Test
+  void transactionCollectsTheTurnsOfManyValues() {
+    List<String> streams = IntStream.range(0, 100).mapToObj(index -> "topic" + index).toList();
+    for (String stream : streams) {
+      checkRepeatedly(stream, stream + "-first");
+      checkRepeatedly(stream, stream + "-second");
+    }
+    scenario.runFor(50 * MILLISECOND);
+
+    for (int round = 0; round < 3; round++) {
+      Transaction.Builder builder = appendToAll("", thirdStream);
+      streams.forEach(stream -> builder.setCursor(stream, CURSOR, 0));
+      cluster.waitFor(otherClient.commit(builder.build(), Duration.ofSeconds(3)));
+    }
+  }
+
+  @Test
   void transactionsThatEachWinOneOfTwoValuesDoNotDeadlock() {
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
     for (TandemClient submitter :
@@ -123,6 +141,13 @@ class ConflictStarvationTest extends TwoPartitionFixture {
     scenario.commit(client, appendToAll("", sender));
 
     assertThat(getAbortCount()).isEqualTo(abortCount);
+  }
+
+  private void checkRepeatedly(String stream, String checker) {
+    var _ =
+        client
+            .commit(appendToAll("", checker, receiver).expectCursor(stream, CURSOR, 0).build())
+            .thenRun(() -> checkRepeatedly(stream, checker));
   }
 
   private CompletableFuture<CommitResult> appendAtOffset(long offset, int retryCount) {

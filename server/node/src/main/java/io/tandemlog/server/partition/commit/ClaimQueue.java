@@ -20,11 +20,17 @@ final class ClaimQueue {
 
   private static final int MAX_CLAIMS_PER_ROUND = 1024;
 
+  // The attempts that a claim serves grow with each turn that did not suffice.
+  private static final int MIN_ATTEMPT_COUNT = 2;
+  private static final int ATTEMPT_GROWTH_FACTOR = 4;
+  private static final int MAX_ATTEMPT_COUNT = 32;
+
   private Map<Claimant, Claim> currentRound = new HashMap<>();
   private Map<Claimant, Claim> nextRound = new HashMap<>();
 
   private final Map<Cause, Long> suspensionEndNanos = new EnumMap<>(Cause.class);
 
+  private final Map<Claimant, Integer> raisedAttemptLimits = new HashMap<>();
   private long lastClaimNanos;
 
   /** The claimant whose turn ended the previous round. It had no time to claim the current one. */
@@ -47,16 +53,16 @@ final class ClaimQueue {
     }
   }
 
-  private record Claim(Cause cause, long expiryNanos, boolean isUsed) {}
+  private record Claim(Cause cause, long expiryNanos, int attemptCount) {}
 
   long getLastClaimNanos() {
     return lastClaimNanos;
   }
 
   /**
-   * Returns whether {@code claimant} may access the value now. A claim serves two attempts, so that
-   * a transaction can collect the turns of several values. With more, two transactions that each
-   * have one of them would deadlock.
+   * Returns whether {@code claimant} may access the value now. A claim serves several attempts, so
+   * that a transaction can collect the turns of all its values. Without a limit, two transactions
+   * that each have one of them would deadlock.
    */
   boolean tryAccess(Claimant claimant, long nowNanos) {
     dropExpiredClaims(nowNanos);
@@ -65,10 +71,18 @@ final class ClaimQueue {
       return currentRound.entrySet().stream()
           .noneMatch(entry -> blocksClaimant(entry.getKey(), entry.getValue().cause, claimant));
     }
-    if (claim.isUsed) {
+    int attemptLimit = raisedAttemptLimits.getOrDefault(claimant, MIN_ATTEMPT_COUNT);
+    if (claim.attemptCount + 1 >= attemptLimit) {
       endTurn(claimant, nowNanos);
+      if (raisedAttemptLimits.size() >= MAX_CLAIMS_PER_ROUND) {
+        raisedAttemptLimits.clear();
+      }
+      raisedAttemptLimits.put(
+          claimant, Math.min(MAX_ATTEMPT_COUNT, ATTEMPT_GROWTH_FACTOR * attemptLimit));
     } else {
-      currentRound.put(claimant, new Claim(claim.cause, claim.expiryNanos, true));
+      long expiryNanos =
+          claim.attemptCount == 0 ? claim.expiryNanos : nowNanos + claim.cause.timeoutNanos;
+      currentRound.put(claimant, new Claim(claim.cause, expiryNanos, claim.attemptCount + 1));
     }
     return true;
   }
@@ -90,7 +104,7 @@ final class ClaimQueue {
       // A client that repeats a stale check must not hold the others for ever.
       return;
     } else if (previous != null || round.size() < MAX_CLAIMS_PER_ROUND) {
-      round.put(claimant, new Claim(cause, nowNanos + cause.timeoutNanos, false));
+      round.put(claimant, new Claim(cause, nowNanos + cause.timeoutNanos, 0));
     }
     // A failure alone starts no round: nobody may be using the value any more.
     if (currentRound.isEmpty() && (cause == Cause.CONFLICT || previous != null)) {
@@ -101,6 +115,7 @@ final class ClaimQueue {
   /** Reports that a transaction of {@code claimant} needs no retry. */
   void endTurn(Claimant claimant, long nowNanos) {
     nextRound.remove(claimant);
+    raisedAttemptLimits.remove(claimant);
     boolean hadClaim = currentRound.remove(claimant) != null;
     if (currentRound.isEmpty()) {
       startNextRound(nowNanos);
@@ -152,7 +167,7 @@ final class ClaimQueue {
     currentRound.replaceAll(
         (_, claim) ->
             claim.expiryNanos - expiryNanos < 0
-                ? new Claim(claim.cause, expiryNanos, claim.isUsed)
+                ? new Claim(claim.cause, expiryNanos, claim.attemptCount)
                 : claim);
   }
 }
