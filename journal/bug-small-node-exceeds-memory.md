@@ -24,6 +24,10 @@ and readers check their position again after the copy, so no lock was added. The
 | One compiler thread, on 32 cores (the launcher uses two, which the second compiler needs) | 192 |
 | No pre-touch (not kept) | 189 |
 | Netty chunks of 1 MiB | 176 |
+| The final settings, with pre-touch and without the threshold | 187, 188 and 189 |
+
+The first version slowed transactions of 16 MB: `overload/large_transactions_exit.py` committed 5 of 18 in 30 s, against all in 16 s before. So the `mmap` threshold was removed, and
+a batch above 8 MiB now stays in the ring until the next lap, where its followers find it. That run then took 10 s.
 
 ## Test and cost
 

@@ -127,9 +127,10 @@ final class AppendRing {
    */
   void discardSynced(long syncedPosition, Consumer<ByteBuffer> discarder) {
     long end = (syncedPosition - capacity / 8) & -(capacity / 16L);
-    // Readers check this again after their copy.
-    firstPosition = Math.max(firstPosition, end);
-    if (end > reusablePosition) {
+    // A larger batch stays until the next lap, because the followers may not have it yet.
+    if (end > reusablePosition && end - reusablePosition <= capacity / 4) {
+      // Readers check this again after their copy.
+      firstPosition = Math.max(firstPosition, end);
       visitRange(reusablePosition, (int) (end - reusablePosition), discarder);
     }
     reusablePosition = end;

@@ -33,14 +33,17 @@ class RingMemoryTest {
     NavigableMap<Long, Integer> lengths = new TreeMap<>();
 
     for (int index = 1; index <= 40; index++) {
-      int length = index % 20 == 0 ? ones.length : random.nextInt(1, 1 << 20);
+      int length = index >= 30 && index % 5 == 0 ? ones.length : random.nextInt(1, 1 << 20);
       long position = log.append(Unpooled.wrappedBuffer(ones, 0, length));
       assertThat(position).isNotEqualTo(SharedLog.BUFFER_FULL);
       lengths.put(position, length);
       log.writeBatch();
       log.syncBatches();
 
-      assertThat(countUsedPages(ring) * PAGE_BYTES).isLessThanOrEqualTo(6 << 20);
+      if (index < 30) {
+        assertThat(countUsedPages(ring) * PAGE_BYTES).isLessThanOrEqualTo(6 << 20);
+      }
+      assertThat(log.readCached(position, length, Unpooled.buffer())).isTrue();
       lengths.forEach(
           (start, recordBytes) -> {
             ByteBuf output = Unpooled.buffer();
