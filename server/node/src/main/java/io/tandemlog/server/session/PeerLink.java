@@ -11,9 +11,6 @@ import java.util.Arrays;
 
 /** The established connection of a session, direct or relayed: its frames and its keepalive. */
 final class PeerLink implements ConnectionHandler {
-  /** Bytes in the connection can no longer be overtaken by a higher lane, so it holds few. */
-  private static final int MAX_OUTPUT_BYTES = 512 << 10;
-
   /** From this size on, a write's cost is in its bytes, so holding it back gains nothing. */
   private static final int MAX_HELD_BYTES = 32 << 10;
 
@@ -27,6 +24,7 @@ final class PeerLink implements ConnectionHandler {
   private final OutboundLanes outbound;
   private final Connection connection;
   private final FrameOutput output;
+  private final OutputLimit outputLimit;
   private final InboundLane[] inbound = new InboundLane[PeerFrames.LANE_COUNT];
   private final SilenceDetector silenceDetector;
   private final Runnable flushTask = this::flush;
@@ -51,6 +49,7 @@ final class PeerLink implements ConnectionHandler {
     this.outbound = session.outbound;
     this.connection = connection;
     this.output = new FrameOutput(connection, shard.loop.getAllocator());
+    this.outputLimit = new OutputLimit(connection::setMaxOutputBytes, shard.loop.getNanos());
     this.silenceDetector =
         new SilenceDetector(
             shard.loop,
@@ -73,7 +72,7 @@ final class PeerLink implements ConnectionHandler {
 
   void start() {
     connection.setHandler(this);
-    connection.setMaxOutputBytes(MAX_OUTPUT_BYTES);
+    outputLimit.recordWrite(0, shard.loop.getNanos());
     silenceDetector.start();
     watchLargeMessages();
     requestFlush();
@@ -251,6 +250,7 @@ final class PeerLink implements ConnectionHandler {
       return;
     }
     writeControlFrames();
+    long queuedBytes = outbound.getQueuedBytes();
     if (outbound.writeNextFrame(output)) {
       lastWriteNanos = shard.loop.getNanos();
       shard.holdPolicy.recordWrite();
@@ -258,6 +258,7 @@ final class PeerLink implements ConnectionHandler {
       while (hasWritten && connection.isWritable()) {
         hasWritten = outbound.writeNextFrame(output);
       }
+      outputLimit.recordWrite(queuedBytes - outbound.getQueuedBytes(), lastWriteNanos);
     }
     output.finish();
   }

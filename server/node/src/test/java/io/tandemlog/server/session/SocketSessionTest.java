@@ -122,6 +122,29 @@ class SocketSessionTest {
   }
 
   @Test
+  void fewBytesPrecedeAControlFrameOnASlowLink() throws Exception {
+    Socket socket = sendHello(createPeerHandshake(2).toHello(CLUSTER_ID, SECRET, 0));
+    socket.setReceiveBufferSize(64 << 10);
+    assertThat(readFrame(socket).readUnsignedByte()).isEqualTo((short) PeerFrames.ACCEPT);
+    second.send(9, new byte[1_000_000]);
+    int precedingBytes = readFrame(socket).readableBytes();
+
+    // The delivery of the empty message shows that the node has handled the PING.
+    ByteBuf frames = Unpooled.buffer().writeInt(1).writeByte(PeerFrames.PING);
+    frames.writeInt(10).writeByte(PeerFrames.MESSAGES + PeerFrames.getIndex(Lane.COMMIT));
+    frames.writeInt(0).writeByte(MessageId.RAFT.getCode()).writeInt(MessageTargets.ofLoop(2));
+    socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+    assertThat(second.messages.poll(TIMEOUT_SECONDS, SECONDS)).isEmpty();
+
+    for (ByteBuf frame = readFrame(socket);
+        frame.getUnsignedByte(0) != PeerFrames.PONG;
+        frame = readFrame(socket)) {
+      precedingBytes += frame.readableBytes();
+    }
+    assertThat(precedingBytes).isLessThan(512 << 10);
+  }
+
+  @Test
   void newerClientIsAcceptedIfItsVersionRangeOverlaps() throws Exception {
     Hello hello = new Hello(1, 9, 0xFF, Hello.ROLE_CLIENT, 0, SECRET, IDENTITY);
 

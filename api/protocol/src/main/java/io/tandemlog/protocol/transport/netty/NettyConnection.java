@@ -108,6 +108,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     channel
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(maxOutputBytes / 2, maxOutputBytes));
+    Sockets.limitKernelQueue(channel, maxOutputBytes / 2);
   }
 
   @Override

@@ -61,8 +61,16 @@ public final class Sockets {
   /** Makes writes leave at once, and the kernel accept them in small steps. */
   public static void configureSending(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    if (IS_EPOLL) {
-      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
+    limitKernelQueue(channel, MAX_KERNEL_UNSENT_BYTES);
+  }
+
+  /** Lets the kernel hold {@code byteCount} unsent bytes, or the default if that is less. */
+  static void limitKernelQueue(Channel channel, long byteCount) {
+    if (IS_EPOLL && channel.isOpen()) {
+      channel
+          .config()
+          .setOption(
+              EpollChannelOption.TCP_NOTSENT_LOWAT, Math.min(byteCount, MAX_KERNEL_UNSENT_BYTES));
     }
   }
 
