@@ -76,7 +76,8 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 - Memory per follow, bounds on queues, and P7 as a latency. The run is small; `tandem bench` measures these.
 - WebSockets, record headers, `ordered: false`, five replicas, and zones.
 - On separate machines, a node's exit is noticed only as ill health, and no file was damaged.
-- `partition recover`, `node trust-disk`, a rollback of memory together with the disk, and the upgrade from 0.1.0.
+- `partition recover`, `node trust-disk`, a rollback of memory together with the disk, and the upgrade from 0.1.0. The first three may lose
+  records, which the checker never accepts. The [fault cases](../docs/testing.md#fault-cases) stage all four, and `EIO` and WebSockets too.
 - A clock that stays wrong for a correction period of five minutes. A reboot here empties `continuity-dir`, but keeps the page cache.
 - The log's space during a rebuild, and the pace of catch-up. They need the soak's load.
 
@@ -121,9 +122,9 @@ Each control ran once on 0.1.0. Most of them also showed `P2.failed_read`, and t
 | `copy-cluster` | A follow received a record that no client had sent to the original (`P1.corrupt`), and 9 `P2.stale_read` |
 | `suspend` | 783 `P4.trim`, 34 `P5.key` |
 | `restart-under-curl`, five times | 59 `P5.duplicate` in 8,465 commits |
-| `unmounted-in-outage`; `damage-all-logs` with a tenth of today's damage; `retention-timeout`, six times in two runs | **Missed** the known fault. These three are not shown to detect it. |
+| `unmounted-in-outage`; `damage-all-logs` with a tenth of today's damage; `retention-timeout`, six times in two runs | **Missed** the known fault. See [the later controls](#the-faults-that-had-missed-their-bugs). |
 
-The other ten have no control. The fixed product ran on 32 cores that other jobs kept at a load of 40 to 80.
+The fixed product ran on 32 cores that other jobs kept at a load of 40 to 80.
 
 | Product | Seeds | Nodes | Faults | Committed | Violations |
 |---|---|---|---|---|---|
@@ -181,6 +182,17 @@ The exception for a paused node is gone: no two sockets of a pair, open or conne
 | `damage-all-logs` | Its control had a tenth of today's damage | Unchanged, it made two of three nodes quarantine their data, and no partition had a leader again |
 | `unmounted-in-outage` | The bug needs two unmounted nodes of one partition | With the added `two-unmounted` on 5 nodes, both volumes were quarantined, and one partition had no leader again |
 | `retention-timeout` | A change takes two requests, and the first already failed. A longer outage, the first guess, missed too. | The added `retention-in-outage` begins between the two. On 5 nodes, 27 of 32 streams were trimmed under no listed rule (`retention.unlisted`). |
+
+The ten faults without a control each ran once on 3 nodes of 0.1.0. The table omits what that release shows under most faults.
+
+| Faults | Result |
+|---|---|
+| `clock-steps` | 183 `P4.trim`, 40 `P5.key` |
+| `damage-two-stores` | No partition had a leader again |
+| `full-in-outage` | A node exited |
+| `damage-in-outage`, `reboot-all`, `random-overlap` | 1 `identity.changed` each, and 1 `P2.uncommitted` in the last |
+| `move-back` | 1 `P5.duplicate` and 1 `P1.lost`, which were not traced to the moves |
+| `wipe-in-outage`, `reboot-in-outage`, `clock-at-start` | No loss. These three are still not shown to detect one. |
 
 ## Findings
 

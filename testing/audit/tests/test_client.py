@@ -5,7 +5,7 @@ import struct
 
 import pytest
 from tandem_audit.client import EXPIRED, MAX_SUBMIT_LEAD_MICROS, REFUSED, WHOLE_GATEWAY, Client
-from tandem_audit.connection import Endpoint, open_session
+from tandem_audit.connection import Endpoint, open_session, run_in_background
 from tandem_audit.history import History, Submission
 from tandem_audit.wire import ERROR_NAMES, Decoder, FrameType, encode_frame, encode_var, read_frame
 
@@ -23,6 +23,31 @@ def test_goaway_before_welcome_is_a_connection_failure() -> None:
 
     with pytest.raises(ConnectionResetError, match="GOAWAY"):
         asyncio.run(connect_client())
+
+
+def test_transaction_id_has_the_client_id_of_welcome() -> None:
+    submission = Submission("", "content", "sender", ["stream"], [1])
+    commit_received = asyncio.Event()
+
+    async def send_welcome(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await read_frame(reader)
+        body = struct.pack(">BBqBqBB", 1, 0, 7, 1, 1000, 100, 0) + b"\xab" * 8
+        writer.write(encode_frame(FrameType.WELCOME, body))
+        await read_frame(reader)
+        commit_received.set()
+        writer.close()
+
+    async def submit_before_connecting() -> None:
+        async with await asyncio.start_server(send_welcome, "127.0.0.1", 0) as server:
+            address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            client = Client(Endpoint([address]), History())
+            client.submit(submission)
+            async with run_in_background(client.run()):
+                await commit_received.wait()
+
+    asyncio.run(submit_before_connecting())
+
+    assert submission.transaction_id == "abababababababab-1"
 
 
 @pytest.mark.parametrize(("actual_value", "expected_count"), [(WHOLE_GATEWAY, 1), (0, 0)])
