@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import time
+from unittest import mock
 
 import pytest
 
@@ -198,6 +199,22 @@ async def test_leaves_a_gateway_that_goes_on_refusing_its_follow(cluster, create
     await wait_until(lambda: client.statistics.reconnects, timeout=10)
     cluster.append_records("a", 1)
     assert (await anext(follow)).offset == 0
+
+
+async def test_stays_on_a_refusing_gateway_until_a_bulk_open_has_ended(cluster, create_client):
+    await cluster.add_node()
+    client = await create_client()
+    full_gateway = cluster.gateway
+    full_gateway.is_refusing_follows = True
+    with (
+        mock.patch("tandemlog._follows._OPENS_PER_ITERATION", 1),
+        mock.patch("tandemlog._refusals._MOVE_DELAY_SECONDS", 0),
+        mock.patch.object(full_gateway, "end_follow", wraps=full_gateway.end_follow) as refusal,
+    ):
+        for index in range(1000):
+            client.follow(f"stream-{index}")
+        await wait_until(lambda: client.statistics.reconnects, timeout=10)
+    assert refusal.call_count > 900
 
 
 def test_moves_rarely_while_every_gateway_refuses():

@@ -263,7 +263,9 @@ class FollowTable:
             if not self._is_probe_scheduled:
                 _logger.warning("follows are refused and will be retried: %s", error)
                 self._schedule_probe()
-            if error.code == ErrorCode.OVERLOADED and self._refusals.record_refusal(
+            # Retries queue behind a bulk open, so they can show no progress before its end.
+            is_counted = error.code == ErrorCode.OVERLOADED and not self._open_queue
+            if is_counted and self._refusals.record_refusal(
                 self.loop.time(),
                 self._gateway.get_address(),
                 len(self._refused),

@@ -199,7 +199,9 @@ final class FollowTable {
         LOG.warn("follows are refused and will be retried: {}: {}", error.code(), error.message());
         scheduleProbe();
       }
+      // Retries queue behind a bulk open, so they can show no progress before its end.
       if (error.code() == ErrorCode.OVERLOADED
+          && openQueue.isEmpty()
           && refusals.recordRefusal(
               gateway.getGatewayAddress(),
               refusedFollows.size(),

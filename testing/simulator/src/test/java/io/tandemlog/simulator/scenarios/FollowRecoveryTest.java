@@ -1,5 +1,7 @@
 package io.tandemlog.simulator.scenarios;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
@@ -128,13 +130,15 @@ class FollowRecoveryTest {
         .isEqualTo(texts.subList(0, events.texts.size()));
   }
 
-  @Test
-  void followsThatAreCancelledDuringDeliveryReturnTheirCreditAndState() {
+  /** Opening 300,000 follows takes longer than the delay before a client leaves a full gateway. */
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, 300_000})
+  void followsThatAreCancelledDuringDeliveryReturnTheirCreditAndState(int followCount) {
     scenario.commit(writer, appendToAll("x".repeat(100), stream, stream, stream));
     // All the discarded records together are far more than the connection's credit.
     TandemClient reader =
         cluster.addClient(builder -> builder.deliveryBudgetBytes(256 << 10)).client();
-    Follow[] follows = new Follow[100_000];
+    Follow[] follows = new Follow[followCount];
     BitSet cancelled = new BitSet();
     Arrays.setAll(
         follows,
