@@ -57,6 +57,7 @@ The testers' 188 files were compared with their copies as syntax trees. Apart fr
 | Browser and curl tests skip | Right. `.ci/run` installs both programs or fails, and a skip elsewhere is printed. |
 
 With the stricter checks, seeds 1 to 4,000 passed. The operators ran `trust-disk` for lost entries 10 times, and `recover` 3 times.
+Of seeds 5,100,001 to 5,108,000 at 9288ed30, one failed like 4,010,657 below, and one found [a bug](bug-key-between-recoveries.md).
 
 ## Two checks that were too narrow
 

@@ -346,6 +346,47 @@ class MixedOutcomeTest {
         .endsWith("after");
   }
 
+  @Test
+  void keyFromAfterARecoveryKeepsItsOffsetsThroughTheRecoveryOfOtherPartitions() {
+    String receiver = findStream("receiver", findPartitionOn(cluster.getNodes().subList(0, 3)));
+    String sender = findStream("sender", findPartitionOn(cluster.getNodes().subList(1, 4)));
+    var client = connectClient(cluster.getNode(2)).client();
+    Function<String, Transaction> createExchange =
+        key ->
+            Transaction.builder()
+                .idempotencyKey(key)
+                .append(sender, key)
+                .append(receiver, key)
+                .build();
+    cluster.waitFor(client.commit(createExchange.apply("before")));
+    trustRebootedNode(cluster.getNode(1), cluster.getNode(0));
+    cluster.waitFor(client.commit(createExchange.apply("between")));
+
+    trustRebootedNode(cluster.getNode(3), cluster.getNode(4));
+
+    var duplicate = cluster.waitFor(client.commit(createExchange.apply("between")));
+    assertThat(duplicate.getOffsets()).containsExactly(1, 1);
+    var repeat = client.commit(createExchange.apply("before"));
+    cluster.waitUntil("the repeat", repeat::isDone);
+    assertThat(TandemException.unwrap(repeat.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.HISTORY_CHANGED);
+  }
+
+  /** Starts a new history in the partitions that both nodes share. */
+  private void trustRebootedNode(SimulatedNode rebooted, SimulatedNode stopped) {
+    fixture.runFor(SECOND);
+    stopped.kill();
+    rebooted.powerOff();
+    rebooted.start();
+    fixture.runFor(10 * SECOND);
+    String arguments = "{\"node\":\"" + rebooted.getAddress() + "\",\"accept_data_loss\":true}";
+    cluster.waitFor(connectClient(cluster.getNode(2)).client().admin("trust-disk", arguments));
+    fixture.runFor(3 * SECOND);
+    stopped.start();
+    fixture.waitUntilHealthy();
+    fixture.runFor(SECOND);
+  }
+
   private int findPartitionLedBy(List<SimulatedNode> voters) {
     ReplicaStatuses statuses = new ReplicaStatuses(cluster);
     return IntStream.range(0, PARTITION_COUNT)

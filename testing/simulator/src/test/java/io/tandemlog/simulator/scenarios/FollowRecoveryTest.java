@@ -1,7 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
@@ -21,6 +19,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Follows that resume, stall or are cancelled at an awkward moment. */

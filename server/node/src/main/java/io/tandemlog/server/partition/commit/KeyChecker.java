@@ -145,17 +145,16 @@ final class KeyChecker {
 
   /** Returns whether a recovery of another participant may have followed {@code original}. */
   private boolean mayBePartlyLost(Prepare prepare, KeyResult original) {
-    boolean isBeforeRecovery =
-        overlay.entries.getRecoveryNumber() > overlay.state.getRecoveryNumber()
-            || original.timestamp() <= overlay.state.getRecoveryTimestamp();
+    int originalNumber = overlay.state.getRecoveryNumberAt(original.timestamp());
+    boolean isBeforeRecovery = overlay.entries.getRecoveryNumber() > originalNumber;
     if (isBeforeRecovery && original.peerIds() != null) {
       return overlay.isAnyRecoveredSince(
-          Arrays.stream(original.peerIds()).mapToInt(Math::toIntExact), 0);
+          Arrays.stream(original.peerIds()).mapToInt(Math::toIntExact), originalNumber);
     }
     // Other content does not show which partitions the original had.
     return isBeforeRecovery
         && (!requireNonNull(prepare.getKey()).hasContentOf(original.contentDigest())
-            || overlay.isPeerRecoveredSince(prepare, 0));
+            || overlay.isPeerRecoveredSince(prepare, originalNumber));
   }
 
   /** Claims the key of a prepared attempt, if it has one. */

@@ -196,11 +196,7 @@ public final class EntryApplier {
     ArrayReader entryHeader = new ArrayReader(operations, 1);
     state.clock = Math.max(state.clock, entryHeader.readLong());
     state.ceiling = Math.max(state.ceiling, entryHeader.readLong());
-    int recoveryNumber = entryHeader.readInt();
-    if (recoveryNumber > state.recoveryNumber) {
-      state.recoveryTimestamp = state.clock;
-    }
-    state.recoveryNumber = recoveryNumber;
+    state.setRecoveryNumber(entryHeader.readInt());
     int streamIndex = 0;
     for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
       ArrayReader input = rows.body;

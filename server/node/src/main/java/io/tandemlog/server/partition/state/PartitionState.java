@@ -8,6 +8,7 @@ import io.tandemlog.server.partition.keys.KeyTable;
 import io.tandemlog.server.partition.retention.RetentionIndex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * What every replica derives from a partition's committed rows. It makes no decision: only the
@@ -30,7 +31,9 @@ public final class PartitionState {
   long conversionCeiling = -1;
 
   int recoveryNumber;
-  long recoveryTimestamp;
+
+  /** For each rise of the recovery number, the previous number and then the clock. */
+  long[] recoveryRises = {};
 
   Timelines timelines = Timelines.FIRST;
   final Dependencies dependencies = new Dependencies();
@@ -95,9 +98,23 @@ public final class PartitionState {
     return recoveryNumber;
   }
 
-  /** Returns the clock when the recovery number last rose, or 0. */
-  public long getRecoveryTimestamp() {
-    return recoveryTimestamp;
+  /** Returns the recovery number that applied when the clock reached {@code timestamp}. */
+  public int getRecoveryNumberAt(long timestamp) {
+    for (int i = 0; i < recoveryRises.length; i += 2) {
+      if (timestamp <= recoveryRises[i + 1]) {
+        return (int) recoveryRises[i];
+      }
+    }
+    return recoveryNumber;
+  }
+
+  void setRecoveryNumber(int newNumber) {
+    if (newNumber > recoveryNumber) {
+      recoveryRises =
+          LongStream.concat(LongStream.of(recoveryRises), LongStream.of(recoveryNumber, clock))
+              .toArray();
+    }
+    recoveryNumber = newNumber;
   }
 
   public Timelines getTimelines() {

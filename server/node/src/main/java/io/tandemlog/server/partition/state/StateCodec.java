@@ -30,7 +30,7 @@ public final class StateCodec {
     Wire.writeVarint(output, state.legacyRetentionRules.size());
     state.legacyRetentionRules.forEach(rule -> rule.write(output));
     Wire.writeVarint(output, state.lastEntryIndex);
-    Wire.writeVarint(output, state.recoveryTimestamp);
+    Wire.writeVarints(output, state.recoveryRises);
     state.timelines.write(output);
     state.dependencies.write(output);
     state.clients.write(output);
@@ -76,7 +76,7 @@ public final class StateCodec {
     }
     if (version != VERSION_WITHOUT_TIMELINES) {
       state.lastEntryIndex = Wire.readVarint(input);
-      state.recoveryTimestamp = Wire.readVarint(input);
+      state.recoveryRises = Wire.readVarints(input);
       state.timelines = Timelines.read(input);
       state.dependencies.read(input);
     }
