@@ -16,4 +16,4 @@ Independent testers (models) listed these suspicions without staging them. The l
 | Each route reset visits every transaction | It costs time, not memory. The [collapse](bug-overload-stops-commits.md) that it might have sustained is gone. |
 | Each write visits every barrier | [Already fixed](bug-barriers-per-write.md). |
 | Each session through a chain of relays reassembles a large message outside any budget | True: six senders of 8 MiB took 50 MB. Packets now carry their tunnel's depth in one byte, and all sessions of a depth share a budget. One budget for all depths could deadlock. `FaultyLinkTest.sessionsThroughAChainOfRelaysShareABudgetForLargeMessages`. |
-| `Stream.OVERHEAD_BYTES` is too low | True: fields were added. A heap dump has 96 bytes for the object and 20 for its table slots, so with the name's header it is now 136 instead of 120. A cache holds a tenth fewer streams. `StreamHeapTest` derives it from the fields. |
+| `Stream.OVERHEAD_BYTES` is too low | True: fields were added. A heap dump has 96 bytes for the object and 20 for its table slots, so with the name's header it is now 136 instead of 120. A cache holds a tenth fewer streams. `SlowFollowerTest` then failed, because the room for preloaded streams had shrunk too, so a pending load now counts 320 bytes instead of 256. `StreamHeapTest` derives it from the fields. |

@@ -37,8 +37,11 @@ public final class StreamCache {
   /** A load job ends once it has read this many bytes, since cursors can make a state large. */
   private static final int MAX_LOAD_BATCH_BYTES = 64 << 10;
 
-  /** The heap of a pending load: its stream, its queue entry and its callback. */
-  private static final int LOAD_BYTES = 256;
+  /**
+   * The heap of a pending load: its stream, its queue entry and its callback. It covers two cached
+   * streams, because queued entries can still need those of the previous batch of loads.
+   */
+  private static final int LOAD_BYTES = 320;
 
   /**
    * A load omits the cursors of a longer state that it does not need. A small cache lowers the
