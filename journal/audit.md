@@ -170,10 +170,15 @@ The faults follow the testers' triggers. Each control ran on 3 nodes of 8fe76806
 
 Tokens are not revoked throughout a run. A gateway that lacks a revocation answers no token, which could hide its stale answers from the other rules.
 
-### The rule on sockets is strict again
+### Two sockets to a paused node
 
-The exception for a paused node is gone: no two sockets of a pair, open or connecting, may coexist for 3 s under any fault. In six rounds of
-`partition-in-handshake`, the longest overlap was 2.7 s.
+The exception for overlapping pauses had been added after failures, so it was removed once the [third socket](bug-overlapping-dials.md) was fixed. **That was a wrong guess.**
+The strict rule passed `partition-in-handshake` and three whole audits, and then **failed** twice in seed 7201. A node had been paused just as a partition ended.
+
+Staged eight times, that left two sockets for 4.8 to 6.2 s in seven. One was always accepted from the paused node, and the other was the running node's own attempt.
+P6 allows exactly that. The running node cannot tell that the silent socket is from its peer, and a shorter timeout would only replace its own attempt more often.
+The product is therefore unchanged, and the exception is back in a narrower form: it covers only one socket from each end. Two that one end has opened
+may not coexist for 3 s under any fault. Connecting sockets count.
 
 ### The faults that had missed their bugs
 

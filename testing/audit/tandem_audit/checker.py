@@ -11,6 +11,8 @@ from .history import (
     DUPLICATE,
     FAILED,
     KEY_MISMATCH,
+    OVERLAPPING_PAUSE,
+    ConnectionSample,
     History,
     Submission,
 )
@@ -25,6 +27,8 @@ from .wire import RETRYABLE_ERRORS
 
 OVERLAP_LIMIT_SECONDS = 3
 """Dials that cross, and a connection that replaces another, overlap briefly."""
+MAX_SOCKET_COUNT_IN_PAUSE = 2
+"""One attempt from each end. A process that is paused while it connects cannot close them."""
 LOST_DISK_FAULTS = ("wipe",)
 NEW_ID_FAULTS = (*LOST_DISK_FAULTS, "membership")
 
@@ -205,6 +209,18 @@ def check_follows(history: History, model: LogModel) -> Iterator[Violation]:
                 yield "P4.start", f"expected {starts}: {follow}"
 
 
+def find_resume_time(history: History, sample: ConnectionSample) -> float | None:
+    """Returns the end of an overlapping pause that one node of the sample's pair was in."""
+    for fault in history.faults:
+        if (
+            fault.name == OVERLAPPING_PAUSE
+            and fault.start_time <= sample.time <= fault.end_time
+            and fault.addresses[0].rpartition(":")[0] in sample.owner.split(" to ")
+        ):
+            return fault.end_time
+    return None
+
+
 def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
     first_times: dict[tuple[int, int], float] = {}
     reported = set()
@@ -221,7 +237,13 @@ def check_connections(history: History, model: LogModel) -> Iterator[Violation]:
             > OVERLAP_LIMIT_SECONDS
         ):
             yield "P6.connections", f"several sockets without a fault: {sample}"
+        resume_time = find_resume_time(history, sample)
+        if resume_time is not None and len(sample.inodes) > MAX_SOCKET_COUNT_IN_PAUSE:
+            yield "P6.connections", f"over {MAX_SOCKET_COUNT_IN_PAUSE} sockets in a pause: {sample}"
         for pair in itertools.combinations(sorted(sample.inodes), 2):
+            accepted_count = sum(inode in sample.accepted_inodes for inode in pair)
+            if resume_time is not None and accepted_count == 1:
+                first_times[pair] = resume_time
             seconds = sample.time - first_times.setdefault(pair, sample.time)
             if seconds > OVERLAP_LIMIT_SECONDS and pair not in reported:
                 reported.add(pair)

@@ -245,8 +245,10 @@ class Cluster:
                     raise RuntimeError(f"{node.address} exited with {node.process.returncode}")
                 sample_time, connections = await sample_connections(node.process.pid)
                 for peer in nodes:
-                    if inodes := [inode for host, inode in connections if host == peer.host]:
+                    if sockets := [each for each in connections if each.remote_host == peer.host]:
+                        inodes = [each.inode for each in sockets]
+                        accepted_inodes = [each.inode for each in sockets if each.is_accepted]
                         owner = f"{node.host} to {peer.host}"
-                        sample = ConnectionSample(sample_time, owner, inodes)
+                        sample = ConnectionSample(sample_time, owner, inodes, accepted_inodes)
                         self._history.connection_samples.append(sample)
             await asyncio.sleep(0.5)

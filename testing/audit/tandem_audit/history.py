@@ -224,6 +224,8 @@ class ConnectionSample:
     time: float
     owner: str
     inodes: list[int]
+    accepted_inodes: list[int] = field(default_factory=list)
+    """Those of `inodes` that the other end has opened."""
 
 
 @dataclass

@@ -335,7 +335,7 @@ class Workload:
         while True:
             for owner, process in self._processes.items():
                 sample_time, connections = await sample_connections(process.pid)
-                sample = ConnectionSample(sample_time, owner, [inode for _, inode in connections])
+                sample = ConnectionSample(sample_time, owner, [each.inode for each in connections])
                 self._history.connection_samples.append(sample)
             await asyncio.sleep(0.5)
 

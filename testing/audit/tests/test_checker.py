@@ -278,12 +278,28 @@ def test_allows_commits_to_wait_during_overlapping_faults() -> None:
     assert check_history(history) == []
 
 
-@pytest.mark.parametrize(("last_time", "expected_rules"), [(103, set()), (104, {"P6.connections"})])
-def test_limits_sockets_of_paused_node(last_time: int, expected_rules: set[str]) -> None:
+@pytest.mark.parametrize(
+    ("name", "address", "directions", "last_time", "expected_rules"),
+    [
+        (OVERLAPPING_PAUSE, "b:1", ["in", "out"], 112, set()),
+        (OVERLAPPING_PAUSE, "b:1", ["in", "out"], 114, {"P6.connections"}),
+        (OVERLAPPING_PAUSE, "b:1", ["out", "out"], 104, {"P6.connections"}),
+        (OVERLAPPING_PAUSE, "b:1", ["in", "in"], 104, {"P6.connections"}),
+        (OVERLAPPING_PAUSE, "b:1", ["in", "out", "out"], 101, {"P6.connections"}),
+        (OVERLAPPING_PAUSE, "c:1", ["in", "out"], 104, {"P6.connections"}),
+        ("long-pause", "b:1", ["in", "out"], 104, {"P6.connections"}),
+    ],
+)
+def test_limits_sockets_of_paused_node(
+    name: str, address: str, directions: list[str], last_time: int, expected_rules: set[str]
+) -> None:
     history = create_history()
-    history.faults.append(Fault(OVERLAPPING_PAUSE, 100, 110, ["b:1"]))
+    history.faults.append(Fault(name, 100, 110, [address]))
+    inodes = list(range(50, 50 + len(directions)))
+    accepted_inodes = [inode for inode, each in enumerate(directions, 50) if each == "in"]
     history.connection_samples += [
-        ConnectionSample(time, "a to b", [50, 51]) for time in range(100, last_time + 1)
+        ConnectionSample(time, "a to b", inodes, accepted_inodes)
+        for time in range(100, last_time + 1)
     ]
     assert {rule for rule, _ in check_history(history)} == expected_rules
 
