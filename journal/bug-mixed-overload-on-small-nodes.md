@@ -17,6 +17,7 @@ delivered once, and the untrimmed ones were read again after all nodes had been 
 | 3 of 300 MB | 120 | With that fix | 0 | **450** | 1,697,300 |
 | 3 of 200 MB | 300 | With that fix, a fixed `malloc` threshold and periodic trims | 0 | **221** | 814,003 |
 | 3 of 200 MB | 300 | 258fb625 | **1** | 197 | 1,381,700 |
+| 3 of 200 MB | 240 | 258fb625 | **1** | **201** | 1,136,968 |
 
 In the runs with 2 GB and with 48 nodes, the script's disk limit paused the large and wide transactions after about two minutes.
 
@@ -26,7 +27,9 @@ complete second read.
 ## Cause
 
 Each kind of memory has a budget, but on a heap of 50 MB the budgets add up to more than the heap. In the two dumps from before the fix, the large items beside the ended terms were
-9 MB of catch-up reads, 4 MB of clients' results and exceptions, and 4 MB of index blocks. The later exit left no dump. Nothing limits the sum of the heap, direct memory, the log's buffer and the store.
+9 MB of catch-up reads, 4 MB of clients' results and exceptions, and 4 MB of index blocks. The last run's dump, of a node that led 46 partitions, had no ended term. It had three reads from
+separate budgets: 8.4 MB in one buffer of the cleaner's `Evacuation`, 4.6 MB of fetches, and 4.2 MB that was probably a catch-up read.
+Nothing limits the sum of the heap, direct memory, the log's buffer and the store.
 
 ## What is left to try
 
