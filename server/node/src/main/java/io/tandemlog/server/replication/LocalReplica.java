@@ -8,6 +8,7 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +190,14 @@ final class LocalReplica implements Replica {
   public @Nullable String findWriteRefusal(long tokenVersion) {
     int voterCount = state.raftLog.getConfiguration().voters().size();
     return host.cluster.findWriteRefusal(state.groupId, voterCount, tokenVersion);
+  }
+
+  @Override
+  public void fetchPayload(int nodeId, long position, int length, Consumer<ByteBuf> consumer) {
+    // The lookup scans the locations of all entries, which is too slow for every repair.
+    if (member.exportDamage.isBlocking()) {
+      member.group.payloadFetcher.fetchPayload(nodeId, position, length, consumer);
+    }
   }
 
   @Override

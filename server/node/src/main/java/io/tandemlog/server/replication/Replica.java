@@ -1,6 +1,7 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,13 @@ public interface Replica {
 
   /** Returns the node ids of the group's other voters. */
   int[] getPeerVoters();
+
+  /**
+   * If damage blocks this replica's snapshots, asks {@code nodeId} for the entry that holds the
+   * given range of the local log. That node may need the snapshot before it can apply the entry.
+   * {@code consumer} gets the unverified bytes of the range, or no call if they are unavailable.
+   */
+  void fetchPayload(int nodeId, long position, int length, Consumer<ByteBuf> consumer);
 
   /** See {@link io.tandemlog.server.kernel.ClusterView#findWriteRefusal}. */
   @Nullable String findWriteRefusal(long tokenVersion);

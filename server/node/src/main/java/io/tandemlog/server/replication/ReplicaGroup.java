@@ -26,6 +26,7 @@ final class ReplicaGroup {
   final GroupState state;
   final GroupWriter writer;
   final EntryRepair repair;
+  final PayloadFetcher payloadFetcher;
   final RepairResponder repairResponder;
   private final HostServices host;
   private @Nullable GroupMember member;
@@ -40,6 +41,7 @@ final class ReplicaGroup {
     this.state = state;
     this.writer = new GroupWriter(host, state, this::onCapacityAvailable);
     this.repair = new EntryRepair(host, this);
+    this.payloadFetcher = new PayloadFetcher(host, state);
     this.repairResponder = new RepairResponder(host, this);
   }
 

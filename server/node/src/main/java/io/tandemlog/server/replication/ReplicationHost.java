@@ -329,6 +329,7 @@ public final class ReplicationHost {
 
   private void onRepairReply(int sourceNodeId, int groupId, RepairReply reply) {
     if (findMember(groupId) != null && !host.cluster.isRetired(sourceNodeId)) {
+      groupsById.get(groupId).payloadFetcher.onReply(reply);
       groupsById.get(groupId).repair.onReply(sourceNodeId, reply);
     }
   }

@@ -150,6 +150,25 @@ final class ReplicationTables {
         : chunks.getFirst();
   }
 
+  /** Returns the location of the entry that contains {@code position}, or none at index 0. */
+  static EntryLocations findLocation(KeyValueReader store, int groupId, long position) {
+    List<EntryLocations> matches = new ArrayList<>();
+    scanLocations(
+        store,
+        groupId,
+        0,
+        chunk -> {
+          for (long index = chunk.getFirstIndex(); index < chunk.getEndIndex(); index++) {
+            long offset = position - chunk.getPosition(index);
+            if (offset >= 0 && offset < chunk.getLength(index)) {
+              matches.add(chunk.copyRange(index, index + 1));
+            }
+          }
+          return matches.isEmpty();
+        });
+    return matches.isEmpty() ? new EntryLocations(0) : matches.getFirst();
+  }
+
   /** Returns the keys of the chunks whose entries are all below {@code logStartPosition}. */
   static List<byte[]> findReleasedLocations(
       KeyValueReader store, int groupId, long logStartPosition) {

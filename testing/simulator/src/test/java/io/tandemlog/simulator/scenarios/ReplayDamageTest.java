@@ -163,6 +163,33 @@ class ReplayDamageTest {
   }
 
   @Test
+  void leaderRepairsARecordFromAnEntryThatItsFollowerCannotApply() {
+    MemoryStorage backup = second.getDisk().getStorage().copy();
+    third.kill();
+    appendRecords(2);
+    long releasedPosition = findText(leader, 1).end();
+    for (int count = 0; count < 200; count++) {
+      scenario.commit(client, appendToAll(".".repeat(10_000), "filler"));
+    }
+    cluster.waitFor(client.delete("filler"));
+    checkpointAlone(leader);
+    leader.start();
+    cluster.waitUntil(
+        "the release",
+        () -> leader.getDisk().getStorage().getLog().getStartPosition() > releasedPosition);
+    appendRecords(3);
+    scenario.runFor(SECOND);
+    killAllNodes();
+    checkpointAlone(leader);
+    damageText(leader, 3, false);
+    damageText(second, 1, false);
+    second.getDisk().getStorage().restoreStore(backup);
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
   void detachedEntriesSurviveCheckpointsAndRestarts() {
     appendRecords(10);
     killAllNodes();

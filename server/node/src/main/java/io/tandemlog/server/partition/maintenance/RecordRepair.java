@@ -140,11 +140,19 @@ public final class RecordRepair {
           || context.loop().getNanos() - deadlineNanos >= 0) {
         if (!isPeerDamaged) {
           failures.forgetPeer(address, peerId);
+          fetchFromUnappliedEntry();
         }
         upstream.cancel(this);
         finish();
       } else {
         context.loop().schedule(CHECK_INTERVAL_NANOS, this::checkProgress);
+      }
+    }
+
+    private void fetchFromUnappliedEntry() {
+      if (location.hasChecksum()) {
+        replica.fetchPayload(
+            peerId, location.position(), location.length(), record -> storeRecord(this, record));
       }
     }
 
@@ -229,8 +237,11 @@ public final class RecordRepair {
       return false;
     }
     failures.forgetRecord(attempt.address);
-    ByteBuf record = result.records().readSlice(cursor.getLength());
-    RecordMover mover = new RecordMover(context, replica.getGroupId());
+    return storeRecord(attempt, result.records().readSlice(cursor.getLength()));
+  }
+
+  private boolean storeRecord(RepairAttempt attempt, ByteBuf record) {
+    RecordMover mover = new RecordMover(context, attempt.replica.getGroupId());
     if (!attempt.location.matchesRecord(record)
         || !mover.appendCopy(attempt.address.name, attempt.location, record)) {
       return false;
