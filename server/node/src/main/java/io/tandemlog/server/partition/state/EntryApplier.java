@@ -133,11 +133,14 @@ public final class EntryApplier {
 
   private void preloadStreams() {
     long maxLoadCount = state.streams.getMaxLoadCount();
-    preloadedEntryCount = Math.max(1, preloadedEntryCount);
-    while (!upcomingEntries.isEmpty() && loadingStreams.size() < maxLoadCount) {
-      resolveStreams(upcomingEntries.remove(), /* isPreload= */ true, new ArrayList<>());
-      preloadedEntryCount++;
+    int entryCount = 1;
+    // Earlier passes are repeated, because streams that were cached then may have been evicted.
+    for (Iterator<byte[]> next = upcomingEntries.iterator();
+        next.hasNext() && loadingStreams.size() < maxLoadCount;
+        entryCount++) {
+      resolveStreams(next.next(), /* isPreload= */ true, new ArrayList<>());
     }
+    preloadedEntryCount = Math.max(preloadedEntryCount, entryCount);
   }
 
   /** Drops the announcement of this entry, and those of earlier entries that were overwritten. */
