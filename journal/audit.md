@@ -173,7 +173,7 @@ Tokens are not revoked throughout a run. A gateway that lacks a revocation answe
 ### Two sockets to a paused node
 
 The exception for overlapping pauses had been added after failures, so it was removed once the [third socket](bug-overlapping-dials.md) was fixed. **That was a wrong guess.**
-The strict rule passed `partition-in-handshake` and three whole audits, and then **failed** twice in seed 7201. A node had been paused just as a partition ended.
+The strict rule passed `partition-in-handshake` and three whole audits, and then **failed** in seeds 7201 and 7102. A node had been paused just as a partition ended.
 
 Staged eight times, that left two sockets for 4.8 to 6.2 s in seven. One was always accepted from the paused node, and the other was the running node's own attempt.
 P6 allows exactly that. The running node cannot tell that the silent socket is from its peer, and a shorter timeout would only replace its own attempt more often.
@@ -198,6 +198,29 @@ The ten faults without a control each ran once on 3 nodes of 0.1.0. The table om
 | `damage-in-outage`, `reboot-all`, `random-overlap` | 1 `identity.changed` each, and 1 `P2.uncommitted` in the last |
 | `move-back` | 1 `P5.duplicate` and 1 `P1.lost`, which were not traced to the moves |
 | `wipe-in-outage`, `reboot-in-outage`, `clock-at-start` | No loss. These three are still not shown to detect one. |
+
+### Whole audits after those fixes
+
+Each is `--rate 150 --duration 1`, on 32 shared cores with a load average between 45 and 220. The first three ran before the new rules and faults.
+
+| Product | Seed | Nodes | Committed | Result |
+|---|---|---|---|---|
+| b4a894ab | 7101 | 3 | 64,030 | Passed |
+| b4a894ab | 7102 | 5 | 59,018 | Passed |
+| b4a894ab | 7103, without `damage-all-logs` | 3 | 61,702 | Passed |
+| 4c48769d | 7402 | 3 | 109,044 | **Failed:** client ids, and 2 `availability` |
+| 4c48769d | 7403 | 5 | 109,483 | **Failed:** client ids |
+| 8841fad4 | 7201 | 3 | 101,400 | **Failed:** 2 `P6.connections`, without the exception for pauses |
+| 8841fad4 | 7403 | 5 | 97,906 | Passed |
+| 167c713f | 7102 | 5 | 99,081 | **Failed:** 1 `P6.connections` to a paused node, without that exception |
+| 167c713f | 7101 | 3 | 66,059 | **Failed:** the repair below, and 15 `P4.ended`; no final read |
+
+| Finding | Cause | State |
+|---|---|---|
+| **A node still reported 1,033 damaged records after 90 s.** `lost-tail-in-outage` had zeroed 55 MB of its log, right after `damage-two-stores`. It asked for 1,335 records, with two pauses of 10 s, and then for none in over a minute. Commits went on. | Not traced. A round of `LogRepair` may have waited for its checkpoint, or for a search that shares its priority with the scrub. | **Open**, and without a fault case |
+| In the same run, 15 new follows ended with `UNAVAILABLE` in `full-in-outage`. They were opened in the last 4 s before the nodes reconnected. | Not traced. The protocol allows a retryable end, but the audit does not. | The rule is unchanged |
+| After two long outages, a commit of the Python client waited 6.7 and 5.8 s into the next fault | The backlog drained at 20 to 50 commits a second, while even `status` took 250 ms instead of 40. In separate runs, the restarted nodes' loops waited for a core about as long as they ran, and 420 stack samples showed no hot spot. So it was probably cold JVMs without enough CPU. | Not changed |
+| The recorder did not recognize its own records | Tokens now salt the client ids. With the ids corrected in both histories, only the 2 `availability` remained. | It reads its id from `WELCOME` |
 
 ## Findings
 
