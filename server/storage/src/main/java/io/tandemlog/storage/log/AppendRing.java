@@ -123,7 +123,7 @@ final class AppendRing {
   /**
    * Passes the memory of all synced bytes but the last 2/16 to 3/16 of the capacity to {@code
    * discarder}, which leaves room for the largest record. The first call must precede any append,
-   * and then one must precede each rise of the synced position. One thread at a time.
+   * and then one must follow each rise of the synced position. One thread at a time.
    */
   void discardSynced(long syncedPosition, Consumer<ByteBuffer> discarder) {
     long end = (syncedPosition - capacity / 8) & -(capacity / 16L);

@@ -237,8 +237,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
         return;
       }
       runStep(() -> writer.syncRange(syncedPosition, end));
-      discardRingPages(getRing(), end);
       syncedPosition = end;
+      // Not earlier: a reader that misses the ring uses the disk only below the synced position.
+      discardRingPages(getRing(), end);
       syncCount = syncCount + 1;
       syncListeners.forEach(Runnable::run);
     }

@@ -19,14 +19,13 @@ import org.junit.jupiter.api.Test;
 class RingMemoryTest {
   private static final int PAGE_BYTES = 4096;
 
+  private final StorageSettings settings = StorageSettings.forMemory(100 << 20);
+  private final MemoryDirectory directory = new MemoryDirectory();
+  private final ByteBuffer ring = directory.allocateBuffer(settings.ringBytes());
+  private final SegmentedLog log = createLog();
+
   @Test
   void smallNodeKeepsLittleOfItsRingAndStillTakesTheLargestRecord() {
-    StorageSettings settings = StorageSettings.forMemory(100 << 20);
-    MemoryDirectory directory = new MemoryDirectory();
-    ByteBuffer ring = directory.allocateBuffer(settings.ringBytes());
-    SegmentedLog.create(directory, settings, 0x5EED);
-    SegmentedLog log = new SegmentedLog(directory, settings, ring, () -> {});
-    log.recover(0, (_, _) -> {});
     byte[] ones = new byte[SharedLog.MAX_RECORD_BYTES];
     Arrays.fill(ones, (byte) 1);
     SplittableRandom random = new SplittableRandom(1);
@@ -54,6 +53,31 @@ class RingMemoryTest {
             }
           });
     }
+  }
+
+  @Test
+  void recordOfTheLatestBatchIsReadableWhileItsMemoryIsDiscarded() {
+    ByteBuf record = Unpooled.wrappedBuffer(new byte[] {1, 2, 3});
+    long position = log.append(record);
+    log.append(Unpooled.wrappedBuffer(new byte[6 << 20]));
+    ByteBuf output = Unpooled.buffer();
+    directory.setDiscardListener(
+        () -> {
+          assertThat(log.readCached(position, 3, output.clear())).isFalse();
+          assertThat(log.readRecord(position, 3, output)).isTrue();
+        });
+
+    log.writeBatch();
+    log.syncBatches();
+
+    assertThat(output).isEqualTo(record);
+  }
+
+  private SegmentedLog createLog() {
+    SegmentedLog.create(directory, settings, 0x5EED);
+    SegmentedLog created = new SegmentedLog(directory, settings, ring, () -> {});
+    created.recover(0, (_, _) -> {});
+    return created;
   }
 
   private static long countUsedPages(ByteBuffer ring) {

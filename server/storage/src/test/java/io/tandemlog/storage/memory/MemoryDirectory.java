@@ -42,6 +42,12 @@ public final class MemoryDirectory implements BlockDirectory {
   private long capacityBytes = 1L << 40;
   private long operationsUntilFailure = Long.MAX_VALUE;
   private boolean failsNextSync;
+  private Runnable discardListener = () -> {};
+
+  /** Sets what runs at the end of {@link #discardMemory}, as a concurrent thread could. */
+  public void setDiscardListener(Runnable listener) {
+    discardListener = listener;
+  }
 
   /** Loses power. Every open file must be abandoned. */
   public synchronized void crash(SplittableRandom random) {
@@ -139,6 +145,7 @@ public final class MemoryDirectory implements BlockDirectory {
   @Override
   public void discardMemory(ByteBuffer part) {
     part.put(new byte[part.remaining()]);
+    discardListener.run();
   }
 
   @Override
