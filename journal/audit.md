@@ -214,6 +214,7 @@ Each is `--rate 150 --duration 1`, on 32 shared cores with a load average betwee
 | 8841fad4 | 7403 | 5 | 97,906 | Passed |
 | 167c713f | 7102 | 5 | 99,081 | **Failed:** 1 `P6.connections` to a paused node, without that exception |
 | 167c713f | 7101 | 3 | 66,059 | **Failed:** the repair below, and 15 `P4.ended`; no final read |
+| 5ed9168c | 7103 | 3 | 97,824 | Passed |
 
 | Finding | Cause | State |
 |---|---|---|
