@@ -158,8 +158,8 @@ public final class Rebalancer {
   }
 
   /**
-   * Drops a member whose replicas must move, if no node can replace it, or else one of the fullest
-   * zone.
+   * Drops a member whose replicas must move, if no node can replace it, then one that has long been
+   * down, or else one of the fullest zone.
    */
   private void shrinkGroup(Placement placement, ZoneRule zoneRule) {
     IntList target = placement.target();
@@ -169,6 +169,15 @@ public final class Rebalancer {
       if (member.state().mustMoveReplicas()
           && findSuccessor(placement, member) == NO_NODE
           && (!member.state().isDiskLost() || target.size() > 3)) {
+        dropMember(placement, memberId);
+        return;
+      }
+    }
+    // Four members need four voters, so a drained one could not leave beside one that is down.
+    boolean hasThreeReadyMembers = target.intStream().filter(readyIds::get).count() >= 3;
+    for (int memberId : target.toIntArray()) {
+      if (hasThreeReadyMembers
+          && requireNonNull(editor.getResult().getNode(memberId)).presence() == Presence.LONG_DOWN) {
         dropMember(placement, memberId);
         return;
       }
