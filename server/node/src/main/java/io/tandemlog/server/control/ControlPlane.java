@@ -193,6 +193,7 @@ public final class ControlPlane {
             nodeId,
             new JoinCommands(
                 services.self(),
+                services.joinAddresses(),
                 metadata,
                 controller,
                 incarnation,

@@ -251,50 +251,70 @@ class BootstrapTest {
   }
 
   @Test
-  void nodeWaitsForTheClusterAtItsLowestJoinAddress() {
-    fixture = ControlFixture.startCluster(1, 3, 6);
-    SimulatedNode foreignNode = startNode("other", "other:7400", List.of());
-    fixture.runFor(SECOND);
-    fixture.runCommand(foreignNode, "init", "{\"partitions\":6}");
+  void nodeWaitsForTheClusterThatSharesItsJoinList() {
+    SimulatedNode foreignNode = startTwoClusters(true);
     List<SimulatedNode> stoppedNodes = fixture.cluster.getNodes().subList(1, 3);
     stoppedNodes.forEach(SimulatedNode::kill);
 
-    SimulatedNode node = startNode("new", "new:7400", List.of("host0:7400", "other:7400"));
+    SimulatedNode node = startNode("new", "new:7400", List.of("host0:7400", "foreign0:7400"));
     fixture.runFor(10 * SECOND);
     stoppedNodes.forEach(SimulatedNode::start);
     fixture.runFor(10 * SECOND);
 
-    assertThat(fixture.runCommand(foreignNode, "status", "").path("nodes")).hasSize(1);
+    assertThat(fixture.runCommand(foreignNode, "status", "").path("nodes")).hasSize(2);
     assertThat(node.readNodeId()).isEqualTo(4);
   }
 
-  @Test
-  void nodeJoinsTheClusterAtMostOfItsJoinAddresses() {
-    fixture = ControlFixture.startCluster(1, 3, 6);
-    SimulatedNode foreignNode = startNode("foreign", "foreign:7400", List.of());
-    fixture.runFor(SECOND);
-    fixture.runCommand(foreignNode, "init", "{\"partitions\":6}");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "foreign0:7400 host0:7400 host1:7400",
+        "foreign0:7400 host0:7400 host2:7400",
+        "foreign0:7400 foreign1:7400 host0:7400",
+        "foreign0:7400 host0:7400"
+      })
+  void nodeJoinsTheClusterThatSharesItsJoinList(String joinList) {
+    startTwoClusters(true);
+    fixture.cluster.getNode(2).kill();
 
-    SimulatedNode node =
-        startNode("new", "new:7400", List.of("foreign:7400", "host0:7400", "host1:7400"));
+    SimulatedNode node = startNode("new", "new:7400", List.of(joinList.split(" ", -1)));
     fixture.runFor(10 * SECOND);
 
     assertThat(node.readNodeId()).isEqualTo(4);
   }
 
   @Test
-  void silentJoinAddressCountsForTheClusterWithAMemberThere() {
-    fixture = ControlFixture.startCluster(1, 3, 6);
-    SimulatedNode foreignNode = startNode("foreign", "foreign:7400", List.of());
-    fixture.runFor(SECOND);
-    fixture.runCommand(foreignNode, "init", "{\"partitions\":6}");
-    fixture.cluster.getNode(1).kill();
+  void nodeWithAnAmbiguousJoinListJoinsNoCluster() {
+    SimulatedNode foreignNode = startTwoClusters(false);
 
     SimulatedNode node =
-        startNode("new", "new:7400", List.of("foreign:7400", "host0:7400", "host1:7400"));
-    fixture.runFor(10 * SECOND);
+        startNode("new", "new:7400", List.of("foreign0:7400", "foreign1:7400", "host0:7400"));
+    fixture.runFor(30 * SECOND);
 
-    assertThat(node.readNodeId()).isEqualTo(4);
+    assertThat(fixture.runCommand(foreignNode, "status", "").path("nodes")).hasSize(2);
+    assertThat(fixture.getStatus().path("nodes")).hasSize(3);
+    assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
+        .contains("several clusters", "[foreign0:7400, foreign1:7400] and [host0:7400]", "--join");
+  }
+
+  /** Starts the fixture's three nodes and a foreign cluster of two, and returns one of those. */
+  private SimulatedNode startTwoClusters(boolean doMembersListForeignNodes) {
+    fixture = ControlFixture.startCluster(1, 3, 6);
+    for (String host : List.of("foreign0", "foreign1")) {
+      nodes.add(startNode(host, host + ":7400", List.of("foreign0:7400", "foreign1:7400")));
+    }
+    fixture.pollCommand(nodes.get(0), "init", "{\"partitions\":6,\"expected_nodes\":2}", "created");
+    nodes.addAll(fixture.cluster.getNodes());
+    if (doMembersListForeignNodes) {
+      for (SimulatedNode member : fixture.cluster.getNodes()) {
+        member.kill();
+        member.setJoinNodes(nodes);
+        member.start();
+        fixture.runFor(5 * SECOND);
+        fixture.waitUntilHealthy();
+      }
+    }
+    return nodes.get(0);
   }
 
   private String getSummaryLater() {

@@ -17,6 +17,7 @@ import java.util.List;
 /** A member's side of {@link JoinProtocol}, and of {@code init}. */
 public record JoinCommands(
     NodeDescription self,
+    List<String> joinAddresses,
     MetadataService metadata,
     ControllerService controller,
     IncarnationService incarnation,
@@ -33,11 +34,7 @@ public record JoinCommands(
     switch (command) {
       case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
       case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
-      case JoinProtocol.IDENTIFY ->
-          reply.succeed(
-              describeSelf()
-                  .put(JoinProtocol.MEMBER_ADDRESSES, listMemberAddresses(arguments))
-                  .toString());
+      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
       case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
       case JoinProtocol.SEARCH -> reply.succeed(search.answerSearch(arguments).toString());
       case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());
@@ -48,17 +45,10 @@ public record JoinCommands(
   private JsonObject describeSelf() {
     return JoinProtocol.encodeNode(self)
         .put(JoinProtocol.IS_MEMBER, true)
+        .put(JoinProtocol.JOIN_ADDRESSES, joinAddresses)
         .put(JoinProtocol.CLUSTER_ID, metadata.getMetadata().clusterId())
         .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId())
         .put(JoinProtocol.METADATA_VERSION, metadata.getMetadata().version());
-  }
-
-  private List<String> listMemberAddresses(JsonObject arguments) {
-    return arguments.get(JoinProtocol.MEMBER_ADDRESSES) == null
-        ? List.of()
-        : arguments.getStrings(JoinProtocol.MEMBER_ADDRESSES).stream()
-            .filter(address -> metadata.getMetadata().findNodeAt(address) != null)
-            .toList();
   }
 
   private JsonObject describeCluster() {

@@ -2,9 +2,10 @@ package io.tandemlog.server.control.bootstrap;
 
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeServices;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import io.tandemlog.server.control.command.Problem;
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +23,8 @@ final class ClusterChoice {
   /** The cluster id of each address that has answered as a member. */
   private final Map<String, Long> clusterIds = new TreeMap<>();
 
-  /** By cluster id, which of this node's own and join addresses its metadata gives to members. */
-  private final Map<Long, Set<String>> memberAddresses = new HashMap<>();
+  /** By cluster id, the addresses in the join lists of the members that have answered. */
+  private final Map<Long, Set<String>> memberJoinAddresses = new HashMap<>();
 
   private boolean hasCalledJoinAddresses;
   private int pendingCallCount;
@@ -38,7 +39,13 @@ final class ClusterChoice {
       clusterIds.remove(address);
       return;
     }
-    clusterIds.put(address, answer.getLong(JoinProtocol.CLUSTER_ID));
+    long clusterId = answer.getLong(JoinProtocol.CLUSTER_ID);
+    if (answer.get(JoinProtocol.JOIN_ADDRESSES) != null) {
+      memberJoinAddresses
+          .computeIfAbsent(clusterId, _ -> new HashSet<>())
+          .addAll(answer.getStrings(JoinProtocol.JOIN_ADDRESSES));
+    }
+    clusterIds.put(address, clusterId);
     if (!hasCalledJoinAddresses) {
       hasCalledJoinAddresses = true;
       joinAddresses.stream().limit(MAX_CALL_COUNT).forEach(this::identifyNode);
@@ -46,45 +53,52 @@ final class ClusterChoice {
   }
 
   /**
-   * Returns the cluster that answers at most join addresses, then the one with most members at the
-   * remaining ones and at this node's own, and then that at the lowest. Returns 0 if none is known.
+   * Returns the only cluster that has answered or, of several, the only one whose members also have
+   * the others' addresses in their join lists. Returns 0 if there is none.
    */
   long chooseClusterId() {
-    if (pendingCallCount > 0) {
-      return 0;
-    }
-    List<Long> listedIds =
-        clusterIds.keySet().stream().filter(joinAddresses::contains).map(clusterIds::get).toList();
-    return (listedIds.isEmpty() ? clusterIds.values() : listedIds)
-        .stream()
-            .max(
-                Comparator.comparingInt((Long id) -> Collections.frequency(listedIds, id))
-                    .thenComparingLong(this::countSilentMembers))
-            .orElse(0L);
+    Map<Long, List<String>> addresses = groupAddressesByCluster();
+    List<Long> candidateIds =
+        addresses.keySet().stream().filter(id -> listsOtherClusters(id, addresses)).toList();
+    return pendingCallCount == 0 && candidateIds.size() == 1 ? candidateIds.getFirst() : 0;
   }
 
-  private long countSilentMembers(long clusterId) {
-    return memberAddresses.getOrDefault(clusterId, Set.of()).stream()
-        .filter(address -> !clusterIds.containsKey(address))
-        .count();
+  /** Returns why only an operator can choose the cluster, or null. */
+  @Nullable Problem findProblem() {
+    if (pendingCallCount > 0 || clusterIds.isEmpty() || chooseClusterId() != 0) {
+      return null;
+    }
+    return Problem.ofUnavailable(
+        "this node has an empty disk, and has found several clusters, at "
+            + groupAddressesByCluster().values().stream()
+                .map(List::toString)
+                .collect(Collectors.joining(" and ")),
+        "restart it with only the addresses of its own cluster in --join");
+  }
+
+  /** Other addresses count only while no join address has answered as a member. */
+  private Map<Long, List<String>> groupAddressesByCluster() {
+    List<String> listed = clusterIds.keySet().stream().filter(joinAddresses::contains).toList();
+    return (listed.isEmpty() ? clusterIds.keySet() : listed)
+        .stream()
+        .collect(Collectors.groupingBy(clusterIds::get, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  private boolean listsOtherClusters(long clusterId, Map<Long, List<String>> addresses) {
+    Set<String> listed = memberJoinAddresses.getOrDefault(clusterId, Set.of());
+    return addresses.entrySet().stream()
+        .allMatch(entry -> entry.getKey() == clusterId || listed.containsAll(entry.getValue()));
   }
 
   private void identifyNode(String address) {
-    List<String> addresses = new ArrayList<>(joinAddresses);
-    addresses.add(services.self().address());
     pendingCallCount++;
     AdminCall.startCall(
         services,
         address,
         JoinProtocol.IDENTIFY,
-        new JsonObject().put(JoinProtocol.MEMBER_ADDRESSES, addresses),
+        new JsonObject(),
         answer -> {
           recordAnswer(address, answer);
-          if (clusterIds.containsKey(address)) {
-            memberAddresses
-                .computeIfAbsent(clusterIds.get(address), _ -> new HashSet<>())
-                .addAll(answer.getStrings(JoinProtocol.MEMBER_ADDRESSES));
-          }
           // A malformed answer throws above, and then counts as an error.
           pendingCallCount--;
         },

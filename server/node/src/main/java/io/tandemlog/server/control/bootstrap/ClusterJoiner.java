@@ -173,6 +173,11 @@ public final class ClusterJoiner implements CommandHandler {
                 reply.succeed(
                     StatusDocument.describePendingNodes(pendingNodes.getNodes(), problem)
                         .toString()));
+    Problem ambiguity = clusterChoice.findProblem();
+    if (ambiguity != null) {
+      finding.complete(ambiguity);
+      return;
+    }
     Consumer<String> onSilence =
         reason ->
             finding.complete(

@@ -35,10 +35,6 @@ public final class JoinProtocol {
   public static final String IS_MEMBER = "member";
   public static final String NODE_ID = "node_id";
   public static final String JOIN_ADDRESSES = "join";
-
-  /** A request of {@link #IDENTIFY} may list addresses. A member returns those of its cluster. */
-  public static final String MEMBER_ADDRESSES = "member_addresses";
-
   static final String NEXT_ADDRESS = "next";
   static final String RETRY_MILLIS = "retry_ms";
   static final String ADDRESS = "address";
