@@ -1,4 +1,4 @@
-"""Volumes that are mounted again while their ids are `replaced` must take back their replicas.
+"""After starts on unmounted volumes, the advice of `status` must bring back every record.
 
 Two of three nodes start without their volumes, a few seconds apart, while one partition is too
 large to be rebuilt in that time. The operator then mounts the disks that `status` names.
@@ -56,6 +56,11 @@ def check_remount():
             servers.get_data_directory(node).rename(servers.root / f"volume-{node}")
         servers.start_nodes(nodes)
         time.sleep(10)
+        if nodes == UNMOUNTED_NODES[:1]:
+            # One of the volumes lacks these records.
+            records = servers.commit_exchanges(0, "unmounted", 100, STREAMS)
+            assert records, "expected commits with one volume unmounted"
+            acknowledged |= records
     log_step("replaced ids:", list_replaced_ids(servers), servers.get_status(0)["summary"])
     assert IS_CONTROL or len(list_replaced_ids(servers)) == 2, "expected two replaced ids"
 
@@ -68,8 +73,8 @@ def check_remount():
             lambda: servers.get_status(0).get("state") in ("healthy", "degraded"), 30
         ):
             break
-    # The large partition's rebuild takes 80 s.
-    if not is_available or not servers.wait_healthy(0, 240):
+    # The large partition's rebuild takes 80 s. The control needs none.
+    if not is_available or not servers.wait_healthy(0, 30 if IS_CONTROL else 240):
         servers.show_command([0], "status", "--partitions")
         return True, f"after the remount: {servers.get_status(0).get('summary')}"
     lost_count = len(acknowledged.items() - servers.read_records(0, STREAMS).items())

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.server.session.SessionSettings;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Compares {@code status} and {@code safe-to-stop} with the conditions that stop commits. */
@@ -41,7 +41,9 @@ class StatusAccuracyTest {
   @CsvSource({"5, 1", "5, 2", "6, 2"})
   void drainFinishesBesideLongDownControllerMembers(int nodeCount, int downCount) {
     ControlFixture fixture =
-        startCluster(1, ClusterSettings.createDefault(nodeCount, 6).withPlacement(0, Duration.ofSeconds(10)));
+        startCluster(
+            1,
+            ClusterSettings.createDefault(nodeCount, 6).withPlacement(0, Duration.ofSeconds(10)));
     List<SimulatedNode> downNodes = fixture.cluster.getNodes().subList(3, 3 + downCount);
     for (SimulatedNode node : downNodes) {
       node.kill();
@@ -52,13 +54,18 @@ class StatusAccuracyTest {
 
     fixture.runCommand(fixture.cluster.getNode(0), "drain", "{\"node\":%d}".formatted(drainedId));
     fixture.runFor(SECOND);
-    fixture.pollCommand(fixture.cluster.getNode(0), "drain", "{\"node\":%d,\"progress_only\":true}".formatted(drainedId), "done");
+    fixture.pollCommand(
+        fixture.cluster.getNode(0),
+        "drain",
+        "{\"node\":%d,\"progress_only\":true}".formatted(drainedId),
+        "done");
     fixture.waitUntilHealthy();
 
     downNodes.forEach(SimulatedNode::start);
     fixture.runFor(20 * SECOND);
     fixture.waitUntilHealthy();
-    assertThat(fixture.getStatus().path("controller").path("members")).hasSize(nodeCount == 6 ? 5 : 3);
+    assertThat(fixture.getStatus().path("controller").path("members"))
+        .hasSize(nodeCount == 6 ? 5 : 3);
   }
 
   @Test

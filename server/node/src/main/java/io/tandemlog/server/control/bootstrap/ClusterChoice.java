@@ -1,17 +1,17 @@
 package io.tandemlog.server.control.bootstrap;
 
 import io.tandemlog.server.control.command.JsonObject;
-import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.command.Problem;
-import java.util.LinkedHashMap;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import io.tandemlog.server.control.context.NodeServices;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the cluster that may admit an empty node. An old join address can lead to another. */
 final class ClusterChoice {
@@ -81,7 +81,8 @@ final class ClusterChoice {
     List<String> listed = clusterIds.keySet().stream().filter(joinAddresses::contains).toList();
     return (listed.isEmpty() ? clusterIds.keySet() : listed)
         .stream()
-        .collect(Collectors.groupingBy(clusterIds::get, LinkedHashMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(clusterIds::get, LinkedHashMap::new, Collectors.toList()));
   }
 
   private boolean listsOtherClusters(long clusterId, Map<Long, List<String>> addresses) {

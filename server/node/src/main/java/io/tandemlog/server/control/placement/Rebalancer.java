@@ -177,7 +177,8 @@ public final class Rebalancer {
     boolean hasThreeReadyMembers = target.intStream().filter(readyIds::get).count() >= 3;
     for (int memberId : target.toIntArray()) {
       if (hasThreeReadyMembers
-          && requireNonNull(editor.getResult().getNode(memberId)).presence() == Presence.LONG_DOWN) {
+          && requireNonNull(editor.getResult().getNode(memberId)).presence()
+              == Presence.LONG_DOWN) {
         dropMember(placement, memberId);
         return;
       }
