@@ -137,6 +137,7 @@ public final class ConnectionAcceptor {
     private @Nullable Connection connection;
     private int partialHelloBytes;
     private boolean isRefusalPending;
+    private boolean hasDroppedFrame;
 
     FirstFrameHandler(NodeLoop loop) {
       this.loop = loop;
@@ -169,6 +170,7 @@ public final class ConnectionAcceptor {
     @Override
     public void onFrame(int frameType, ByteBuf body) {
       if (isRefusalPending) {
+        hasDroppedFrame = true;
         return;
       } else if (frameType != FrameType.HELLO) {
         throw new MalformedFrameException("first frame has type " + frameType + ", expected HELLO");
@@ -176,6 +178,8 @@ public final class ConnectionAcceptor {
       Hello hello = Hello.read(body);
       SessionLayer layer = sessions;
 
+      // Read before the access, because the token can arrive in between.
+      boolean isUnknownToken = authenticator.acceptsUnknownToken(hello.credential());
       Access access =
           authenticator.authenticate(
               hello.credential(), requireNonNull(connection).hasNodeCertificate());
@@ -190,7 +194,7 @@ public final class ConnectionAcceptor {
                 + " do not include version "
                 + Hello.VERSION);
       } else if (access == null) {
-        refuseCredential(hello.credential());
+        resolveCredential(hello.credential(), this::refuse);
       } else if (accessError != null) {
         refuse(accessError);
       } else if (hello.role() == Hello.ROLE_PEER && !access.isNode()) {
@@ -203,8 +207,14 @@ public final class ConnectionAcceptor {
                 layer.getIdentity().clusterId(), hello.clusterId()));
       } else if (hello.role() == Hello.ROLE_CLIENT) {
         requireNonNull(connection).setProbing(false);
-        admitClient(hello, access);
+        checkIdentity(hello.identity());
+        if (isUnknownToken) {
+          admitUnknownToken(hello, access);
+        } else {
+          admitClient(hello, access);
+        }
       } else if (hello.role() == Hello.ROLE_NODE_CALL) {
+        checkIdentity(hello.identity());
         admitClient(hello, access);
       } else if (hello.role() == Hello.ROLE_PEER) {
         admitPeer(layer, PeerHandshake.readFrom(hello));
@@ -251,8 +261,7 @@ public final class ConnectionAcceptor {
           && (hello.clusterId() != 0 || hello.role() == Hello.ROLE_PEER);
     }
 
-    private void admitClient(Hello hello, Access access) {
-      byte[] identity = hello.identity();
+    private static void checkIdentity(byte[] identity) {
       if (identity.length != ClientIds.IDENTITY_BYTES) {
         throw new MalformedFrameException(
             "client identity has "
@@ -260,9 +269,27 @@ public final class ConnectionAcceptor {
                 + " bytes, expected "
                 + ClientIds.IDENTITY_BYTES);
       }
+    }
+
+    /** A client whose id lacked its token's salt would store its pending commits twice. */
+    private void admitUnknownToken(Hello hello, Access access) {
+      resolveCredential(
+          hello.credential(),
+          error -> {
+            if (error.code().isRetryable()) {
+              refuse(error);
+            } else if (hasDroppedFrame) {
+              refuse(ErrorCode.UNAVAILABLE, "a client with an unknown token must wait for WELCOME");
+            } else {
+              admitClient(hello, access);
+            }
+          });
+    }
+
+    private void admitClient(Hello hello, Access access) {
       AtomicInteger openCount =
           hello.role() == Hello.ROLE_NODE_CALL && access.isNode() ? nodeCallCount : clientCount;
-      long clientId = access.deriveClientId(identity);
+      long clientId = access.deriveClientId(hello.identity());
       ErrorDetail limitError = countConnection(openCount, access);
       AdmittedClient previous = limitError == null ? null : clientsById.remove(clientId);
       if (previous != null) {
@@ -309,7 +336,7 @@ public final class ConnectionAcceptor {
       }
     }
 
-    private void refuseCredential(String credential) {
+    private void resolveCredential(String credential, Consumer<ErrorDetail> consumer) {
       isRefusalPending = true;
       authenticator.resolveRefusal(
           credential,
@@ -317,7 +344,7 @@ public final class ConnectionAcceptor {
               loop.execute(
                   () -> {
                     if (connection != null) {
-                      refuse(error);
+                      consumer.accept(error);
                     }
                   }));
     }

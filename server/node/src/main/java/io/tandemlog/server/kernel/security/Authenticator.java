@@ -19,7 +19,15 @@ public interface Authenticator {
   @Nullable Access authenticate(String credential, boolean hasNodeCertificate);
 
   /**
-   * Passes the error for a {@code credential} that {@link #authenticate} did not accept to {@code
+   * Returns whether {@link #authenticate} accepts {@code credential} although it looks like a token
+   * that this node does not know, and so may lack the salt of its client ids.
+   */
+  default boolean acceptsUnknownToken(String credential) {
+    return false;
+  }
+
+  /**
+   * Passes the error for a {@code credential} that this node does not know to {@code
    * consumer}, now or later, on any thread. It is retryable if the credential may be a new token.
    */
   default void resolveRefusal(String credential, Consumer<ErrorDetail> consumer) {

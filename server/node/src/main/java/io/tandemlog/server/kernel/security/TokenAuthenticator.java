@@ -57,6 +57,15 @@ public final class TokenAuthenticator implements Authenticator {
   }
 
   @Override
+  public boolean acceptsUnknownToken(String credential) {
+    // Without freshnessCheck the node is starting, and the connection can never commit.
+    return freshnessCheck != null
+        && credential.startsWith(Tokens.PREFIX)
+        && isOpen()
+        && !requireNonNull(accessByHash).containsKey(Tokens.hashToken(credential));
+  }
+
+  @Override
   public void resolveRefusal(String credential, Consumer<ErrorDetail> consumer) {
     FreshnessCheck check = freshnessCheck;
     if (!credential.startsWith(Tokens.PREFIX)) {
