@@ -87,7 +87,7 @@ class FakeCluster:
         self.streams: dict[str, list[bytes]] = defaultdict(list)
         self.first_offsets: dict[str, int] = defaultdict(int)
         self.cursors: dict[str, dict[str, int]] = defaultdict(dict)
-        # The gateway and request id of each TRIM, DELETE and LIST_STREAMS, which a test answers.
+        # The gateway and request id of each request other than STAT, which a test answers.
         self.requests: asyncio.Queue[tuple[FakeGateway, int]] = asyncio.Queue()
         self.last_request_body = b""
         self.cluster_id = 77
@@ -219,7 +219,7 @@ class FakeGateway(asyncio.Protocol):
             case wire.DELIVERY_CREDIT:
                 cluster.credit_frame_count += 1
                 self._credit_bytes += reader.read_varint()
-            case wire.TRIM | wire.DELETE | wire.LIST_STREAMS:
+            case wire.TRIM | wire.DELETE | wire.LIST_STREAMS | wire.ADMIN:
                 cluster.requests.put_nowait((self, reader.read_varint()))
                 cluster.last_request_body = reader.data[reader.index :]
             case wire.STAT:

@@ -272,3 +272,18 @@ async def test_leaves_a_cut_off_node_once_it_has_refused_every_commit(
         assert commit.gateway is not cut_off_gateway
         commit.answer_offset()
     await asyncio.gather(*futures)
+
+
+async def test_timed_out_command_reports_its_refusal_after_a_disconnect(cluster, create_client):
+    client = await create_client()
+    result = asyncio.ensure_future(client.run_admin_command("status"))
+    gateway, request_id = await cluster.requests.get()
+    refusal = wire.encode_varints(request_id, 1) + encode_error(ErrorCode.UNAVAILABLE)
+    gateway.send_frame(wire.RESPONSE, refusal)
+    await cluster.requests.get()
+    cluster.close()
+    await wait_until(lambda: client.gateway_address is None)
+    (request,) = client._core.requests._unfinished
+    client._core.requests._on_timeout(request)
+    await asyncio.wait([result])
+    assert str(result.exception()).endswith(request.last_error.message)

@@ -135,6 +135,9 @@ class RequestTable:
 
     def _on_timeout(self, request: _Request) -> None:
         cause = request.last_error if self._gateway.is_ready else self._gateway.last_error
+        # A node that is cut off refuses a command, and then sends the client away.
+        if request.frame_type == wire.ADMIN:
+            cause = request.last_error or cause
         message = create_timeout_message("the request", self._timeout, cause)
         request.fail(TandemError(ErrorCode.TIMEOUT, message))
 

@@ -291,9 +291,17 @@ public final class ConnectionRequests {
             ::write);
   }
 
-  private void executeAdmin(ClientRequest request, String command, String argumentsJson)
-      throws InvalidRequestException {
-    InvalidRequestException.throwIfPresent(access.checkCommand(command));
+  private void failCommand(ClientRequest request, ErrorDetail error) {
+    isLastCommandUnavailable = error.code() == ErrorCode.UNAVAILABLE;
+    request.fail(error);
+  }
+
+  private void executeAdmin(ClientRequest request, String command, String argumentsJson) {
+    ErrorDetail refusal = access.checkCommand(command);
+    if (refusal != null) {
+      failCommand(request, refusal);
+      return;
+    }
     admin.execute(
         command,
         argumentsJson,
@@ -319,11 +327,7 @@ public final class ConnectionRequests {
 
           @Override
           public void fail(ErrorCode code, String message) {
-            loop.execute(
-                () -> {
-                  isLastCommandUnavailable = code == ErrorCode.UNAVAILABLE;
-                  request.fail(ErrorDetail.of(code, message));
-                });
+            loop.execute(() -> failCommand(request, ErrorDetail.of(code, message)));
           }
         });
   }
