@@ -41,6 +41,17 @@ The testers' 188 files were compared with their copies as syntax trees. Apart fr
 | `record_rate_counts_catch_up.py`, `read_mixes_histories.py`, `pending_commit_over_recovery.py`, `recover_dry_run.py`, `reused_address.py` | Right. Each still shows its bug on 8fe76806. |
 | `placeholder_served.py` | Right to accept `RECORD_DAMAGED`, since no copy is intact. Its control accepted that too, and now needs the record. |
 
+## Tests that the fixes for tokens changed
+
+An independent tester (a model) checked the edits of 2bc47bd3 and 4c48769d.
+
+| Test | Verdict |
+|---|---|
+| `ReusedIdTest.otherTokenLearnsNoOffset` | As strict. The other token now has another id, and the test requires its own result and record. An earlier token can still match an id, which the tests for other content cover. |
+| `TokenClusterTest.restartedNodeKnowsTheTokens…` | As strict. The refusal names the token, so the lone node has authenticated it. The listing and the revoked token's refusal are still checked. |
+| `revoked_token_creates_incarnation.py` | The edit changed only the staging. But the command no longer reached the check that it was written for, and since f97abf25 it changes nothing without `--accept-data-loss`. It now also runs with that option. The earlier form waits for a token's `status` at a lone node, which is refused by design. |
+| `RevocationTest.tokenCannotRecoverAnIsolatedNode`, `tokenDeclaresNoNodeLost…` | **Weakened without an edit.** The new refusal has the expected words, so both passed with `requireSecret` disabled. Both cases of `tokenCannotRecoverHalfOfACluster` fail then. |
+
 ## Earlier points
 
 | Point | Result |

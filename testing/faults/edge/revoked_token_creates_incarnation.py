@@ -1,8 +1,8 @@
 """Checks that a revoked token cannot make a moved node create an incarnation.
 
 Node 3 of 3 is stopped, and an admin token is revoked. The node restarts at a new address while the
-others are paused, and the token runs `partition recover --lost` there, without --accept-data-loss.
---control omits that command.
+others are paused, and the token runs `partition recover --lost` there, without and with
+--accept-data-loss. --control omits those commands.
 """
 
 import signal
@@ -29,10 +29,10 @@ def check_report():
         return result.returncode == 0 or "whether the token is revoked" in result.stderr
 
     assert wait_until(knows_token, 30)
-    if not IS_CONTROL:
+    for options in [] if IS_CONTROL else [(), ("--accept-data-loss",)]:
         result = cluster.run_cli(
             *("partition", "recover", "--lost", cluster.get_addresses([0, 1])),
-            *("--timeout", "10s"),
+            *("--timeout", "10s", *options),
             nodes=[MOVED_NODE],
             token=token,
             timeout_seconds=20,

@@ -13,6 +13,9 @@ import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Authenticator;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,32 @@ class RevocationTest {
 
     endFault();
     assertThat(otherHolder.callAdmin(command, "{}")).startsWith("{");
+  }
+
+  @Test
+  void cutOffNodeSendsAwayATokenWhoseCommandItRefuses() {
+    startCluster(0);
+    startFault(false);
+    scenario.runFor(5 * SECOND);
+    RawClient holder = new RawClient(scenario, staleNode, token);
+
+    holder.callAdmin("status", "{}");
+    scenario.runFor(3 * SECOND);
+
+    assertThat(holder.getReceivedFrameTypes()).contains(FrameType.GOAWAY);
+  }
+
+  @Test
+  void tokenIsToldToUseTheSecretWhileMostNodesAreDown() {
+    startCluster(0);
+    scenario.listOtherNodes(staleNode).forEach(SimulatedNode::powerOff);
+    scenario.runFor(5 * SECOND);
+
+    for (int seconds = 10; seconds < 20; seconds++) {
+      Duration timeout = Duration.ofSeconds(seconds);
+      TandemClient holder = cluster.addClient(builder -> builder.token(token).requestTimeout(timeout)).client();
+      assertThat(scenario.awaitError(holder.admin("status", "{}"))).hasMessageContaining("use --secret-file");
+    }
   }
 
   @Test
@@ -231,6 +260,88 @@ class RevocationTest {
 
     assertThat(scenario.awaitError(holder.admin("recover", "{\"lost\":[\"1\",\"2\"]}")))
         .hasMessageContaining("use --secret-file");
+  }
+
+  /** One node of two is not cut off, so only the command's own check refuses the token. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokenCannotRecoverHalfOfACluster(boolean isMoved) {
+    scenario = Scenario.startWithSecret(1, ClusterSettings.createDefault(1, 1));
+    cluster = scenario.cluster;
+    operator = scenario.connectClient();
+    token = createToken("team");
+    staleNode = cluster.addNode();
+    staleNode.start();
+    scenario.runFor(30 * SECOND);
+    cluster.getNode(0).kill();
+    SimulatedNode survivor = isMoved ? cluster.addNode() : staleNode;
+    if (isMoved) {
+      staleNode.powerOff();
+      survivor.getDisk().getStorage().restore(staleNode.getDisk().getStorage());
+      survivor.start();
+    }
+    scenario.runFor(5 * SECOND);
+    TandemClient holder = scenario.addPinnedClient(survivor, token);
+    String arguments = "{\"accept_data_loss\":true,\"lost\":[\"1\"]}";
+
+    assertThat(scenario.awaitError(holder.admin("recover", arguments)).getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void openNodeThatHasMissedATokenGivesItsClientTheSameId() {
+    startClusterWithOpenNode();
+    startFault(false);
+    TandemClient holder = scenario.addPinnedClient(staleNode, createToken("new"));
+    scenario.runFor(SECOND);
+    endFault();
+    cluster.waitFor(holder.whenConnected());
+
+    assertReconnectKeepsClientId(holder);
+  }
+
+  @Test
+  void openNodeKeepsTheClientIdOfAReplacedToken() {
+    startClusterWithOpenNode();
+    TandemClient holder = scenario.connectClient(staleNode, token);
+    runCommand("token.revoke", REVOKE);
+    createToken("team");
+
+    assertReconnectKeepsClientId(holder);
+  }
+
+  @Test
+  void openNodeAcceptsATokenOfAnotherCluster() {
+    startClusterWithOpenNode();
+
+    assertReconnectKeepsClientId(scenario.connectClient(staleNode, "tdm_unknown"));
+  }
+
+  private void assertReconnectKeepsClientId(TandemClient client) {
+    long clientId = client.getClientId();
+    client.reconnect();
+    scenario.commit(client, appendToAll("record", "a"));
+    assertThat(client.getClientId()).isEqualTo(clientId);
+  }
+
+  /** The stale node accepts every client but remains a peer, as with TLS and no secret. */
+  private void startClusterWithOpenNode() {
+    startCluster(0);
+    staleNode.kill();
+    staleNode.setAuthenticator(
+        new Authenticator() {
+          @Override
+          public Access authenticate(String credential, boolean hasNodeCertificate) {
+            return Access.NODE;
+          }
+
+          @Override
+          public String getOwnCredential() {
+            return cluster.getSecret();
+          }
+        });
+    staleNode.start();
+    cluster.waitUntilQuiescent();
   }
 
   private void startCluster(int staleNodeIndex) {
