@@ -42,10 +42,10 @@ class Proxy:
 async def count_stored_records(cluster, token):
     proxy = Proxy(2)
     await asyncio.start_server(proxy.serve_connection, "127.0.0.1", PROXY_PORT)
+    for node in (0, 1):
+        asyncio.get_running_loop().call_later(4, cluster.send_signal, node, signal.SIGCONT)
     options = {"credential": token, "tls": cluster.root / "tls/ca.pem", "pin_gateway": True}
     async with tandemlog.connect(f"127.0.0.1:{PROXY_PORT}", **options) as client:
-        for node in (0, 1):
-            cluster.send_signal(node, signal.SIGCONT)
         await client.commit(tandemlog.Transaction().append("ledger", "first"))
         proxy.drops_results = True
         commits = [

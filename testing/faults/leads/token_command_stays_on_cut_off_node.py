@@ -19,7 +19,9 @@ def run_commands():
     if not rig.IS_CONTROL:
         cluster.proxies.isolated_nodes.add(CUT_OFF_NODE)
     time.sleep(5)
-    results = [cluster.run_command(*command, "--timeout", "8s", token=token) for command in COMMANDS]
+    results = [
+        cluster.run_command(*command, "--timeout", "8s", token=token) for command in COMMANDS
+    ]
     errors = [result.stderr.strip() for result in results if result.returncode != 0]
     return errors, f"{len(errors)} of {len(results)} commands failed: {errors[:1]}"
 

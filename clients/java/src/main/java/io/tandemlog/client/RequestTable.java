@@ -228,7 +228,8 @@ final class RequestTable {
       boolean canBeSent = request.isAdmin() ? gateway.isConnected() : gateway.isReady();
       // A node that is cut off refuses a command, and then sends the client away.
       boolean isRefusedCommand = request.isAdmin() && request.lastError != null;
-      ErrorDetail cause = canBeSent || isRefusedCommand ? request.lastError : gateway.getLastError();
+      ErrorDetail cause =
+          canBeSent || isRefusedCommand ? request.lastError : gateway.getLastError();
       String message = "the request did not finish within " + timeoutNanos / 1_000_000 + " ms";
       String suffix = cause == null ? "" : "; the last error was: " + cause.message();
       fail(request, ErrorDetail.of(ErrorCode.TIMEOUT, message + suffix));

@@ -7,10 +7,10 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
-import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.server.replication.ReplicaStatus;
@@ -324,20 +324,35 @@ public final class SimulatedNode {
   /** Sets the join list of the next start. */
   public void setJoinNodes(List<SimulatedNode> nodes) {
     List<String> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
-    replaceSettings(addresses, getZone(), nodeSettings.authenticator(), nodeSettings.sessions(), nodeSettings.control());
+    replaceSettings(
+        addresses,
+        getZone(),
+        nodeSettings.authenticator(),
+        nodeSettings.sessions(),
+        nodeSettings.control());
   }
 
   /** Sets the authenticator of the next start. */
   public void setAuthenticator(Authenticator authenticator) {
-    replaceSettings(nodeSettings.joinAddresses(), getZone(), authenticator, nodeSettings.sessions(), nodeSettings.control());
+    replaceSettings(
+        nodeSettings.joinAddresses(),
+        getZone(),
+        authenticator,
+        nodeSettings.sessions(),
+        nodeSettings.control());
   }
 
   private void replaceSettings(String zone, SessionSettings sessions, ControlSettings control) {
-    replaceSettings(nodeSettings.joinAddresses(), zone, nodeSettings.authenticator(), sessions, control);
+    replaceSettings(
+        nodeSettings.joinAddresses(), zone, nodeSettings.authenticator(), sessions, control);
   }
 
   private void replaceSettings(
-      List<String> joinAddresses, String zone, Authenticator authenticator, SessionSettings sessions, ControlSettings control) {
+      List<String> joinAddresses,
+      String zone,
+      Authenticator authenticator,
+      SessionSettings sessions,
+      ControlSettings control) {
     NodeSettings old = nodeSettings;
     nodeSettings =
         new NodeSettings(

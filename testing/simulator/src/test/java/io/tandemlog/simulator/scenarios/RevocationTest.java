@@ -9,12 +9,12 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
-import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.kernel.security.Authenticator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,8 +125,10 @@ class RevocationTest {
 
     for (int seconds = 10; seconds < 20; seconds++) {
       Duration timeout = Duration.ofSeconds(seconds);
-      TandemClient holder = cluster.addClient(builder -> builder.token(token).requestTimeout(timeout)).client();
-      assertThat(scenario.awaitError(holder.admin("status", "{}"))).hasMessageContaining("use --secret-file");
+      TandemClient holder =
+          cluster.addClient(builder -> builder.token(token).requestTimeout(timeout)).client();
+      assertThat(scenario.awaitError(holder.admin("status", "{}")))
+          .hasMessageContaining("use --secret-file");
     }
   }
 

@@ -27,8 +27,8 @@ public interface Authenticator {
   }
 
   /**
-   * Passes the error for a {@code credential} that this node does not know to {@code
-   * consumer}, now or later, on any thread. It is retryable if the credential may be a new token.
+   * Passes the error for a {@code credential} that this node does not know to {@code consumer}, now
+   * or later, on any thread. It is retryable if the credential may be a new token.
    */
   default void resolveRefusal(String credential, Consumer<ErrorDetail> consumer) {
     consumer.accept(WRONG_CREDENTIAL);

@@ -123,7 +123,10 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
       SortedMap<String, TokenRecord> records, TokenRecord replaced, long version) {
     // The new version puts the record into the delta.
     String name = REPLACED_PREFIX + replaced.hash();
-    records.put(name, new TokenRecord(name, version, replaced.hash(), replaced.clientIdSalt(), true, List.of(), 0, 0));
+    records.put(
+        name,
+        new TokenRecord(
+            name, version, replaced.hash(), replaced.clientIdSalt(), true, List.of(), 0, 0));
   }
 
   /** Writes what brings the table of {@code baseVersion}, or of a later one, up to this one. */
