@@ -30,6 +30,7 @@ class LauncherTest {
 
   @TempDir Path directory;
   private Path project;
+  private String javaOptions = "";
 
   @BeforeEach
   void createProject() throws IOException {
@@ -129,6 +130,21 @@ class LauncherTest {
     assertThat(readOutput(process)).containsExactly("209715200");
   }
 
+  @ParameterizedTest
+  @CsvSource({"200m, true, true", "300m, true, true", "512m, false, true", "2g, false, false"})
+  void serverOptionsFollowTheMemorySize(String size, boolean hasSmallHeap, boolean returnsMemory)
+      throws Exception {
+    writeExecutable(
+        directory.resolve("jdk/bin/java"),
+        "#!/bin/sh\nprintf '%s\\n' \"threshold=$MALLOC_MMAP_THRESHOLD_\" \"$@\"\n");
+    javaOptions = "-XX:MaxRAM=" + size;
+
+    List<String> lines = readOutput(startLauncher("server"));
+
+    assertThat(lines.contains("-XX:MaxRAMPercentage=25")).isEqualTo(hasSmallHeap);
+    assertThat(lines.contains("threshold=262144")).isEqualTo(returnsMemory);
+  }
+
   @Test
   void oldBuildIsDeletedOnlyOnceNoProcessUsesIt() throws Exception {
     List<String> arguments = readOutput(startLauncher("server"));
@@ -166,6 +182,7 @@ class LauncherTest {
     builder.environment().put("PATH", directory.resolve("jdk/bin") + ":" + System.getenv("PATH"));
     builder.environment().put("BUILD_LOG", directory.resolve("builds.log").toString());
     builder.environment().put("LC_ALL", "C");
+    builder.environment().put("TANDEM_JAVA_OPTS", javaOptions);
     return builder.start();
   }
 
