@@ -55,6 +55,9 @@ public final class ConnectionRequests {
   /** The estimated heap memory of an unanswered request. */
   private static final int REQUEST_BYTES = 512;
 
+  /** By default a node has several loops only if each gets at least this budget. */
+  private static final int FULL_RESULT_BUDGET_BYTES = 12 << 20;
+
   private static final int MIN_RESULT_LIMIT_BYTES = 8 << 20;
   private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
   private static final int MINIMUM_SHARE_BYTES = REQUEST_BYTES + SMALL_FRAME_BYTES;
@@ -200,7 +203,13 @@ public final class ConnectionRequests {
 
   /** Returns the size of the largest result that this node's heap can collect. */
   long getMaxResultBytes() {
-    return Math.clamp(2 * loopBudget.getLimitBytes(), MIN_RESULT_LIMIT_BYTES, MAX_RESULT_BYTES);
+    return computeMaxResultBytes(loopBudget.getLimitBytes());
+  }
+
+  static long computeMaxResultBytes(long loopBudgetBytes) {
+    return loopBudgetBytes >= FULL_RESULT_BUDGET_BYTES
+        ? MAX_RESULT_BYTES
+        : Math.max(2 * loopBudgetBytes, MIN_RESULT_LIMIT_BYTES);
   }
 
   /** Returns whether a request that holds {@code requestBytes} must stop collecting results. */
