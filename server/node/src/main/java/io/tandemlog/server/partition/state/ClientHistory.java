@@ -3,7 +3,6 @@ package io.tandemlog.server.partition.state;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.operation.Finish;
-import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.keys.KeyResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.Arrays;
@@ -23,7 +22,7 @@ final class ClientHistory {
 
   private long watermark;
   private long finishedBound;
-  private long[] exceptions = Vote.NO_OFFSETS;
+  private SequenceSet exceptions = SequenceSet.EMPTY;
 
   /** By sequence. A busy client has none: its ids are obsolete before they stop being live. */
   private @Nullable Long2ObjectAVLTreeMap<TransactionResult> results;
@@ -43,7 +42,7 @@ final class ClientHistory {
     finishedBound = Wire.readVarint(input);
     lastSubmitMicros = input.readLong();
     lastActiveMicros = input.readLong();
-    exceptions = Wire.readVarints(input);
+    exceptions = SequenceSet.copyOf(Wire.readVarints(input));
     int resultCount = Wire.readVarintAsInt(input);
     if (resultCount != ARCHIVED_SEQUENCE_TAG) {
       return resultCount;
@@ -55,7 +54,7 @@ final class ClientHistory {
   private void writeHeader(ByteBuf output, int resultCount) {
     Wire.writeVarint(output, watermark);
     Wire.writeVarint(output, finishedBound);
-    Wire.writeVarints(output.writeLong(lastSubmitMicros).writeLong(lastActiveMicros), exceptions);
+    Wire.writeVarints(output.writeLong(lastSubmitMicros).writeLong(lastActiveMicros), exceptions.toArray());
     if (highestArchivedSequence != NO_SEQUENCE) {
       Wire.writeVarint(output, ARCHIVED_SEQUENCE_TAG);
       output.writeLong(highestArchivedSequence);
@@ -88,7 +87,7 @@ final class ClientHistory {
   }
 
   long getHeapBytes() {
-    return OVERHEAD_BYTES + (long) Long.BYTES * exceptions.length + resultBytes;
+    return OVERHEAD_BYTES + exceptions.getHeapBytes() + resultBytes;
   }
 
   long getResultBytes() {
@@ -120,7 +119,7 @@ final class ClientHistory {
   /** Returns whether the client has promised not to send {@code sequence} again. */
   boolean hasFinished(long sequence) {
     return sequence < watermark
-        || (sequence < finishedBound && Arrays.binarySearch(exceptions, sequence) < 0);
+        || (sequence < finishedBound && !exceptions.contains(sequence));
   }
 
   @Nullable TransactionResult findResult(long sequence) {
@@ -149,7 +148,7 @@ final class ClientHistory {
     if (finish.bound() >= finishedBound) {
       // A delayed row must not make an obsolete id current again.
       exceptions =
-          Arrays.stream(finish.exceptions()).filter(next -> !hasFinished(next)).sorted().toArray();
+          SequenceSet.copyOf(Arrays.stream(finish.exceptions()).filter(next -> !hasFinished(next)).toArray());
       finishedBound = finish.bound();
       lastSubmitMicros = Math.max(lastSubmitMicros, finish.submitMicros());
       removeObsolete(horizonMicros);
