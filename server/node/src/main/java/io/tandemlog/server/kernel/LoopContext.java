@@ -11,7 +11,8 @@ public record LoopContext(
     SharedLog log,
     KeyValueStore store,
     Counters counters,
-    BulkWork bulkWork) {
+    BulkWork bulkWork,
+    LargeReadQueue largeReads) {
 
   public LoopContext(
       NodeLoop loop,
@@ -19,7 +20,16 @@ public record LoopContext(
       ClusterView cluster,
       SharedLog log,
       KeyValueStore store,
-      Counters counters) {
-    this(loop, messenger, cluster, log, store, counters, new BulkWork(loop));
+      Counters counters,
+      long largeReadBytes) {
+    this(
+        loop,
+        messenger,
+        cluster,
+        log,
+        store,
+        counters,
+        new BulkWork(loop),
+        new LargeReadQueue(loop, largeReadBytes));
   }
 }

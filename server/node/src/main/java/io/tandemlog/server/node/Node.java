@@ -367,7 +367,8 @@ public final class Node {
             control.getView(index),
             storage.getLog(),
             storage.getStore(),
-            counters.get(index));
+            counters.get(index),
+            settings.replication().getTransferBytes() / loops.size());
     DataPlane dataPlane = dataPlanes.get(index);
     ReplicationHost host =
         control.openReplicas(context, replication, dataPlane, dataPlane.start(context));

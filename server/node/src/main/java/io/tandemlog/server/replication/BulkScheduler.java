@@ -1,6 +1,7 @@
 package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.kernel.LargeReadQueue;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
@@ -25,6 +26,7 @@ final class BulkScheduler {
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeLoop loop;
+  private final LargeReadQueue largeReads;
   private final double bytesPerNano;
   private final double burstBytes;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
@@ -40,8 +42,9 @@ final class BulkScheduler {
   private int rateSuspensionCount;
   private boolean isTimerScheduled;
 
-  BulkScheduler(NodeLoop loop, long bytesPerSecond) {
+  BulkScheduler(NodeLoop loop, LargeReadQueue largeReads, long bytesPerSecond) {
     this.loop = loop;
+    this.largeReads = largeReads;
     this.bytesPerNano = bytesPerSecond / 1e9;
     this.burstBytes = bytesPerSecond * BURST_SECONDS;
     this.refillNanos = loop.getNanos();
@@ -58,16 +61,22 @@ final class BulkScheduler {
    *
    * @param priority {@link Priority#COMMIT} if commits wait for the job, which exempts it from the
    *     limits
+   * @param allocatedBytes the heap that {@code work} allocates
    */
-  void submit(Priority priority, Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
+  void submit(
+      Priority priority,
+      long allocatedBytes,
+      Supplier<ByteBuf> work,
+      Consumer<ByteBuf> completion) {
     if (priority == Priority.COMMIT) {
-      loop.runBlocking(priority, work, completion);
+      largeReads.runBlocking(priority, allocatedBytes, work, completion);
       return;
     }
     queue.add(
         () ->
-            loop.runBlocking(
+            largeReads.runBlocking(
                 priority,
+                allocatedBytes,
                 work,
                 bytes -> {
                   runningCount--;

@@ -74,8 +74,11 @@ final class HostServices {
     this.continuity = node.getContinuity();
     this.logSync = new LogSync(loop, log, continuity);
     this.bulkScheduler =
-        new BulkScheduler(loop, settings.catchUpBytesPerSecond() / node.getLoopCount());
-    this.reloads = new ReloadQueue(loop, settings.getTransferBytes() / 2 / node.getLoopCount());
+        new BulkScheduler(
+            loop, context.largeReads(), settings.catchUpBytesPerSecond() / node.getLoopCount());
+    this.reloads =
+        new ReloadQueue(
+            context.largeReads(), settings.getTransferBytes() / 2 / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
     this.transferReader = new TransferReader(this);
   }

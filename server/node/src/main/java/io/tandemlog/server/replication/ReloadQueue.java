@@ -2,7 +2,7 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.BudgetQueue;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.LargeReadQueue;
 import io.tandemlog.server.kernel.Priority;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,11 +12,11 @@ import java.util.function.Supplier;
  * always runs. Unlike those in the {@link TransferBudget}, they never wait for a peer.
  */
 final class ReloadQueue {
-  private final NodeLoop loop;
+  private final LargeReadQueue largeReads;
   private final BudgetQueue reads;
 
-  ReloadQueue(NodeLoop loop, long limitBytes) {
-    this.loop = loop;
+  ReloadQueue(LargeReadQueue largeReads, long limitBytes) {
+    this.largeReads = largeReads;
     reads = new BudgetQueue(limitBytes);
   }
 
@@ -30,8 +30,9 @@ final class ReloadQueue {
     reads.submitJob(
         bytes,
         release ->
-            loop.runBlocking(
+            largeReads.runBlocking(
                 Priority.COMMIT,
+                bytes,
                 work,
                 entries -> {
                   completion.accept(entries);

@@ -38,8 +38,8 @@ public record ReplicationSettings(
         1024);
   }
 
-  /** Returns the budget for each of: entries read for peers, snapshots to send, and to import. */
-  long getTransferBytes() {
+  /** Returns the budget for each of: entries for peers, exports, imports, and large reads. */
+  public long getTransferBytes() {
     return Math.max(operationsBytes, 16L * chunkBytes);
   }
 

@@ -230,7 +230,11 @@ final class SnapshotSender {
     part.heapBytes = part.content.getHeapBytes();
     budget.chargeBytes(part.heapBytes);
     runningJobCount++;
-    host.bulkScheduler.submit(getPriority(), () -> source.fillPart(part), _ -> onPartFilled(part));
+    host.bulkScheduler.submit(
+        getPriority(),
+        /* allocatedBytes= */ 0,
+        () -> source.fillPart(part),
+        _ -> onPartFilled(part));
   }
 
   private Priority getPriority() {

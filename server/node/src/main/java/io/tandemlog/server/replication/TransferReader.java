@@ -102,6 +102,7 @@ final class TransferReader implements Messenger.Listener {
       isStarted = true;
       host.bulkScheduler.submit(
           priority,
+          locations.sumLengths(),
           () ->
               isCancelled
                   ? Unpooled.EMPTY_BUFFER

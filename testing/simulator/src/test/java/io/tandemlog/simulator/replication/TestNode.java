@@ -254,7 +254,14 @@ final class TestNode {
       alive.set(id);
       reportedAlive.set(id);
       LoopContext context =
-          new LoopContext(eventLoop, endpoint, this, log, storage.getStore(), counters);
+          new LoopContext(
+              eventLoop,
+              endpoint,
+              this,
+              log,
+              storage.getStore(),
+              counters,
+              cluster.settings.getTransferBytes());
       ListMachineFactory factory = new ListMachineFactory(cluster, TestNode.this, context);
       host =
           replication.startHost(

@@ -36,7 +36,8 @@ class MalformedResultTest {
                 node.getNode().getClusterView(0),
                 null,
                 null,
-                new Counters()));
+                new Counters(),
+                1 << 20));
     upstream.submitTo(
         2,
         new UpstreamRequest<>(0, CommitProtocol.CHECK_DISKS) {

@@ -38,7 +38,10 @@ class StreamBarriersTest {
   private final LeaderClock clock = new LeaderClock(null, 0);
   private final StreamBarriers barriers =
       new StreamBarriers(
-          new LoopContext(loop, null, null, null, store, new Counters()), streams, clock, 1 << 30);
+          new LoopContext(loop, null, null, null, store, new Counters(), 1 << 20),
+          streams,
+          clock,
+          1 << 30);
   private final List<PendingWrite> pending = new ArrayList<>();
 
   private static final class Read {

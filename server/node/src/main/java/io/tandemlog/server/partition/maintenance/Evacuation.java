@@ -28,10 +28,15 @@ final class Evacuation {
   private final BiPredicate<RecordLocation, ByteBuf> recordReader;
 
   private final ArrayDeque<RecordMover> movers = new ArrayDeque<>();
-  private final ByteBuf record = Unpooled.buffer();
 
   private long uncommittedBytes;
   private boolean needsCommit;
+
+  /** The heap that the running page has reserved for a large record. */
+  private int reservedBytes;
+
+  /** The length of the record at which the last page stopped, or 0. */
+  private int nextRecordBytes;
 
   interface RetentionRule {
     /** Returns the first offset of {@code chunk} to move, which is at most {@code liveOffset}. */
@@ -76,9 +81,12 @@ final class Evacuation {
   }
 
   private void movePages(IndexWalk walk, Runnable onDone) {
+    reservedBytes = nextRecordBytes;
+    nextRecordBytes = 0;
     context
-        .loop()
+        .largeReads()
         .runInStoreOrder(
+            reservedBytes,
             walk::visitPage,
             hasMore -> {
               Runnable next = hasMore ? () -> movePages(walk, onDone) : onDone;
@@ -97,20 +105,32 @@ final class Evacuation {
         continue;
       }
       RecordLocation location = chunk.getLocation(offset);
+      int length = location.length();
+      if (uncommittedBytes >= MAX_UNCOMMITTED_BYTES
+          || (length > reservedBytes && context.largeReads().isLarge(length))) {
+        return stopPage(length);
+      }
+      ByteBuf record = Unpooled.buffer(length);
       if (!recordReader.test(location, record)) {
-        evacuatedRanges.removeRange(position, position + location.length());
+        evacuatedRanges.removeRange(position, position + length);
         continue;
       }
-      if (uncommittedBytes >= MAX_UNCOMMITTED_BYTES || !mover.appendCopy(name, location, record)) {
-        needsCommit = true;
-        return false;
+      if (!mover.appendCopy(name, location, record)) {
+        return stopPage(length);
       }
       if (!mover.equals(movers.peekLast())) {
         movers.add(mover);
       }
-      uncommittedBytes += location.length();
+      uncommittedBytes += length;
     }
     return true;
+  }
+
+  /** Returns false, which makes the walk visit the chunk again after a commit. */
+  private boolean stopPage(int recordBytes) {
+    nextRecordBytes = recordBytes;
+    needsCommit = true;
+    return false;
   }
 
   private void commitMoves(Runnable onDone) {

@@ -86,6 +86,7 @@ final class DiskFetchQueue {
     private final boolean isThrottled;
     private int maxBytes;
     private int unreadPartCount;
+    private Runnable releaseMemory = () -> {};
 
     Job(ArrayDeque<Fetch> queue, Priority priority, boolean isThrottled) {
       this.priority = priority;
@@ -103,7 +104,14 @@ final class DiskFetchQueue {
       jobBytes += maxBytes;
       jobCount++;
       throttledJobCount += isThrottled ? 1 : 0;
-      context.loop().runBlocking(priority, this::readSerially, this::readInParallel);
+      context
+          .largeReads()
+          .submitJob(
+              maxBytes,
+              release -> {
+                releaseMemory = release;
+                context.loop().runBlocking(priority, this::readSerially, this::readInParallel);
+              });
     }
 
     /** Returns the parts that it left for other workers. Blocks. */
@@ -142,6 +150,7 @@ final class DiskFetchQueue {
 
     private void finishIfRead() {
       if (unreadPartCount == 0) {
+        releaseMemory.run();
         fetches.forEach(completionHandler);
         jobBytes -= maxBytes;
         jobCount--;

@@ -54,7 +54,8 @@ final class ClientHistory {
   private void writeHeader(ByteBuf output, int resultCount) {
     Wire.writeVarint(output, watermark);
     Wire.writeVarint(output, finishedBound);
-    Wire.writeVarints(output.writeLong(lastSubmitMicros).writeLong(lastActiveMicros), exceptions.toArray());
+    Wire.writeVarints(
+        output.writeLong(lastSubmitMicros).writeLong(lastActiveMicros), exceptions.toArray());
     if (highestArchivedSequence != NO_SEQUENCE) {
       Wire.writeVarint(output, ARCHIVED_SEQUENCE_TAG);
       output.writeLong(highestArchivedSequence);
@@ -118,8 +119,7 @@ final class ClientHistory {
 
   /** Returns whether the client has promised not to send {@code sequence} again. */
   boolean hasFinished(long sequence) {
-    return sequence < watermark
-        || (sequence < finishedBound && !exceptions.contains(sequence));
+    return sequence < watermark || (sequence < finishedBound && !exceptions.contains(sequence));
   }
 
   @Nullable TransactionResult findResult(long sequence) {
@@ -148,7 +148,8 @@ final class ClientHistory {
     if (finish.bound() >= finishedBound) {
       // A delayed row must not make an obsolete id current again.
       exceptions =
-          SequenceSet.copyOf(Arrays.stream(finish.exceptions()).filter(next -> !hasFinished(next)).toArray());
+          SequenceSet.copyOf(
+              Arrays.stream(finish.exceptions()).filter(next -> !hasFinished(next)).toArray());
       finishedBound = finish.bound();
       lastSubmitMicros = Math.max(lastSubmitMicros, finish.submitMicros());
       removeObsolete(horizonMicros);
