@@ -25,6 +25,10 @@ final class CursorMap extends TreeMap<String, Long> {
   /** The length of the name, and the value. */
   private static final int ENCODED_CURSOR_BYTES = 10;
 
+  /** Each omission counts the cursors that were set once more, so the estimate needs a limit. */
+  private static final int MAX_OMITTED_BYTES =
+      Limits.MAX_CURSORS_PER_STREAM * (ENCODED_CURSOR_BYTES + Limits.MAX_NAME_BYTES);
+
   /** The store keeps each value of a batch, and then copies them all into one array. */
   private static final int BATCH_COPY_COUNT = 2;
 
@@ -54,7 +58,7 @@ final class CursorMap extends TreeMap<String, Long> {
   /** Returns a partial map of cursors that are only in the store, in about {@code storedBytes}. */
   static CursorMap createPlaceholder(int storedBytes) {
     CursorMap placeholder = new CursorMap();
-    placeholder.omittedBytes = storedBytes;
+    placeholder.omittedBytes = Math.clamp(storedBytes, 1, MAX_OMITTED_BYTES);
     placeholder.omittedCount = UNKNOWN_COUNT;
     return placeholder;
   }
@@ -90,7 +94,7 @@ final class CursorMap extends TreeMap<String, Long> {
   }
 
   /** Returns a map that also knows the {@code needed} cursors, and the count of all. */
-  CursorMap addStored(Map<String, Long> stored, List<CursorChange> needed) {
+  CursorMap addStored(Map<String, Long> stored, int storedBytes, List<CursorChange> needed) {
     if (!isPartial() || needed.isEmpty()) {
       return this;
     } else if (unstoredNames.size() > Limits.MAX_CURSORS_PER_STREAM) {
@@ -103,6 +107,7 @@ final class CursorMap extends TreeMap<String, Long> {
       }
     }
     CursorMap extended = new CursorMap(this);
+    extended.omittedBytes = storedBytes;
     extended.omittedCount = 0;
     stored.forEach(
         (name, value) -> {

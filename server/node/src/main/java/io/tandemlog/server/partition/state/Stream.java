@@ -204,7 +204,7 @@ public final class Stream extends StreamName {
       UnaryOperator<CursorMap> addStored =
           map ->
               stored.length > maxBytes
-                  ? map.addStored(state.cursors(), needed)
+                  ? map.addStored(state.cursors(), stored.length, needed)
                   : map.addAllStored(state.cursors());
       if (cursors != null) {
         cursors = addStored.apply(cursors);

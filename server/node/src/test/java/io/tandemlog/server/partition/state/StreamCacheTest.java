@@ -1,25 +1,30 @@
 package io.tandemlog.server.partition.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.messages.operation.CursorChange;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StreamCacheTest {
+  private static final List<CursorChange> LARGE_CHANGES =
+      IntStream.range(0, 100)
+          .mapToObj(index -> new CursorChange("c".repeat(200) + index, CursorChange.SET_FLAG, 0, 1))
+          .toList();
+
   private final StreamCache cache = StreamCaches.createCache(16 << 10);
 
   @Test
   void oldStreamWithManyCursorsIsEvictedFirstAfterItsCheckpoint() {
     Stream large = getStream("large");
-    cache.setCursors(
-        large,
-        IntStream.range(0, 100)
-            .mapToObj(
-                index -> new CursorChange("c".repeat(200) + index, CursorChange.SET_FLAG, 0, 1))
-            .toList());
+    cache.setCursors(large, LARGE_CHANGES);
     cache.onEntryApplied(1, false);
     List<Stream> newer = IntStream.range(0, 10).mapToObj(index -> getStream("s" + index)).toList();
     newer.forEach(cache::markDirty);
@@ -32,6 +37,37 @@ class StreamCacheTest {
     cache.onEntryApplied(newer.size(), false);
 
     assertThat(cache.copyStreams()).containsExactlyInAnyOrderElementsOf(newer);
+  }
+
+  @Test
+  void repeatedOmissionsKeepTheStoredCursors() {
+    Stream stream = new Stream(getStream("stream"));
+    stream.load(encodeStoredState(), 0, List.of());
+    for (int count = 0; count < 110_000; count++) {
+      stream.setCursors(LARGE_CHANGES);
+      stream.omitCursors();
+      assertThat(stream.isLoaded(/* needsCursors= */ true)).isFalse();
+    }
+  }
+
+  @Test
+  void repeatedLoadsDoNotRaiseTheEstimateOfACheckpoint() {
+    Stream stream = new Stream(getStream("stream"));
+    int[] checkpointBytes = new int[5];
+    for (int index = 0; index < checkpointBytes.length; index++) {
+      stream.load(encodeStoredState(), 0, LARGE_CHANGES);
+      stream.omitCursors();
+      checkpointBytes[index] = stream.getCheckpointBytes();
+    }
+
+    assertThat(checkpointBytes).containsOnly(checkpointBytes[0]);
+  }
+
+  private static byte[] encodeStoredState() {
+    ByteBuf stored = Unpooled.buffer();
+    new StreamState(0, 1, false, requireNonNull(CursorMap.applyChanges(null, LARGE_CHANGES)))
+        .write(stored);
+    return ByteBufUtil.getBytes(stored);
   }
 
   private Stream getStream(String name) {
