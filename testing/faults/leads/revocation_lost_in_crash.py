@@ -41,7 +41,11 @@ def run_round(cluster, trigger_path, name):
     statuses, deadline = [], time.monotonic() + 40
     while len(statuses) < 20 and time.monotonic() < deadline:
         status = cluster.call_http(NODE, "/metrics", token=token)[0]
-        statuses += [status] if status in (200, 401) else []
+        # A node that is cut off refuses every token with 503, as a starting one does.
+        is_refused = (
+            status == 503 and cluster.call_http(NODE, "/metrics", token=cluster.secret)[0] == 200
+        )
+        statuses += [status] if status in (200, 401) or is_refused else []
         time.sleep(0.2 if statuses else 0.01)
     assert statuses, "the node did not start"
     print(f"unconfirmed_nodes is {unconfirmed_nodes}; after the restart: {statuses}")
