@@ -13,7 +13,7 @@ newer than another's. A plain reboot must neither end follows nor need an operat
 | Raise the epoch if the continuity file or a new address shows a restore | Not built. It misses a restore in place with a reboot. |
 | Raise the epoch after every unanimous election | Not built. Every power loss would end all follows. |
 | Refuse an offset beyond the tail | Not built. The stream soon grows past it. |
-| The client sends its last record's timestamp | Not built. Released clients and positions that are already stored lack it. |
+| The client sends its last record's timestamp | Not enough. Released clients and positions that are already stored lack it. [Added later](bug-follow-skips-after-revert.md) for reverts that start no timeline. |
 | Name each stretch between two such elections, and remember where it ended | Chosen. A position is checked only if its timeline is not the current one. |
 
 The start of a timeline follows from a mark in the Raft configuration, in the same entry that gives out proofs. A flag in the leader's memory would be

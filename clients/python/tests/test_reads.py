@@ -213,8 +213,24 @@ async def test_reopened_follow_repeats_its_timeline(cluster, client, is_past_tai
         cluster.gateway.follows.clear()
         cluster.gateway.transport.close()
         await wait_until(lambda: any(gateway.follows for gateway in cluster.gateways))
-        end_offset = b"\0" if is_past_tail else b""
-        assert cluster.gateway.find_follow("a").history_id == history_id + end_offset
+        last_timestamp = b"" if is_past_tail else bytes(8)
+        assert cluster.gateway.find_follow("a").history_id == history_id + b"\0" + last_timestamp
+
+
+@pytest.mark.parametrize("taken_count", [1, 2])
+async def test_reopened_follow_sends_the_timestamp_of_its_last_record(cluster, client, taken_count):
+    cluster.history_id = b"\x05"
+    cluster.append_records("a", 2)
+    timestamps = [record.timestamp async for record in client.read(["a"])]
+    with client.follow("a", Position.offset(0)) as follow:
+        for _ in range(taken_count):
+            await anext(follow)
+        await client.stat("a")  # The response arrives after both records.
+        cluster.gateway.follows.clear()
+        cluster.gateway.transport.close()
+        await wait_until(lambda: any(gateway.follows for gateway in cluster.gateways))
+        expected = b"\x05" + bytes(8) + b"\x02" + timestamps[1].to_bytes(8)
+        assert cluster.gateway.find_follow("a").history_id == expected
 
 
 async def test_a_read_waits_for_room_at_its_next_gateway(cluster, client):

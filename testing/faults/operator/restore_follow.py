@@ -6,6 +6,7 @@ other addresses. --control restarts without a restore.
 
 --revert-continuity also restores the continuity files in place, which keeps their inode numbers.
 That is the state after all machines are reverted to memory snapshots with stopped nodes.
+--running-only judges the running follow alone, and not the stored position.
 """
 
 import json
@@ -103,7 +104,7 @@ def check_follows():
     has_running_skipped = nodes == NODES and running_code is None and len(running_offsets) < 20
     has_resumed_skipped = resumed.returncode == 0 and json.loads(resumed.stdout)["data"] != "new-0"
     return (
-        has_running_skipped or has_resumed_skipped,
+        has_running_skipped or (has_resumed_skipped and "--running-only" not in sys.argv),
         f"skipped acknowledged records without an error: running follow "
         f"{has_running_skipped}, OFFSET@HISTORY {has_resumed_skipped}",
     )

@@ -235,6 +235,7 @@ class FollowTable:
         subscription.records.append((record, frame_bytes))
         subscription.receive_offset += 1
         subscription.is_past_tail = False
+        subscription.is_end_confirmed = True
         subscription.queued_bytes += frame_bytes
         subscription.record_credit -= 1
         subscription.byte_credit -= frame_bytes

@@ -35,6 +35,7 @@ class Subscription:
         "_caught_up_offset",
         "_is_caught_up_reported",
         "_is_opened_reported",
+        "_last_taken_timestamp",
         "_start",
         "byte_credit",
         "consumer",
@@ -44,6 +45,7 @@ class Subscription:
         "history_id",
         "is_closed",
         "is_continued_read",
+        "is_end_confirmed",
         "is_in_ready_queue",
         "is_past_tail",
         "is_prefetch",
@@ -71,6 +73,10 @@ class Subscription:
         self.history_id = start.history.history_id
         # Whether it waits beyond the stream's end, so that its offset refers to no record.
         self.is_past_tail = False
+        # Whether the stream has reached its offset. A released gateway does not report that.
+        self.is_end_confirmed = False
+        # The timestamp of the record before `next_offset`, or 0 if none was taken.
+        self._last_taken_timestamp = 0
         # The consumer's next record, and the gateway's.
         self.next_offset = self.receive_offset = UNRESOLVED_OFFSET
         # Each record, with the length of its frame's body.
@@ -134,15 +140,19 @@ class Subscription:
 
     def _encode_history(self) -> bytes:
         is_read = self.end_offset != MAX_INT64
-        if not (self.history_id and (is_read or self.is_past_tail)):
+        if not (self.history_id and (is_read or self.is_past_tail or self.is_end_confirmed)):
             return self.history_id
         padded_id = self.history_id.ljust(_HISTORY_AND_TIMELINE_BYTES, b"\0")
-        return padded_id + encode_varints(self.end_offset if is_read else 0)
+        if is_read or self.is_past_tail:
+            return padded_id + encode_varints(self.end_offset if is_read else 0)
+        timestamp = self.records[-1][0].timestamp if self.records else self._last_taken_timestamp
+        return padded_id + encode_varints(self.receive_offset) + timestamp.to_bytes(8, signed=True)
 
     def set_history(self, fields: bytes) -> None:
         """Takes the fields of FOLLOW_OPENED that follow its offset."""
         has_timeline = any(fields[1:_HISTORY_AND_TIMELINE_BYTES])
         self.history_id = fields[: _HISTORY_AND_TIMELINE_BYTES if has_timeline else 1]
+        self.is_end_confirmed |= fields[_HISTORY_AND_TIMELINE_BYTES:].startswith(b"\0")
         # Only the first opening has a linearizable tail.
         self.is_past_tail = fields[_HISTORY_AND_TIMELINE_BYTES:].startswith(b"\1") and (
             self.is_past_tail or self.next_offset == UNRESOLVED_OFFSET
@@ -188,6 +198,7 @@ class Subscription:
             if not self.records:
                 self.records = None
             self.next_offset += 1
+            self._last_taken_timestamp = record.timestamp
             self.starvation_count = 0
             self.queued_bytes -= frame_bytes
             self.consumer.table.on_record_taken(self, frame_bytes)

@@ -78,6 +78,12 @@ abstract class BufferedFollow implements Follow {
   /** Whether it waits beyond the stream's end, so that its offset refers to no record. */
   private boolean isPastTail;
 
+  /** Whether the stream has reached its offset. A released gateway does not report that. */
+  private boolean isEndConfirmed;
+
+  /** The timestamp of the record before {@link #nextOffset}, or 0 if none was taken. */
+  private long lastTakenTimestamp;
+
   /** Whether the gateway chose its start, and it has neither caught up nor used up its credit. */
   private boolean isStarting;
 
@@ -312,6 +318,9 @@ abstract class BufferedFollow implements Follow {
       output.writeByte(historyId);
       if (isSnapshot() || isPastTail) {
         Wire.writeVarint(output.writeLong(timelineId), getSnapshotEndOffset());
+      } else if (isEndConfirmed) {
+        Wire.writeVarint(output.writeLong(timelineId), start.value);
+        output.writeLong(tail == null ? lastTakenTimestamp : tail.getTimestamp());
       } else if (timelineId != 0) {
         output.writeLong(timelineId);
       }
@@ -336,8 +345,11 @@ abstract class BufferedFollow implements Follow {
   final synchronized void onOpened(long offset, ByteBuf body) {
     historyId = body.isReadable() ? Wire.readByte(body) : 0;
     long newTimelineId = body.isReadable() ? Wire.readLong(body) : 0;
-    // Only the first opening has a linearizable tail.
-    isPastTail = body.isReadable() && Wire.readBoolean(body) && (isPastTail || nextOffset < 0);
+    if (body.isReadable()) {
+      isEndConfirmed |= !Wire.readBoolean(body);
+      // Only the first opening has a linearizable tail.
+      isPastTail = !isEndConfirmed && (isPastTail || nextOffset < 0);
+    }
     hasUnreportedHistory |= isOpenedReported && newTimelineId != timelineId;
     timelineId = newTimelineId;
     if (nextOffset < 0) {
@@ -364,6 +376,7 @@ abstract class BufferedFollow implements Follow {
     StreamRecord record = new StreamRecord(stream, offset, body, options.isHeadersOnly());
     table.context.observeTimestamp(record.getTimestamp());
     isPastTail = false;
+    isEndConfirmed = true;
     table.budget.hold(frameBytes);
     record.frameBytes = frameBytes;
     if (tail == null) {
@@ -436,6 +449,7 @@ abstract class BufferedFollow implements Follow {
     queuedBytes -= record.frameBytes;
     table.budget.release(1, record.frameBytes);
     nextOffset++;
+    lastTakenTimestamp = record.getTimestamp();
     takenSinceCheck++;
     starvationCount = 0;
     if (demand != Long.MAX_VALUE) {

@@ -70,6 +70,52 @@ class RestoreTest {
     assertHistoryChanged(resumeFollow(1, shortenHistory(history, hasReleasedClient)));
   }
 
+  /** The stream ends before, at or after the follow's offset when the client reconnects. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void revertWithMemoryEndsARunningFollowThatHasSeenLostRecords(int newRecordCount) {
+    startCluster(1, 3, 3);
+    appendTexts("kept");
+    scenario.commit(client, appendToAll("kept", "intact"));
+    List<SimulatedNode.Snapshot> snapshots = takeMachineSnapshots();
+    appendTexts("lost");
+    var simulated = scenario.cluster.addClient();
+    TandemClient follower = simulated.client();
+    FollowEvents running = FollowEvents.followStream(follower, STREAM, Position.earliest());
+    FollowEvents intact = FollowEvents.followStream(follower, "intact", Position.earliest());
+    running.awaitTexts(scenario, List.of("kept", "lost"));
+    intact.awaitTexts(scenario, List.of("kept"));
+
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      scenario.network.cutLink(simulated.process().getHost(), node.getHost());
+    }
+    revertMachines(snapshots);
+    appendTexts(Collections.nCopies(newRecordCount, "new").toArray(String[]::new));
+    scenario.network.heal();
+
+    assertHistoryChanged(running);
+    assertThat(running.texts).containsExactly("kept", "lost");
+    scenario.commit(client, appendToAll("new", "intact"));
+    intact.awaitTexts(scenario, List.of("kept", "new"));
+  }
+
+  @Test
+  void revertWithMemoryEndsAFollowAtALostTailButNoneThatWaitsPastIt() {
+    startCluster(1, 3, 3);
+    appendTexts("kept");
+    String history = openFollow(new FollowEvents(), "kept").getHistory();
+    List<SimulatedNode.Snapshot> snapshots = takeMachineSnapshots();
+    appendTexts("lost");
+    FollowEvents atTail = resumeFollow(2, history);
+    FollowEvents pastTail = resumeFollow(3, history);
+
+    revertMachines(snapshots);
+
+    assertHistoryChanged(atTail);
+    appendTexts("new-1", "new-2", "new-3");
+    pastTail.awaitTexts(scenario, List.of("new-3"));
+  }
+
   @Test
   void timelineIdDistinguishesHistoriesWithEqualHistoryIds() {
     startCluster(1, 3, 3);
@@ -440,6 +486,21 @@ class RestoreTest {
       nodes.get(index).getDisk().getStorage().restore(backup.get(index));
       nodes.get(index).start();
     }
+  }
+
+  private List<SimulatedNode.Snapshot> takeMachineSnapshots() {
+    return scenario.cluster.getNodes().stream().map(SimulatedNode::takeSnapshot).toList();
+  }
+
+  /** Restores the continuity files too, so no timeline starts. */
+  private void revertMachines(List<SimulatedNode.Snapshot> snapshots) {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(SimulatedNode::kill);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).revertToSnapshot(snapshots.get(index));
+      nodes.get(index).start();
+    }
+    client = scenario.connectClient();
   }
 
   private static void rebootNodes(List<SimulatedNode> nodes) {

@@ -319,7 +319,9 @@ public final class ConnectionFollows {
     int partitionEpoch = service.context.cluster().getHistoryEpoch(subscription.partitionId);
     long timelineId = service.getPartition(subscription).getTimelineId();
     HistoryClaim claim = claims.getOrDefault(follow.id, HistoryClaim.NONE);
-    if (!claim.matchesHistory(partitionEpoch, subscription.epoch, timelineId)) {
+    if (!claim.matchesHistory(partitionEpoch, subscription.epoch, timelineId)
+        || claim.exceedsTail(subscription.tailOffset)
+        || claim.lastTimestamp() != 0) {
       Opening opening =
           new Opening(follow, subscription, StartKind.OFFSET, follow.nextOffset, "", true);
       follow.nextOffset = Follow.UNRESOLVED;
@@ -333,9 +335,7 @@ public final class ConnectionFollows {
     Wire.writeVarint(frame, follow.nextOffset);
     frame.writeByte(HistoryEpochs.getHistoryId(partitionEpoch, subscription.epoch, timelineId));
     boolean isPastTail = follow.nextOffset > subscription.tailOffset;
-    if (timelineId != 0 || isPastTail) {
-      frame.writeLong(timelineId).writeBoolean(isPastTail);
-    }
+    frame.writeLong(timelineId).writeBoolean(isPastTail);
     output.endFrame();
     return true;
   }

@@ -19,15 +19,25 @@ record ClaimChecker(LoopContext context, PartitionState state) {
   void checkClaim(Stream stream, HistoryClaim claim, Consumer<Boolean> callback) {
     Timelines timelines = state.getTimelines();
     byte streamEpoch = (byte) stream.getEpoch();
-    if (claim.matchesHistory(timelines.epoch(), streamEpoch, timelines.id())) {
-      callback.accept(true);
-      return;
-    }
-    Timelines.Ancestor ancestor = timelines.findAncestor(claim, streamEpoch);
-    if (ancestor == null || claim.endOffset() > stream.getNextOffset()) {
+    boolean isCurrent = claim.matchesHistory(timelines.epoch(), streamEpoch, timelines.id());
+    Timelines.Ancestor ancestor = isCurrent ? null : timelines.findAncestor(claim, streamEpoch);
+    // A revert of all machines with their memory removes records and starts no timeline.
+    if (isCurrent
+        ? claim.exceedsTail(stream.getNextOffset())
+        : ancestor == null || claim.endOffset() > stream.getNextOffset()) {
       callback.accept(false);
-    } else if (claim.endOffset() <= 0 || claim.endOffset() < stream.getFirstOffset()) {
-      // The client has seen nothing, or gets OFFSET_TRIMMED.
+    } else if (claim.lastTimestamp() != 0 && claim.endOffset() > stream.getFirstOffset()) {
+      // The timestamp is unknown only if the record is trimmed during the lookup.
+      findTimestamp(
+          stream,
+          claim.endOffset() - 1,
+          timestamp ->
+              callback.accept(
+                  timestamp == UNKNOWN_TIMESTAMP ? isCurrent : timestamp == claim.lastTimestamp()));
+    } else if (ancestor == null
+        || claim.endOffset() <= 0
+        || claim.endOffset() < stream.getFirstOffset()) {
+      // The client is in the current timeline, has seen nothing, or gets OFFSET_TRIMMED.
       callback.accept(true);
     } else {
       checkRecord(stream, claim.endOffset() - 1, ancestor, callback);
@@ -41,18 +51,20 @@ record ClaimChecker(LoopContext context, PartitionState state) {
       callback.accept(true);
       return;
     }
+    findTimestamp(
+        stream,
+        offset,
+        timestamp ->
+            callback.accept(timestamp != UNKNOWN_TIMESTAMP && timestamp <= ancestor.ceiling()));
+  }
+
+  private void findTimestamp(Stream stream, long offset, Consumer<Long> callback) {
     IndexChunk recent = state.findRecent(stream, offset, offset + 1);
     if (recent.getFirstOffset() <= offset) {
-      callback.accept(recent.getTimestamp(offset) <= ancestor.ceiling());
-      return;
+      callback.accept(recent.getTimestamp(offset));
+    } else {
+      context.loop().runBlocking(Priority.DELIVERY, () -> readTimestamp(stream, offset), callback);
     }
-    context
-        .loop()
-        .runBlocking(
-            Priority.DELIVERY,
-            () -> readTimestamp(stream, offset),
-            timestamp ->
-                callback.accept(timestamp != UNKNOWN_TIMESTAMP && timestamp <= ancestor.ceiling()));
   }
 
   /** Blocks. The cleaner may have dropped the index entry of a trimmed record. */
