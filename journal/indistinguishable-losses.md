@@ -38,6 +38,9 @@ An independent tester (a model) compared the table with the scripts and the code
 | `lost_nodes_keep_serving --move-before-recovery` | The operator has named the lost addresses. Beside a test copy, the survivor's old address usually still answers. The runs are equal only if that node is down too, and we then prefer the original's availability. | Lost nodes that the survivor cannot reach |
 | `machine_snapshot --same-inode` | None in the script. A real hypervisor may offer a [generation id](bug-restored-continuity-file.md). | Hypervisors without one |
 
+Two of these have since been narrowed: recovery [corrects one bit](bug-flipped-bit-in-last-batch.md), and a running follow
+[sends its last timestamp](bug-follow-skips-after-revert.md). Those entries say what each still misses.
+
 ## Decision
 
 The cases stay in `cases.txt` as expected failures, and in the README's known issues with the step that avoids each.

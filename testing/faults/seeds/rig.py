@@ -186,13 +186,13 @@ class Cluster:
                         file.write(copy.stat().st_ino.to_bytes(8, "big"))
         self.signal_nodes(signal.SIGCONT, *running_nodes)
 
-    def flip_log_bit(self, node, data):
-        """Flips one bit of the record `data` in the log of a stopped node."""
+    def flip_log_bit(self, node, data, mask=1):
+        """Flips the bits of `mask` in the record `data` in the log of a stopped node."""
         for segment in self.get_data_directory(node).glob("tandem/log/*.segment"):
             if (position := segment.read_bytes().find(data.encode())) >= 0:
                 with segment.open("r+b") as file:
                     file.seek(position)
-                    file.write(bytes([ord(data[0]) ^ 1]))
+                    file.write(bytes([ord(data[0]) ^ mask]))
                 return
         raise AssertionError(f"the log of node {node} lacks {data!r}")
 

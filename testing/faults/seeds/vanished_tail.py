@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""vanished_tail.py [rollback|two-flips] [--reboot] [--control].
+"""vanished_tail.py [rollback|two-flips] [--reboot] [--one-bit] [--control].
 
-A and B acknowledge a record while C is down, and are killed. One bit of the record flips on A.
+A and B acknowledge a record while C is down, and are killed. Two bits of the record flip on A, or
+with --one-bit only one, which a recovery corrects.
   rollback   B's data directory is restored from a copy that lacks the record.
-  two-flips  One bit of the record flips on B too.
+  two-flips  The record has the same damage on B.
 All three nodes start. The continuity files stay, unless --reboot is given. --control leaves B's
 disk intact.
 """
@@ -31,9 +32,10 @@ def stage_vanished_tail():
     (cluster.power_off_nodes if "--reboot" in sys.argv else cluster.kill_nodes)(A, B)
     assert acknowledged == {("agent", 5): "acknowledged-0."}, acknowledged
     event_id = [line for line in follow.result() if line.startswith("id:")][-1][3:].strip()
-    cluster.flip_log_bit(A, "acknowledged-0.")
+    mask = 0b1 if "--one-bit" in sys.argv else 0b11
+    cluster.flip_log_bit(A, "acknowledged-0.", mask)
     if "two-flips" in sys.argv and not IS_CONTROL:
-        cluster.flip_log_bit(B, "acknowledged-0.")
+        cluster.flip_log_bit(B, "acknowledged-0.", mask)
     elif not IS_CONTROL:
         cluster.copy_machine("backup", B, includes_memory=False)
     cluster.start_nodes(A, B, C)

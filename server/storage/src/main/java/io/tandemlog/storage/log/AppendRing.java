@@ -101,6 +101,9 @@ final class AppendRing {
     long sealPosition = reserved >>> 1;
     fillSeal(sealPosition, batchEnd, mark);
     awaitAppenders((int) (reserved & 1), sealPosition - sealedPosition);
+    if (FrameFormat.hasBatchChecksum(batchEnd - sealPosition)) {
+      fillBatchChecksum(sealedPosition, FrameFormat.getBatchChecksumPosition(batchEnd));
+    }
     isSealedBatchEmpty = sealPosition == sealedPosition;
     sealedPosition = batchEnd;
     return batchEnd;
@@ -170,6 +173,12 @@ final class AppendRing {
         sealPosition, ByteBuffer.allocate(Integer.BYTES).putInt(FrameFormat.SEAL_MARKER).flip());
     var trailer = new FrameFormat.Trailer(mark, (int) (batchEnd - sealPosition), generation);
     putBytes(batchEnd - FrameFormat.TRAILER_BYTES, format.encodeTrailer(batchEnd, trailer));
+  }
+
+  private void fillBatchChecksum(long batchStart, long position) {
+    BatchChecksum checksum = new BatchChecksum();
+    visitRange(batchStart, (int) (position - batchStart), checksum::addBytes);
+    putBytes(position, ByteBuffer.allocate(Integer.BYTES).putInt(checksum.getValue()).flip());
   }
 
   private void awaitAppenders(int counter, long batchBytes) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * record  length (4), generation (4), checksum (4), payload
- * seal    SEAL_MARKER (4), zero padding, trailer
+ * seal    SEAL_MARKER (4), zero padding, {@link BatchChecksum} (4) if there is room, trailer
  * trailer mark (8), length of the seal (4), generation (4), checksum (4)
  * </pre>
  *
@@ -31,6 +31,14 @@ record FrameFormat(long salt, int blockBytes) {
   /** Returns the end of a batch whose seal starts at {@code sealPosition}. */
   long getBatchEnd(long sealPosition) {
     return alignUp(sealPosition + Integer.BYTES + TRAILER_BYTES);
+  }
+
+  static boolean hasBatchChecksum(long sealBytes) {
+    return sealBytes >= 2 * Integer.BYTES + TRAILER_BYTES;
+  }
+
+  static long getBatchChecksumPosition(long batchEnd) {
+    return batchEnd - TRAILER_BYTES - Integer.BYTES;
   }
 
   long alignUp(long position) {

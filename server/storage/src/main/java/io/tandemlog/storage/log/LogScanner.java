@@ -1,5 +1,7 @@
 package io.tandemlog.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.Unpooled;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
@@ -7,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and verifies the log, and in recovery tells a torn tail from damage. A torn batch is
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LogScanner {
   static final long DAMAGED = -1;
   private static final int BLOCKS_PER_READ = 1024;
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogScanner.class);
 
   private final SegmentReader reader;
   private final FrameFormat format;
@@ -25,7 +30,13 @@ final class LogScanner {
   private long windowStart;
   private long windowEnd;
   private long highestMark;
+  private long lastTrailerEnd;
   private long unreadableEnd;
+
+  /** The address, in bits, of the one bit that {@link #load} inverts. */
+  private long correctedBit = BatchChecksum.NO_BIT;
+
+  private @Nullable ByteBuffer correctedBlock;
 
   /** Creates a scanner that reads into {@code window}, unless a record needs more room. */
   LogScanner(SegmentReader reader, FrameFormat format, Manifest manifest, ByteBuffer window) {
@@ -57,7 +68,53 @@ final class LogScanner {
       visitBatch(position, end, visitor);
       position = visitIntactBatches(end, visitor);
     }
-    return position;
+    return tryCorrectBatch(position) ? visitIntactBatches(position, visitor) : position;
+  }
+
+  /** Stores the block in which {@link #scan} has corrected a bit, if any. */
+  void writeCorrection(SegmentWriter writer) {
+    if (correctedBit != BatchChecksum.NO_BIT) {
+      long position = format.alignDown(correctedBit / Byte.SIZE);
+      LOGGER.warn("Corrected a damaged bit of the log at position {}", correctedBit / Byte.SIZE);
+      writer.rewriteBlock(position, requireNonNull(correctedBlock));
+    }
+  }
+
+  /**
+   * Returns whether inverting one bit makes the unmarked batch at {@code position} intact. That
+   * batch may have been acknowledged, and keeping a whole batch is safe even if it was not.
+   */
+  private boolean tryCorrectBatch(long position) {
+    if (position >= lastTrailerEnd) {
+      return false;
+    }
+    long end = findBatchEnd(position, lastTrailerEnd);
+    FrameFormat.Trailer trailer = readTrailer(end);
+    if (trailer == null || !FrameFormat.hasBatchChecksum(trailer.sealBytes())) {
+      return false;
+    }
+    long checksumPosition = FrameFormat.getBatchChecksumPosition(end);
+    BatchChecksum checksum = new BatchChecksum();
+    for (long next = position; next < checksumPosition; next += format.blockBytes()) {
+      checksum.addBytes(load(next, (int) Math.min(format.blockBytes(), checksumPosition - next)));
+    }
+    long bitIndex = checksum.findFlippedBit(load(checksumPosition, Integer.BYTES).getInt());
+    if (bitIndex == BatchChecksum.NO_BIT) {
+      return false;
+    }
+    setCorrectedBit(position * Byte.SIZE + bitIndex);
+    if (verifyBatch(position) == DAMAGED) {
+      setCorrectedBit(BatchChecksum.NO_BIT);
+      return false;
+    }
+    ByteBuffer block = load(format.alignDown(correctedBit / Byte.SIZE), format.blockBytes());
+    correctedBlock = reader.allocateBuffer(format.blockBytes()).put(block).flip();
+    return true;
+  }
+
+  private void setCorrectedBit(long bitAddress) {
+    correctedBit = bitAddress;
+    windowEnd = windowStart;
   }
 
   /** Returns the highest position that the scanned part of the log shows to be synced. */
@@ -198,6 +255,7 @@ final class LogScanner {
       return null;
     }
     highestMark = Math.max(highestMark, trailer.mark());
+    lastTrailerEnd = Math.max(lastTrailerEnd, batchEnd);
     return trailer;
   }
 
@@ -219,6 +277,10 @@ final class LogScanner {
       ByteBuffer blocks =
           window.slice((int) (windowEnd - windowStart), (int) (readEnd - windowEnd));
       unreadableEnd = Math.max(unreadableEnd, reader.readBlocks(windowEnd, blocks));
+      long index = Math.floorDiv(correctedBit, Byte.SIZE) - windowEnd;
+      if (index >= 0 && index < blocks.limit()) {
+        blocks.put((int) index, (byte) (blocks.get((int) index) ^ (1 << (correctedBit % Byte.SIZE))));
+      }
       windowEnd = readEnd;
     }
     return window.slice((int) (position - windowStart), length);

@@ -55,6 +55,13 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
+  /** Replaces one block during a recovery, which syncs it with the rest of the unmarked range. */
+  void rewriteBlock(long position, ByteBuffer block) {
+    try (BlockFile file = files.openSegment(position / segmentBytes)) {
+      file.write(position % segmentBytes, block);
+    }
+  }
+
   @Override
   public void close() {
     openFiles.values().forEach(BlockFile::close);

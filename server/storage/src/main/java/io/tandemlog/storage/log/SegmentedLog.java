@@ -149,6 +149,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     LogScanner scanner = new LogScanner(reader, format, manifest, window);
     long end = scanner.scan(Math.max(fromPosition, manifest.startPosition()), minEnd, visitor);
     readErrors.checkRepeatable(reader);
+    scanner.writeCorrection(writer);
     if (scanner.getHighestMark() < end) {
       writer.syncRecoveredRange(scanner.getHighestMark(), end);
     }

@@ -118,10 +118,38 @@ class LogDamageTest {
   }
 
   @Test
+  void flipInAnyByteOfTheUnmarkedRecordsIsCorrectedDurably() {
+    fixture.appendSynced(100);
+    long start = fixture.records.append(fixture.log, 700);
+    long sealPosition = fixture.appendSynced(7) + FrameFormat.HEADER_BYTES + 7;
+
+    for (long address = start; address < sealPosition + Integer.BYTES; address++) {
+      MemoryDirectory damaged = fixture.directory.copy();
+      LogFixture.damageLog(damaged, address, 1 << (address % 8));
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(TestRecords.recover(LogFixture.openLog(damaged), 0))
+            .isEqualTo(fixture.records.getAll());
+        damaged.crash(new SplittableRandom(address));
+      }
+    }
+  }
+
+  @Test
+  void tornBatchThatOnlyItsBatchChecksumTakesForOneFlipIsDropped() {
+    long position = fixture.appendWritten(100);
+    // The CRC-32 polynomial, which leaves that checksum unchanged, and then one more bit.
+    int[] masks = {0x41, 0x06, 0x71, 0xDB, 0x01, 0x01};
+    for (int index = 0; index < masks.length; index++) {
+      LogFixture.damageLog(fixture.directory, position + 50 + index, masks[index]);
+    }
+    assertThat(fixture.restart()).isEmpty();
+  }
+
+  @Test
   void intactBatchBehindATornOneStaysDiscarded() {
     long tornPosition = fixture.appendWritten(100);
     fixture.appendWritten(100);
-    LogFixture.damageLog(fixture.directory, tornPosition + 50, 1);
+    LogFixture.damageLog(fixture.directory, tornPosition + 50, 0xFF);
     assertThat(fixture.restart()).isEmpty();
 
     assertThat(fixture.appendSynced(100)).isEqualTo(tornPosition);
@@ -227,7 +255,7 @@ class LogDamageTest {
   void discardedTailStaysInvalidAfterARecoveryHasSkippedOverIt() {
     long tornPosition = fixture.records.append(fixture.log, 2000);
     fixture.appendWritten(100);
-    LogFixture.damageLog(fixture.directory, tornPosition + 50, 1);
+    LogFixture.damageLog(fixture.directory, tornPosition + 50, 0xFF);
     assertThat(fixture.restart()).isEmpty();
     long position = fixture.appendSynced(100);
     fixture.log.prepareSegment();
@@ -242,7 +270,7 @@ class LogDamageTest {
   void lostWriteDoesNotReviveADiscardedBatch() {
     long tornPosition = fixture.appendWritten(100);
     fixture.appendWritten(100);
-    LogFixture.damageLog(fixture.directory, tornPosition + 50, 1);
+    LogFixture.damageLog(fixture.directory, tornPosition + 50, 0xFF);
     assertThat(fixture.restart()).isEmpty();
     fixture.appendSynced(100);
     long position = fixture.appendSynced(100);
