@@ -25,3 +25,11 @@ are ended only while the stream is still shorter. The script fails for its store
 
 **Cost.** A follow that had caught up used to resume without a linearizable read. If it has had a record, it now needs one, and an index lookup.
 It therefore also waits for a transaction in doubt on its stream.
+
+We killed one of 3 nodes under 150,000 follows and 5,000 Zipf-distributed exchanges a second, alternating the two versions. Other work overloaded the machine,
+so the runs vary widely. No run had a violation, and the slowest acknowledgement grew about as much as the slowest delivery.
+
+| Version | Slowest delivery in five runs (ms) | p99 over those 10 s (ms) |
+|---|---|---|
+| Before | 225, 356, 442, 270, 213 | 61, 131, 177, 82, 47 |
+| After | 1,253, 983, 344, 416, 352 | 741, 481, 92, 158, 120 |
