@@ -184,7 +184,9 @@ class FakeGateway(asyncio.Protocol):
             return False
         if min(follow.record_credit, follow.byte_credit, self._credit_bytes) <= 0:
             return False
-        body = encode_varints(follow.follow_id, follow.offset) + wire.INT64_PAIR.pack(2000 + follow.offset, 1)
+        body = encode_varints(follow.follow_id, follow.offset) + wire.INT64_PAIR.pack(
+            2000 + follow.offset, 1
+        )
         body += b"\x01" + encode_string("sender") + b"\x00" + encode_bytes(records[follow.offset])
         self.send_frame(wire.RECORD, body)
         follow.offset += 1

@@ -279,7 +279,8 @@ final class LogScanner {
       unreadableEnd = Math.max(unreadableEnd, reader.readBlocks(windowEnd, blocks));
       long index = Math.floorDiv(correctedBit, Byte.SIZE) - windowEnd;
       if (index >= 0 && index < blocks.limit()) {
-        blocks.put((int) index, (byte) (blocks.get((int) index) ^ (1 << (correctedBit % Byte.SIZE))));
+        blocks.put(
+            (int) index, (byte) (blocks.get((int) index) ^ (1 << (correctedBit % Byte.SIZE))));
       }
       windowEnd = readEnd;
     }
