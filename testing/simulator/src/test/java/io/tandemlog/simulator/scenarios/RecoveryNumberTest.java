@@ -15,6 +15,7 @@ import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.VoteMessage;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,39 @@ class RecoveryNumberTest extends TwoPartitionFixture {
 
     assertThat(result).isNotDone();
     assertThat(getAbortCount()).isEqualTo(expectedAbortCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2", "3"})
+  void recoveryOfAnotherPartitionEndsNoFollow(int streamCount) {
+    FollowEvents events = FollowEvents.followStream(otherClient, sender, Position.earliest());
+    scenario.holdMessages(gateway, participant);
+    inheritAcrossRecovery(Arrays.copyOf(new String[] {sender, receiver, thirdStream}, streamCount));
+    scenario.network.heal();
+    participant.start();
+
+    events.awaitTexts(scenario, List.of("inherited"));
+    assertThat(scenario.getCount("commit.stream_epoch_raised")).isZero();
+  }
+
+  @Test
+  void noVoteWithoutAResultMayStandForARecoveredThirdPartition() {
+    inheritAcrossRecovery(sender, receiver, thirdStream);
+    injectNoVote(new TransactionId(client.getClientId(), 1), 1);
+
+    assertThat(scenario.getCount("commit.stream_epoch_raised")).isPositive();
+  }
+
+  /** Leaves a transaction of recovery number 0 in doubt at a new coordinator with number 1. */
+  private void inheritAcrossRecovery(String... streams) {
+    scenario.holdMessages(participant, coordinator);
+    var _ = startCommit(client, appendToAll("inherited", streams));
+    injectNoVote(new TransactionId(otherClient.getClientId(), 99), 1);
+    participant.kill();
+    coordinator.kill();
+    coordinator.start();
+    cluster.waitUntil("the new leader", () -> scenario.getCount("commit.inherited") > 0);
+    scenario.runFor(STEP_NANOS);
   }
 
   @Test
@@ -70,6 +104,7 @@ class RecoveryNumberTest extends TwoPartitionFixture {
             id,
             getPartition(receiver),
             recoveryNumber,
+            0,
             0,
             0,
             0,

@@ -9,6 +9,7 @@ import java.util.List;
  * The only message between the leaders of two partitions.
  *
  * @param recoveryNumber the number under which the message was sent
+ * @param sourceEpoch the number of the source's own last recovery, or 0
  * @param watermark every transaction of the source with a proposal at or below it is durable, and
  *     no other can get such a proposal
  * @param submitMicros the transaction's submit time; only in a query or a no vote
@@ -22,6 +23,7 @@ public record VoteMessage(
     TransactionId id,
     int sourcePartition,
     int recoveryNumber,
+    int sourceEpoch,
     long watermark,
     long submitMicros,
     long clockMicros,
@@ -41,6 +43,7 @@ public record VoteMessage(
     TransactionId id = TransactionId.read(input);
     int sourcePartition = Wire.readVarintAsInt(input);
     int recoveryNumber = Wire.readVarintAsInt(input);
+    int sourceEpoch = recoveryNumber > 0 ? Wire.readVarintAsInt(input) : 0;
     long watermark = input.readLong();
     Vote vote = Vote.read(input);
     long submitMicros = hasSubmitTime(flags, vote) ? input.readLong() : 0;
@@ -50,6 +53,7 @@ public record VoteMessage(
         id,
         sourcePartition,
         recoveryNumber,
+        sourceEpoch,
         watermark,
         submitMicros,
         clockMicros,
@@ -61,6 +65,9 @@ public record VoteMessage(
     id.writeId(output.writeByte(flags));
     Wire.writeVarint(output, sourcePartition);
     Wire.writeVarint(output, recoveryNumber);
+    if (recoveryNumber > 0) {
+      Wire.writeVarint(output, sourceEpoch);
+    }
     output.writeLong(watermark);
     vote.write(output);
     if (hasSubmitTime(flags, vote)) {
@@ -76,6 +83,11 @@ public record VoteMessage(
 
   private static boolean hasSubmitTime(int flags, Vote vote) {
     return (flags & QUERY_FLAG) != 0 || vote.value() == Vote.ABORT;
+  }
+
+  /** Returns whether this is a no vote without a stored result, as for an obsolete id. */
+  public boolean lacksResult() {
+    return vote.value() == Vote.ABORT && submitMicros == 0;
   }
 
   public boolean isQuery() {

@@ -228,7 +228,7 @@ final class AttemptDriver {
     if (attempt.isDecided() || (abortReason == null && !votes.allHaveAnyFlag(PeerVotes.VOTED))) {
       return;
     }
-    boolean isMixed = votes.isMixedWith(attempt.recoveryNumber);
+    boolean isMixed = votes.isMixedWith(attempt.recoveryNumber, overlay.getOwnEpoch());
     if (isMixed) {
       markMixed(attempt);
     }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.AbortReason;
@@ -72,11 +71,11 @@ public final class CommitDriver {
   /** Takes over the transactions of earlier leaders. An entry of this term must be committed. */
   public void start() {
     boolean isRecovered =
-        HistoryEpochs.getEpoch(overlay.replica.getTerm()) > entries.getRecoveryNumber()
+        overlay.getOwnEpoch() > entries.getRecoveryNumber()
             && !overlay.state.isUnchangedSinceConversion();
     raiseRecoveryNumber(
         Math.max(
-            HistoryEpochs.getEpoch(overlay.replica.getTerm()),
+            overlay.getOwnEpoch(),
             overlay.context.cluster().getHighestHistoryEpoch()));
     if (isRecovered) {
       recoveryHorizonMicros = overlay.context.cluster().getClusterMicros();
@@ -393,7 +392,7 @@ public final class CommitDriver {
           attempt,
           peerIndex,
           isOtherContent ? Vote.ofAbort(vote.recoveryNumber(), REUSED_ID) : vote,
-          message.isDurable());
+          message);
     } else if (peerIndex >= 0 && message.recoveryNumber() < entries.getRecoveryNumber()) {
       overlay.countEvent("commit.stale_vote_discarded");
       resolver.requestQuery(attempt);
@@ -407,12 +406,15 @@ public final class CommitDriver {
     }
   }
 
-  private void recordVote(Attempt attempt, int peerIndex, Vote vote, boolean isDurable) {
+  private void recordVote(Attempt attempt, int peerIndex, Vote vote, VoteMessage message) {
     if (vote.value() == Vote.UNDECIDED) {
       return;
     }
-    attempt.votes.addVote(peerIndex, vote);
-    if (isDurable) {
+    // Without a result, the peer may have forgotten that a third one's recovery made it abort.
+    boolean isCauseUnknown = message.lacksResult() && attempt.votes.getCount() > 1;
+    attempt.votes.addVote(
+        peerIndex, vote, isCauseUnknown ? message.recoveryNumber() : message.sourceEpoch());
+    if (message.isDurable()) {
       attempt.votes.setFlag(peerIndex, PeerVotes.DURABLE);
     }
     long[] pairs = vote.offsets();

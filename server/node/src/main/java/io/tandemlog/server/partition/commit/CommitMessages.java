@@ -221,6 +221,7 @@ final class CommitMessages {
               id,
               overlay.state.getPartitionId(),
               overlay.entries.getRecoveryNumber(),
+              overlay.getOwnEpoch(),
               overlay.watermarks.getLocalWatermark(),
               submitMicros,
               overlay.clock.getMicros(),

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.operation.Prepare;
@@ -199,6 +200,10 @@ final class Overlay {
   /** Returns whether any of the partitions has been recovered under a higher number. */
   boolean isAnyRecoveredSince(IntStream partitionIds, int recoveryNumber) {
     return partitionIds.anyMatch(id -> context.cluster().getHistoryEpoch(id) > recoveryNumber);
+  }
+
+  int getOwnEpoch() {
+    return HistoryEpochs.getEpoch(replica.getTerm());
   }
 
   boolean isPeerRecoveredSince(Prepare prepare, int recoveryNumber) {

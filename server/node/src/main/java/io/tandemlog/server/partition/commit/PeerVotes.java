@@ -15,7 +15,6 @@ final class PeerVotes {
   static final int DURABLE = 8;
 
   private static final int FLAG_BITS = 4;
-  private static final int NO_NUMBER = -2;
 
   /** The votes of a transaction without peers. It never changes. */
   static final PeerVotes NONE = new PeerVotes(new int[0]);
@@ -24,7 +23,9 @@ final class PeerVotes {
   private final int[] peers;
 
   private long highestVote;
-  private int commonRecoveryNumber = NO_NUMBER;
+  private int lowestRecoveryNumber = Integer.MAX_VALUE;
+  private int highestRecoveryNumber;
+  private int highestEpoch;
   private @Nullable AbortReason abortReason;
 
   /** Takes ownership of {@code partitionIds}, which must be ascending. */
@@ -74,10 +75,11 @@ final class PeerVotes {
     peers[index] |= flag;
   }
 
-  void addVote(int index, Vote vote) {
-    boolean isCommon =
-        commonRecoveryNumber == NO_NUMBER || commonRecoveryNumber == vote.recoveryNumber();
-    commonRecoveryNumber = isCommon ? vote.recoveryNumber() : Vote.MIXED;
+  /** {@code epoch} is the number of the last recovery that may have changed {@code vote}. */
+  void addVote(int index, Vote vote, int epoch) {
+    lowestRecoveryNumber = Math.min(lowestRecoveryNumber, vote.recoveryNumber());
+    highestRecoveryNumber = Math.max(highestRecoveryNumber, vote.recoveryNumber());
+    highestEpoch = Math.max(highestEpoch, epoch);
     highestVote = Math.max(highestVote, vote.value());
     peers[index] |= vote.value() == Vote.ABORT ? VOTED | VOTED_NO : VOTED;
     if (vote.value() == Vote.ABORT && (abortReason == null || vote.reason().isFinal())) {
@@ -94,9 +96,14 @@ final class PeerVotes {
     return highestVote;
   }
 
-  /** Returns whether a vote was logged under another number than {@code recoveryNumber}. */
-  boolean isMixedWith(int recoveryNumber) {
-    return commonRecoveryNumber != NO_NUMBER && commonRecoveryNumber != recoveryNumber;
+  /**
+   * Returns whether a vote is {@link Vote#MIXED}, or the votes were logged under different numbers
+   * and a participant was recovered after the first.
+   */
+  boolean isMixedWith(int ownRecoveryNumber, int ownEpoch) {
+    int lowestNumber = Math.min(lowestRecoveryNumber, ownRecoveryNumber);
+    return Math.max(highestRecoveryNumber, ownRecoveryNumber) > lowestNumber
+        && Math.max(highestEpoch, ownEpoch) > lowestNumber;
   }
 
   void discardOffsets() {
@@ -111,7 +118,9 @@ final class PeerVotes {
       peers[i] &= ~(VOTED | VOTED_NO | DURABLE);
     }
     highestVote = 0;
-    commonRecoveryNumber = NO_NUMBER;
+    lowestRecoveryNumber = Integer.MAX_VALUE;
+    highestRecoveryNumber = 0;
+    highestEpoch = 0;
     abortReason = null;
   }
 }
