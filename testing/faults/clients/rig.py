@@ -114,6 +114,19 @@ class NodeProxies:
         self.tasks.discard(asyncio.current_task())
 
 
+class SlowUplinks(NodeProxies):
+    """Forwards at most 3 MB/s from each client."""
+
+    async def copy_bytes(self, source, target, reader, writer):
+        if source is not None or writer.get_extra_info("peername")[1] != self.first_port + target:
+            await super().copy_bytes(source, target, reader, writer)
+            return
+        while data := await reader.read(30_000):
+            writer.write(data)
+            await asyncio.sleep(0.01)
+        writer.close()
+
+
 class Cluster:
     def __init__(self, node_count=3, has_proxies=False, server_options=(), client_options=()):
         self.node_count = node_count

@@ -32,8 +32,8 @@ final class ClientCore implements GatewayConnection.Listener {
     this.onClosed = onClosed;
     connectTimeoutNanos = ClientContext.toNanos(settings.connectTimeout);
     gateway = new GatewayConnection(context, settings, identity, this);
-    commits = new CommitPipeline(context, gateway, buffer, settings.restartsTimeoutOnProgress);
     follows = new FollowTable(context, gateway, settings.deliveryBudgetBytes);
+    commits = new CommitPipeline(context, gateway, buffer, follows::sendOpens, settings.restartsTimeoutOnProgress);
     requests = new RequestTable(context, gateway, ClientContext.toNanos(settings.requestTimeout));
   }
 

@@ -38,6 +38,7 @@ final class CommitPipeline {
   private final EventLoop loop;
   private final GatewayConnection gateway;
   private final SubmissionBuffer buffer;
+  private final Runnable sendFollowOpens;
   private final SequenceTable sequences;
   private final RetryScheduler retries;
   private final boolean restartsTimeoutOnProgress;
@@ -66,12 +67,14 @@ final class CommitPipeline {
       ClientContext context,
       GatewayConnection gateway,
       SubmissionBuffer buffer,
+      Runnable sendFollowOpens,
       boolean restartsTimeoutOnProgress) {
     this.restartsTimeoutOnProgress = restartsTimeoutOnProgress;
     this.context = context;
     this.loop = context.loop;
     this.gateway = gateway;
     this.buffer = buffer;
+    this.sendFollowOpens = sendFollowOpens;
     this.sequences = new SequenceTable(loop, gateway);
     this.retries = new RetryScheduler(context, this::queueToSend, this::limitOutageShare);
   }
@@ -350,6 +353,8 @@ final class CommitPipeline {
     if (!hasQueuedChains() || !canSend() || !gateway.confirmClusterTime()) {
       return;
     }
+    // Opens are paced and commits are not, so commits get only the remaining output buffer.
+    sendFollowOpens.run();
     while (hasQueuedChains() && canSend()) {
       SenderChain chain = retryQueue.poll();
       if (chain != null) {

@@ -256,6 +256,10 @@ final class FollowTable {
     if (!openQueue.isEmpty() || !followsById.isEmpty()) {
       budget.grantCredit();
     }
+    sendOpens();
+  }
+
+  void sendOpens() {
     while (!openQueue.isEmpty() && gateway.isWritable() && burstOpenCount < OPENS_PER_BURST) {
       lowestFreeId = usedIds.nextClearBit(lowestFreeId);
       if (lowestFreeId >= Limits.MAX_FOLLOWS_PER_CONNECTION) {

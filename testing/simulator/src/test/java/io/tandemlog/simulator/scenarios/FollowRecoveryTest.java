@@ -47,6 +47,24 @@ class FollowRecoveryTest {
   }
 
   @Test
+  void followOpensWhileCommitsFillTheUplink() {
+    SimulatedClient sender = cluster.addClient();
+    scenario.commit(sender.client(), appendToAll("first", stream));
+    scenario.network.limitBandwidth(sender.process().getHost(), 3_000_000);
+    var results =
+        IntStream.range(0, 600)
+            .mapToObj(index -> appendToAll("x".repeat(20_000), "agent-" + index).build())
+            .map(sender.client()::commit)
+            .toList();
+    cluster.waitFor(results.get(100));
+
+    FollowEvents.followStream(sender.client(), stream, Position.earliest())
+        .awaitTexts(scenario, List.of("first"));
+
+    assertThat(results.get(300)).isNotDone();
+  }
+
+  @Test
   void followThatResumesOnALaggingNodeRepeatsNothing() {
     SimulatedNode first = cluster.getNode(1);
     SimulatedNode lagging = cluster.getNode(2);
