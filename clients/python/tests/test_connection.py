@@ -217,6 +217,19 @@ async def test_stays_on_a_refusing_gateway_until_a_bulk_open_has_ended(cluster, 
     assert refusal.call_count > 900
 
 
+async def test_leaves_a_refusing_gateway_while_an_open_waits_for_the_socket(cluster, create_client):
+    await cluster.add_node()
+    client = await create_client()
+    cluster.gateway.is_refusing_follows = True
+    table = client._core.follows
+    with (
+        mock.patch("tandemlog._refusals._MOVE_DELAY_SECONDS", 0),
+        mock.patch.object(client._core.gateway, "is_writable", lambda: len(table._open_queue) > 1),
+    ):
+        client.follow_many(["a", "b"])
+        await wait_until(lambda: client.statistics.reconnects, timeout=10)
+
+
 def test_moves_rarely_while_every_gateway_refuses():
     refusals = FollowRefusals(lambda: 3)
     move_count = sum(refusals.record_refusal(step / 10, "a", 100, 0, True) for step in range(6000))

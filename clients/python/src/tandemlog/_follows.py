@@ -265,7 +265,8 @@ class FollowTable:
                 _logger.warning("follows are refused and will be retried: %s", error)
                 self._schedule_probe()
             # Retries queue behind a bulk open, so they can show no progress before its end.
-            is_counted = error.code == ErrorCode.OVERLOADED and not self._open_queue
+            is_bulk_open = len(self._open_queue) >= _OPENS_PER_ITERATION
+            is_counted = error.code == ErrorCode.OVERLOADED and not is_bulk_open
             if is_counted and self._refusals.record_refusal(
                 self.loop.time(),
                 self._gateway.get_address(),

@@ -201,7 +201,7 @@ final class FollowTable {
       }
       // Retries queue behind a bulk open, so they can show no progress before its end.
       if (error.code() == ErrorCode.OVERLOADED
-          && openQueue.isEmpty()
+          && openQueue.size() < OPENS_PER_BURST
           && refusals.recordRefusal(
               gateway.getGatewayAddress(),
               refusedFollows.size(),
