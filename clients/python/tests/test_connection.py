@@ -221,10 +221,13 @@ async def test_leaves_a_refusing_gateway_while_an_open_waits_for_the_socket(clus
     await cluster.add_node()
     client = await create_client()
     cluster.gateway.is_refusing_follows = True
-    table = client._core.follows
+
+    def is_writable():
+        return len(client._core.follows._open_queue) > 1
+
     with (
         mock.patch("tandemlog._refusals._MOVE_DELAY_SECONDS", 0),
-        mock.patch.object(client._core.gateway, "is_writable", lambda: len(table._open_queue) > 1),
+        mock.patch.object(client._core.gateway, "is_writable", is_writable),
     ):
         client.follow_many(["a", "b"])
         await wait_until(lambda: client.statistics.reconnects, timeout=10)

@@ -11,7 +11,7 @@ import signal
 import sys
 import tempfile
 
-from rig import FIRST_PORT, IS_CONTROL, Cluster, run_scenario, wait_until
+from rig import FIRST_PORT, IS_CONTROL, Cluster, run_scenario
 
 from tandemlog import Client, TandemError, Transaction
 
@@ -27,7 +27,13 @@ def choose_roles(cluster):
         if not sender & receiver and len(recovered & receiver) == len(recovered & sender) == 1:
             gateway, rebooted = min(sender - recovered), min(recovered & receiver)
             receivers = [index for index, each in enumerate(hosts) if each == receiver]
-            return [hosts.index(sender), *receivers], gateway, rebooted, sender - {gateway}, receiver
+            return (
+                [hosts.index(sender), *receivers],
+                gateway,
+                rebooted,
+                sender - {gateway},
+                receiver,
+            )
     raise AssertionError(f"no suitable partitions in {hosts}")
 
 

@@ -74,9 +74,7 @@ public final class CommitDriver {
         overlay.getOwnEpoch() > entries.getRecoveryNumber()
             && !overlay.state.isUnchangedSinceConversion();
     raiseRecoveryNumber(
-        Math.max(
-            overlay.getOwnEpoch(),
-            overlay.context.cluster().getHighestHistoryEpoch()));
+        Math.max(overlay.getOwnEpoch(), overlay.context.cluster().getHighestHistoryEpoch()));
     if (isRecovered) {
       recoveryHorizonMicros = overlay.context.cluster().getClusterMicros();
       Rows.writeHorizon(entries.addRow(), recoveryHorizonMicros);

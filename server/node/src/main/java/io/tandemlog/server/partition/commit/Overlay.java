@@ -1,7 +1,7 @@
 package io.tandemlog.server.partition.commit;
 
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
