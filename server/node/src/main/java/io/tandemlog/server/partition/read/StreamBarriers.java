@@ -113,7 +113,7 @@ public final class StreamBarriers {
       queuesByStream.remove(stream);
     }
     barrierCount -= passed.size();
-    passed.forEach(barrier -> barrier.callback.accept(stream));
+    passed.forEach(barrier -> whenLoaded(stream, barrier.callback));
   }
 
   public void close() {

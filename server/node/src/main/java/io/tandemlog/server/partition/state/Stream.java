@@ -216,6 +216,32 @@ public final class Stream extends StreamName {
     isLoaded = true;
   }
 
+  /** The cursors after the applied rows, and after all publications. A change replaces a map. */
+  record CursorMaps(@Nullable CursorMap applied, @Nullable CursorMap published) {}
+
+  CursorMaps getCursorMaps() {
+    return new CursorMaps(cursors, getOverlay().cursors);
+  }
+
+  /**
+   * Undoes the load that led from {@code previous} to {@code loaded}, unless the cursors have
+   * changed since. {@code previous} is null if the stream was not loaded.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void undoCursorLoad(@Nullable CursorMaps previous, CursorMaps loaded) {
+    if (cursors == null || cursors != loaded.applied || getOverlay().cursors != loaded.published) {
+      return;
+    }
+    if (previous == null) {
+      omitCursors();
+      return;
+    }
+    cursors = previous.applied;
+    if (overlay != null) {
+      overlay.cursors = previous.published;
+    }
+  }
+
   /** Drops the cursors, which must be in the store, until a load needs them. */
   void omitCursors() {
     cursors = CursorMap.createPlaceholder(requireNonNull(cursors).getEncodedBytes());

@@ -178,7 +178,10 @@ public final class StreamCache {
     return Math.max(MAX_LOAD_BATCH, capacityBytes.getAsLong() / 2 / LOAD_BYTES);
   }
 
-  /** Runs {@code callback} once the pinned stream is loaded, at once if it is already. */
+  /**
+   * Runs {@code callback} once the pinned stream is loaded, at once if it is already. Its cursors
+   * may be omitted again when that returns.
+   */
   public void whenLoaded(Stream stream, Runnable callback) {
     loadForRead(stream, true, callback);
   }
@@ -421,15 +424,17 @@ public final class StreamCache {
     return capacityBytes.getAsLong() + (hasPreloadedStreams ? getMaxLoadCount() * LOAD_BYTES : 0);
   }
 
+  private int getMaxEagerBytes() {
+    return (int) Math.min(MAX_EAGER_STATE_BYTES, capacityBytes.getAsLong() / MAX_LOAD_BATCH);
+  }
+
   private void loadStream(
       Stream stream,
       boolean needsCursors,
       List<CursorChange> namedCursors,
       byte @Nullable [] stored) {
     int previousBytes = stream.getHeapBytes();
-    int maxEagerBytes =
-        (int) Math.min(MAX_EAGER_STATE_BYTES, capacityBytes.getAsLong() / MAX_LOAD_BATCH);
-    stream.load(stored, needsCursors ? Integer.MAX_VALUE : maxEagerBytes, namedCursors);
+    stream.load(stored, needsCursors ? Integer.MAX_VALUE : getMaxEagerBytes(), namedCursors);
     if (stream.isCached) {
       int addedBytes = stream.getHeapBytes() - previousBytes;
       cachedBytes += addedBytes;
@@ -487,6 +492,23 @@ public final class StreamCache {
     return Arrays.copyOf(states, readCount);
   }
 
+  /** Eviction cannot release the cursors of a stream that is pinned, pending or changed. */
+  private void finishCursorRead(Load load, byte @Nullable [] stored) {
+    Stream stream = load.stream;
+    Stream.CursorMaps previous = stream.isLoaded ? stream.getCursorMaps() : null;
+    loadStream(stream, /* needsCursors= */ true, List.of(), stored);
+    Stream.CursorMaps loaded = stream.getCursorMaps();
+    load.callback.run();
+    int cursorBytes = stream.getCursorBytes();
+    if (stored != null
+        && stored.length > getMaxEagerBytes()
+        && (!stream.isCached || cachedBytes > getLimitBytes())) {
+      stream.undoCursorLoad(previous, loaded);
+      cachedBytes -= stream.isCached ? cursorBytes - stream.getCursorBytes() : 0;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   private void finishLoads(
       ObjectArrayFIFOQueue<Load> queue, List<Load> batch, byte[] @Nullable [] states) {
     loadJobCount--;
@@ -500,6 +522,10 @@ public final class StreamCache {
     }
     for (int i = 0; i < batch.size(); i++) {
       Load load = batch.get(i);
+      if (i < states.length && queue == readLoads && load.needsCursors) {
+        finishCursorRead(load, states[i]);
+        continue;
+      }
       if (i < states.length) {
         loadStream(load.stream, load.needsCursors, load.namedCursors, states[i]);
       }
