@@ -11,4 +11,4 @@ gaps while the epoch is the same. The later log is pinned only while a search ru
 
 **Test.** `StoreDamageTest.replicaWithDamagedStoreAndLogFreesTheLaterLogAndCanStillBeRebuilt` kept all 9.3 MB of its log before the fix. It was not staged with real processes.
 
-**Cost.** 12 bytes in the mark, and one flush at such a start. The replica still keeps what the log held when its node last started.
+**Cost.** 12 bytes in the mark, and one flush at such a start. The replica still kept what the log held at each start, which was [fixed later](bug-restart-pins-garbage.md).

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,11 @@ final class LostReplicas {
 
   private final long maxEntryCount;
   private long remainingEntryCount;
+
+  /** Checkpoints or tables refer to all later records of the marked groups. */
+  private long highestLossPosition;
+
+  private final AtomicInteger pinCount = new AtomicInteger();
 
   /**
    * Where the search for a lost replica's entries starts. The log had no gap from {@code position}
@@ -83,6 +89,11 @@ final class LostReplicas {
   /** Returns the groups that have lost their tables, and have not been restored since. */
   List<Integer> getGroupIds() {
     return markedGroupIds;
+  }
+
+  /** Returns the position up to which lost replicas need the whole log, or 0. Thread-safe. */
+  long getPinnedEndPosition() {
+    return pinCount.get() > 0 ? highestLossPosition : 0;
   }
 
   /** Returns where recovery starts to read. A replica can be rebuilt only from its first entry. */
@@ -133,9 +144,14 @@ final class LostReplicas {
     for (int groupId : markedGroupIds) {
       GroupState state = states.apply(groupId);
       state.scanStart = ReplicationTables.readScanStart(store, groupId);
+      long lossPosition =
+          state.scanStart == null
+              ? log.getEndPosition()
+              : ReplicationTables.readLossPosition(store, groupId);
+      highestLossPosition = Math.max(highestLossPosition, lossPosition);
       ScanStart start = ScanStart.findCurrent(log, state);
       state.scanStart = start;
-      store.write(batch -> ReplicationTables.putScanStart(batch, groupId, start));
+      store.write(batch -> ReplicationTables.putScanStart(batch, groupId, start, lossPosition));
     }
     if (!markedGroupIds.isEmpty()) {
       store.flush();
@@ -192,7 +208,7 @@ final class LostReplicas {
     return replay != null;
   }
 
-  private static void pollRestoration(HostServices host, ReplicaGroup group, Runnable unpin) {
+  private void pollRestoration(HostServices host, ReplicaGroup group, Runnable unpin) {
     int groupId = group.state.groupId;
     boolean isReplaced = group.state.isRemoved || group.getGeneration() > 0;
     boolean hasProof = !group.state.isRemoved && host.continuity.getClaim(groupId).hasProof();
@@ -211,18 +227,18 @@ final class LostReplicas {
     }
   }
 
-  /** A running replay needs the whole log. Otherwise the replica needs no later segment. */
-  private static Runnable pinLog(HostServices host, ReplicaGroup group) {
+  /** A running replay needs the whole log. Otherwise the replica needs it up to its loss. */
+  private Runnable pinLog(HostServices host, ReplicaGroup group) {
     GroupMember member = group.getMember();
     boolean mayReplay =
         member != null
             && member.isReplayingLog
             && !member.raft.getVoterState().isLogComplete()
             && hasFirstEntry(host.log, group.state);
-    Runnable unpinRecoveredLog = host.recoveredLogPins.pinPosition(0);
+    pinCount.incrementAndGet();
     Runnable unpinLaterLog = host.importPins.pinPosition(mayReplay ? 0 : Long.MAX_VALUE);
     return () -> {
-      unpinRecoveredLog.run();
+      pinCount.decrementAndGet();
       unpinLaterLog.run();
     };
   }

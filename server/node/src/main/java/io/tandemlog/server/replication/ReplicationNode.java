@@ -212,6 +212,7 @@ public final class ReplicationNode {
     boolean isStarted = getStartedHosts().size() == slots.size();
     ranges.addRange(isStarted ? getLowestImportPosition() : 0, Long.MAX_VALUE);
     ranges.addRange(findLowestPin(host -> host.recoveredLogPins), replayedRange.end());
+    ranges.addRange(0, lostReplicas.getPinnedEndPosition());
     ReplicationTables.scanCheckpoints(
         store,
         (_, checkpoint) -> {

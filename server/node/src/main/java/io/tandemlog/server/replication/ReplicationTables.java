@@ -1,5 +1,7 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -97,9 +99,16 @@ final class ReplicationTables {
     return new LostReplicas.ScanStart(input.readLong(), input.readInt());
   }
 
-  static void putScanStart(KeyValueStore.Batch batch, int groupId, LostReplicas.ScanStart start) {
+  /** Returns the {@code lossPosition} of {@link #putScanStart}, which must have been called. */
+  static long readLossPosition(KeyValueReader store, int groupId) {
+    byte[] value = requireNonNull(store.get(StoreKeys.getTableStart(groupId, LOSS_TABLE)));
+    return ByteBuffer.wrap(value).getLong(value.length - Long.BYTES);
+  }
+
+  /** {@code lossPosition} is the end that the log had when the group lost its tables. */
+  static void putScanStart(KeyValueStore.Batch batch, int groupId, LostReplicas.ScanStart start, long lossPosition) {
     ByteBuf value = Unpooled.buffer().writeByte(LostReplicas.NEEDS_PROOF);
-    value.writeLong(start.position()).writeInt(start.historyEpoch());
+    value.writeLong(start.position()).writeInt(start.historyEpoch()).writeLong(lossPosition);
     batch.put(StoreKeys.getTableStart(groupId, LOSS_TABLE), ByteBufUtil.getBytes(value));
   }
 

@@ -301,6 +301,10 @@ class StoreDamageTest {
     nodes.forEach(SimulatedNode::start);
     awaitRepairedStores();
     IntStream.range(0, 3).forEach(_ -> writeGarbage());
+    appendGarbage();
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::start);
+    writeGarbage();
 
     assertThat(cluster.findLeader(0)).isNull();
     for (SimulatedNode node : nodes) {
@@ -369,10 +373,14 @@ class StoreDamageTest {
     assertThat(nodes).allMatch(node -> node.getDisk().getStorage().getLog().hasReleasedRecords());
   }
 
-  private void writeGarbage() {
+  private void appendGarbage() {
     for (int i = 0; i < 300; i++, garbageCount++) {
       scenario.commit(client, appendToAll(".".repeat(10_000), streams[1]));
     }
+  }
+
+  private void writeGarbage() {
+    appendGarbage();
     cluster.waitFor(client.trim(streams[1], texts.size() + garbageCount));
     scenario.runFor(90 * SECOND);
   }
