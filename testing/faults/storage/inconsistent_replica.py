@@ -5,33 +5,10 @@ must become healthy with every record.
 --leader removes the row from the leader's store instead. --control removes nothing.
 """
 
-import os
-import subprocess
 import sys
-from pathlib import Path
 
-from rig import IS_CONTROL, Cluster, asyncio, run_scenario, tandemlog, try_commit, wait_until
-
-STREAM = "stream"
-
-
-def find_leader(cluster):
-    nodes = cluster.get_status().get("nodes", [])
-    addresses = [entry["address"] for entry in nodes if entry.get("leader_count")]
-    return next((node for node in range(3) if cluster.get_address(node) in addresses), None)
-
-
-def delete_stream_row(cluster, node):
-    library_directory = max(Path(".build").glob("*/lib"), key=lambda path: path.stat().st_mtime)
-    source_path = Path(__file__).with_name("DeleteStreamRow.java")
-    command = [f"{os.environ['JAVA_HOME']}/bin/java", "-cp", f"{library_directory}/*", source_path]
-    subprocess.run([*command, cluster.get_data_directory(node), STREAM], check=True)
-
-
-async def append_text(cluster, text):
-    async with tandemlog.connect(cluster.get_addresses()) as client:
-        outcome = await try_commit(client, tandemlog.Transaction().append(STREAM, text), 30)
-    assert outcome == "committed", outcome
+from rig import IS_CONTROL, Cluster, asyncio, run_scenario, wait_until
+from stream_row import STREAM, append_text, delete_stream_row, find_leader
 
 
 async def run():

@@ -9,13 +9,13 @@ import io.tandemlog.server.kernel.MessageType;
 
 /** Tells a halted replica how far a peer with a running state machine has applied the log. */
 record AppliedReport(long appliedIndex, Configuration configuration) {
-  /** The commit index of a halted replica, which requests a report. */
+  /** The index of the entry at which the sender has halted. It requests a report. */
   static final MessageType<Long> QUERY =
       MessageType.of(
           MessageId.APPLIED_QUERY,
           Lane.CONTROL,
           Wire::readVarint,
-          (commitIndex, output) -> Wire.writeVarint(output, commitIndex));
+          (index, output) -> Wire.writeVarint(output, index));
 
   static final MessageType<AppliedReport> TYPE =
       MessageType.of(

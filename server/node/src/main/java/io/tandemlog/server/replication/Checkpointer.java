@@ -189,6 +189,7 @@ final class Checkpointer {
               StagedTables.deleteTables(batch, groupId);
             } else {
               ReplicationTables.putImportPosition(batch, groupId, importPosition);
+              ReplicationTables.putSnapshotIndex(batch, groupId, checkpoint.getAppliedIndex());
             }
           }
           releasedKeys.forEach(batch::delete);

@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
 final class MachineFailureHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineFailureHandler.class);
   private static final long QUERY_INTERVAL_NANOS = 1_000_000_000;
+  private static final long NO_DISPUTED_ENTRY = Long.MAX_VALUE;
+
+  /** This replica has itself applied only later entries. The worker that loads it sets this. */
+  volatile long snapshotIndex;
 
   private final HostServices host;
   private final GroupMember member;
@@ -31,11 +35,14 @@ final class MachineFailureHandler {
   /** The answers to the latest query that cover this replica's commit index, by node id. */
   private final Map<Integer, AppliedReport> reports = new TreeMap<>();
 
-  /** The commit index at which a peer has halted, by node id. */
+  /** The index at which a peer has halted, by node id. */
   private final Map<Integer, Long> peerHaltIndexes = new TreeMap<>();
 
   /** The index of the checkpoint that was loaded after the last failure. */
   private long reloadedIndex = -1;
+
+  /** The entry at which the state machine last failed. Its leader may be the inconsistent one. */
+  private long disputedIndex;
 
   private boolean isRewindDue;
   private boolean isHalted;
@@ -73,6 +80,7 @@ final class MachineFailureHandler {
     if (!member.isClosed() && !isRewindDue) {
       host.counters.increment("replication.state_machine_failed");
       isRewindDue = true;
+      disputedIndex = member.replica.isLoaded() ? state.appliedIndex + 1 : NO_DISPUTED_ENTRY;
       member.raft.resign();
       member.replica.close();
       member.scheduleUpdate();
@@ -102,6 +110,7 @@ final class MachineFailureHandler {
           state.commitIndex);
       host.counters.increment("replication.replica_halted");
       isHalted = true;
+      member.group.closeReceiver();
       member.scheduleUpdate();
       queryPeers();
     }
@@ -117,9 +126,10 @@ final class MachineFailureHandler {
     return !peerHaltIndexes.isEmpty() && nextIndex <= peerHaltIndexes.getOrDefault(peerId, 0L);
   }
 
-  void onQuery(int sourceNodeId, long commitIndex) {
-    peerHaltIndexes.put(sourceNodeId, Math.min(commitIndex, state.appliedIndex));
-    if (member.replica.isLoaded()) {
+  /** Does not answer if the entry came in a snapshot, which only repeats its leader's state. */
+  void onQuery(int sourceNodeId, long haltIndex) {
+    peerHaltIndexes.put(sourceNodeId, Math.min(haltIndex, state.appliedIndex));
+    if (member.replica.isLoaded() && snapshotIndex < haltIndex) {
       AppliedReport report =
           new AppliedReport(state.appliedIndex, state.raftLog.getConfiguration());
       host.messenger.send(sourceNodeId, state.groupId, AppliedReport.TYPE, report);
@@ -149,9 +159,10 @@ final class MachineFailureHandler {
         leaderReport != null ? leaderReport.configuration() : state.raftLog.getConfiguration();
     Set<Integer> peerIds = new TreeSet<>(configuration.voters());
     peerIds.add(member.raft.getLeaderId());
+    long haltIndex = isLossAccepted ? NO_DISPUTED_ENTRY : disputedIndex;
     for (int peerId : peerIds) {
       if (peerId != Raft.NO_MEMBER && peerId != host.cluster.getLocalNodeId()) {
-        host.messenger.send(peerId, state.groupId, AppliedReport.QUERY, state.commitIndex);
+        host.messenger.send(peerId, state.groupId, AppliedReport.QUERY, haltIndex);
       }
     }
     host.loop.schedule(QUERY_INTERVAL_NANOS, this::queryPeers);

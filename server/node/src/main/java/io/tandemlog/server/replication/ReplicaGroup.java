@@ -113,7 +113,8 @@ final class ReplicaGroup {
   }
 
   void onSnapshotChunk(int sourceNodeId, SnapshotChunk chunk) {
-    if (!requireNonNull(member).acceptLeader(sourceNodeId, chunk.term())) {
+    if (!requireNonNull(member).acceptLeader(sourceNodeId, chunk.term())
+        || member.failureHandler.isHalted()) {
       return;
     }
     EntryDigest lastEntry = chunk.header().getLastEntry();
@@ -178,7 +179,8 @@ final class ReplicaGroup {
     closeReceiver();
   }
 
-  private void closeReceiver() {
+  /** Ends an import, and with it its pin on the log. */
+  void closeReceiver() {
     if (receiver != null) {
       receiver.close();
       receiver = null;
@@ -207,6 +209,8 @@ final class ReplicaGroup {
     host.loop.runInStoreOrder(
         () -> {
           StagedTables.discardImport(host.store, state.groupId);
+          target.failureHandler.snapshotIndex =
+              ReplicationTables.readSnapshotIndex(host.store, state.groupId);
           return readStateMachine(factory);
         },
         constructor -> {

@@ -23,7 +23,7 @@ final class ReplicationTables {
   /** In each group: the locations of applied entries, in chunks keyed by their last index. */
   private static final int LOCATION_TABLE = 1;
 
-  /** In each group: the value of {@link GroupState#importPosition}, unless it has none. */
+  /** In each group: {@link GroupState#importPosition} and its last snapshot's index, if any. */
   private static final int IMPORT_TABLE = 2;
 
   /** In each group: its mark of {@link LostReplicas}, unless it has none. */
@@ -80,6 +80,16 @@ final class ReplicationTables {
     batch.delete(StoreKeys.getTableStart(groupId, IMPORT_TABLE));
   }
 
+  /** Returns the index of the snapshot that the group's tables came from, or 0. */
+  static long readSnapshotIndex(KeyValueReader store, int groupId) {
+    byte[] value = store.get(getSnapshotIndexKey(groupId));
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  static void putSnapshotIndex(KeyValueStore.Batch batch, int groupId, long index) {
+    batch.put(getSnapshotIndexKey(groupId), ByteBuffer.allocate(Long.BYTES).putLong(index).array());
+  }
+
   static byte readLossMark(KeyValueReader store, int groupId) {
     byte[] value = store.get(StoreKeys.getTableStart(groupId, LOSS_TABLE));
     return value == null ? LostReplicas.NO_MARK : value[0];
@@ -106,7 +116,8 @@ final class ReplicationTables {
   }
 
   /** {@code lossPosition} is the end that the log had when the group lost its tables. */
-  static void putScanStart(KeyValueStore.Batch batch, int groupId, LostReplicas.ScanStart start, long lossPosition) {
+  static void putScanStart(
+      KeyValueStore.Batch batch, int groupId, LostReplicas.ScanStart start, long lossPosition) {
     ByteBuf value = Unpooled.buffer().writeByte(LostReplicas.NEEDS_PROOF);
     value.writeLong(start.position()).writeInt(start.historyEpoch()).writeLong(lossPosition);
     batch.put(StoreKeys.getTableStart(groupId, LOSS_TABLE), ByteBufUtil.getBytes(value));
@@ -203,6 +214,10 @@ final class ReplicationTables {
         getLocationKey(groupId, startIndex),
         StoreKeys.getTableStart(groupId, LOCATION_TABLE + 1),
         (_, value) -> visitor.test(EntryLocations.read(Unpooled.wrappedBuffer(value))));
+  }
+
+  private static byte[] getSnapshotIndexKey(int groupId) {
+    return StoreKeys.getSuccessor(StoreKeys.getTableStart(groupId, IMPORT_TABLE));
   }
 
   private static byte[] getReplayPositionKey() {

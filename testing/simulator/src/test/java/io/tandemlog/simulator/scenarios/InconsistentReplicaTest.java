@@ -33,6 +33,7 @@ class InconsistentReplicaTest {
   private final SimulatedNode follower = scenario.listOtherNodes(leader).getFirst();
   private final SimulatedNode otherFollower = scenario.listOtherNodes(leader).getLast();
   private final List<String> texts = new ArrayList<>();
+  private int garbageCount;
 
   @BeforeEach
   void storeRecordsAndEmptyCaches() {
@@ -113,11 +114,7 @@ class InconsistentReplicaTest {
     otherFollower.kill();
     addToNextOffset(follower, 1);
     appendRecord();
-    for (int i = 0; i < 1000; i++) {
-      scenario.commit(client, appendToAll(".".repeat(10_000), otherStream));
-    }
-    cluster.waitFor(client.trim(otherStream, 1000));
-    scenario.runFor(90 * SECOND);
+    writeGarbage();
 
     assertThat(scenario.getCount(HALT_COUNTER)).isOne();
     assertThat(follower.getDisk().getStorage().getDiskUsage().usedBytes()).isLessThan(4_000_000);
@@ -146,6 +143,55 @@ class InconsistentReplicaTest {
     cluster.waitUntilReplicated();
     appendRecord();
     assertThat(scenario.getCount(REBUILD_COUNTER)).isEqualTo(2);
+  }
+
+  @Test
+  void haltedReplicaThatIsSentASnapshotFreesTheLaterLog() {
+    follower.kill();
+    changeTable(follower, PartitionKeys.STATE_TABLE, value -> Arrays.copyOf(value, 20));
+    appendRecord();
+    writeGarbage();
+    otherFollower.kill();
+    follower.start();
+    cluster.waitUntil("a snapshot", () -> scenario.getCount("replication.snapshot_started") > 1);
+    writeGarbage();
+
+    assertThat(scenario.getCount(HALT_COUNTER)).isOne();
+    assertThat(follower.getDisk().getStorage().getDiskUsage().usedBytes()).isLessThan(4_000_000);
+
+    otherFollower.start();
+    assertRebuiltOnce();
+  }
+
+  @Test
+  void copyOfAnInconsistentLeaderIsNoEvidenceAgainstAHaltedFollower() {
+    otherFollower.kill();
+    appendRecord();
+    writeGarbage();
+    scenario.restartNode(leader);
+    cluster.waitUntil("the first leader", () -> leader.equals(cluster.findLeader(0)));
+    changeTable(leader, PartitionKeys.STREAM_TABLE, _ -> null);
+    changeTable(leader, PartitionKeys.CHUNK_TABLE, _ -> null);
+    appendRecord();
+    cluster.waitUntil("the halt", () -> scenario.getCount(HALT_COUNTER) > 0);
+    otherFollower.start();
+    scenario.runFor(60 * SECOND);
+
+    assertThat(scenario.getCount(HALT_COUNTER)).isOne();
+    assertThat(scenario.getCount(REBUILD_COUNTER)).isZero();
+    assertThat(cluster.waitFor(client.admin("status", "{}"))).contains("an inconsistent replica");
+
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    cluster.waitUntilReplicated();
+    assertThat(scenario.getCount(REBUILD_COUNTER)).isOne();
+  }
+
+  private void writeGarbage() {
+    for (int i = 0; i < 1000; i++, garbageCount++) {
+      scenario.commit(client, appendToAll(".".repeat(10_000), otherStream));
+    }
+    cluster.waitFor(client.trim(otherStream, garbageCount));
+    scenario.runFor(90 * SECOND);
   }
 
   private void assertRebuiltOnce() {
