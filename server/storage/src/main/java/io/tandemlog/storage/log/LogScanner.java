@@ -269,6 +269,8 @@ final class LogScanner {
         windowEnd = start;
       }
       if (end > windowStart + window.capacity()) {
+        // The collector may unmap the old window only much later.
+        reader.discardBuffer(window);
         window = reader.allocateBuffer((int) (format.alignUp(end) - windowStart));
       }
       long readAheadEnd = windowEnd + (long) BLOCKS_PER_READ * format.blockBytes();

@@ -66,6 +66,10 @@ final class SegmentReader implements AutoCloseable {
     return directory.allocateBuffer(bytes);
   }
 
+  void discardBuffer(ByteBuffer buffer) {
+    directory.discardMemory(buffer);
+  }
+
   /** Sets what receives the position of each unreadable block. It may throw to end the read. */
   void setReadErrorListener(LongConsumer listener) {
     readErrorListener = listener;

@@ -156,6 +156,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     files.startGeneration(end);
     writtenPosition = end;
     syncedPosition = end;
+    if (settings.discardsRingPages()) {
+      memoryDiscarder.accept(window);
+    }
     AppendRing created = new AppendRing(ringMemory, format, files.getManifest().generation(), end);
     discardRingPages(created, end);
     ring = created;

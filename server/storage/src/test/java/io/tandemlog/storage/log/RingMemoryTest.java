@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,31 @@ class RingMemoryTest {
     SegmentedLog created = new SegmentedLog(directory, settings, ring, () -> {});
     created.recover(0, (_, _) -> {});
     return created;
+  }
+
+  @Test
+  void recoveryAndScanReturnTheMemoryOfTheirWindows() {
+    StorageSettings settings = StorageSettings.forMemory(100 << 20);
+    MemoryDirectory directory = new MemoryDirectory();
+    ByteBuffer ring = directory.allocateBuffer(settings.ringBytes());
+    SegmentedLog.create(directory, settings, 0x5EED);
+    SegmentedLog log = new SegmentedLog(directory, settings, ring, () -> {});
+    log.recover(0, (_, _) -> {});
+    byte[] ones = new byte[3 << 20];
+    Arrays.fill(ones, (byte) 1);
+    log.append(Unpooled.wrappedBuffer(ones, 0, 2 << 20));
+    log.append(Unpooled.wrappedBuffer(ones));
+    log.writeBatch();
+    log.syncBatches();
+
+    log = new SegmentedLog(directory, settings, ring, () -> {});
+    log.recover(0, (_, _) -> {});
+    long usedPageCount = countUsedPages(ring);
+    AtomicLong discardCount = new AtomicLong();
+    directory.setDiscardListener(discardCount::incrementAndGet);
+    log.openScan(0, (_, _) -> {}).verifyNextPart();
+
+    assertThat(new long[] {usedPageCount, discardCount.get()}).containsExactly(0, 2);
   }
 
   private static long countUsedPages(ByteBuffer ring) {
