@@ -34,6 +34,14 @@ MAX_CREDIT = 2**31 - 1
 ABORTED, REFUSED, RESEND, EXPIRED = 3, 4, 5, 6
 WHOLE_GATEWAY = -1
 MAX_SUBMIT_LEAD_MICROS = 86_400_000_000
+NEW_TIMELINE_MESSAGE = "has started a new timeline"
+"""Identifies the only retryable end of a follow that the audit's load and faults justify."""
+FOLLOW_FRAME_TYPES = (
+    FrameType.FOLLOW_OPENED,
+    FrameType.RECORD,
+    FrameType.FOLLOW_ENDED,
+    FrameType.FOLLOW_CLOSED,
+)
 
 
 @dataclass
@@ -178,8 +186,14 @@ class Client(Connection):
         if state is None:
             return
         if frame_type == FrameType.FOLLOW_ENDED:
-            state.follow.end_error = body.read_error().name
-            self.close_follow(follow_id)
+            error = body.read_error()
+            if error.name == "UNAVAILABLE" and NEW_TIMELINE_MESSAGE in error.message:
+                self.send(FrameType.FOLLOW_CLOSE, encode_var(follow_id))
+            else:
+                state.follow.end_error = error.name
+                self.close_follow(follow_id)
+        elif frame_type == FrameType.FOLLOW_CLOSED:
+            self._send_follow(follow_id)
         elif frame_type == FrameType.FOLLOW_OPENED:
             if state.next_offset is None:
                 state.next_offset = state.follow.start_offset = body.read_var()
@@ -214,7 +228,7 @@ class Client(Connection):
     def on_frame(self, frame_type: int, body: Decoder) -> None:
         if frame_type == FrameType.COMMIT_RESULT:
             self._handle_result(body)
-        elif frame_type in (FrameType.FOLLOW_OPENED, FrameType.RECORD, FrameType.FOLLOW_ENDED):
+        elif frame_type in FOLLOW_FRAME_TYPES:
             self._handle_follow_frame(frame_type, body)
 
     async def stat_streams(self, streams: list[str], is_snapshot: bool) -> Stat:

@@ -28,6 +28,7 @@ class FrameType(enum.IntEnum):
     FOLLOW_OPENED = 36
     RECORD = 37
     FOLLOW_ENDED = 39
+    FOLLOW_CLOSED = 40
     STAT = 48
     LIST_STREAMS = 49
     TRIM = 50

@@ -6,8 +6,16 @@ import struct
 import pytest
 from tandem_audit.client import EXPIRED, MAX_SUBMIT_LEAD_MICROS, REFUSED, WHOLE_GATEWAY, Client
 from tandem_audit.connection import Endpoint, open_session, run_in_background
-from tandem_audit.history import History, Submission
-from tandem_audit.wire import ERROR_NAMES, Decoder, FrameType, encode_frame, encode_var, read_frame
+from tandem_audit.history import Follow, History, Submission
+from tandem_audit.wire import (
+    ERROR_NAMES,
+    Decoder,
+    FrameType,
+    encode_bytes,
+    encode_frame,
+    encode_var,
+    read_frame,
+)
 
 
 def test_goaway_before_welcome_is_a_connection_failure() -> None:
@@ -81,3 +89,27 @@ def test_lowers_a_submit_time_that_came_from_a_clock_far_ahead(
     client.submit(Submission("", "second", "sender", ["stream"], [1]))
 
     assert client.pending[2].submit_micros == 5
+
+
+@pytest.mark.parametrize(
+    ("message", "expected_error", "expected_frames"),
+    [
+        ("partition 2 has started a new timeline", "", ["FOLLOW_CLOSE", "FOLLOW_OPEN"]),
+        ("any other cause", "UNAVAILABLE", ["FOLLOW_CLOSE"]),
+    ],
+)
+def test_only_a_new_timeline_reopens_a_follow(
+    message: str, expected_error: str, expected_frames: list[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = Client(Endpoint([]), History())
+    follow = Follow("stream", "tail", 0, 0)
+    follow_id = client.open_follow(follow)
+    frames: list[str] = []
+    monkeypatch.setattr(client, "send", lambda frame_type, _: frames.append(frame_type.name))
+    code = ERROR_NAMES.index("UNAVAILABLE")
+    body = encode_var(follow_id, code) + encode_bytes(message) + bytes(10)
+
+    client.on_frame(FrameType.FOLLOW_ENDED, Decoder(body))
+    client.on_frame(FrameType.FOLLOW_CLOSED, Decoder(encode_var(follow_id)))
+
+    assert (follow.end_error, frames) == (expected_error, expected_frames)
