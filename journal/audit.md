@@ -218,8 +218,8 @@ Each is `--rate 150 --duration 1`, on 32 shared cores with a load average betwee
 
 | Finding | Cause | State |
 |---|---|---|
-| **A node still reported 1,033 damaged records after 90 s.** `lost-tail-in-outage` had zeroed 55 MB of its log, right after `damage-two-stores`. It asked for 1,335 records, with two pauses of 10 s, and then for none in over a minute. Commits went on. | Not traced. A round of `LogRepair` may have waited for its checkpoint, or for a search that shares its priority with the scrub. | **Open**, and without a fault case |
-| In the same run, 15 new follows ended with `UNAVAILABLE` in `full-in-outage`. They were opened in the last 4 s before the nodes reconnected. | Not traced. The protocol allows a retryable end, but the audit does not. | The rule is unchanged |
+| **A node still reported 1,033 damaged records after 90 s.** `lost-tail-in-outage` had zeroed 55 MB of its log, right after `damage-two-stores`. It asked for 1,335 records, with two pauses of 10 s, and then for none in over a minute. Commits went on. | The cleaner read the whole damage again for each damaged record, on the worker that stores repairs | [Fixed](bug-cleaner-blocks-repair.md) |
+| In the same run, 15 new follows ended with `UNAVAILABLE` in `full-in-outage`. They were opened in the last 4 s before the nodes reconnected. | Failed writes had stopped two nodes, which costs them their proofs. The next election then starts a new timeline, at which a gateway ends its follows retryably. The history lacks the error's message, but the code has no other such end. | The recorder was wrong. It now reopens a follow after that one error, as the protocol says; `P4.ended` is unchanged. With the loss of both proofs forced, the old recorder had 64 such ends, all for a new timeline, and the new one passed. |
 | After two long outages, a commit of the Python client waited 6.7 and 5.8 s into the next fault | The backlog drained at 20 to 50 commits a second, while even `status` took 250 ms instead of 40. In separate runs, the restarted nodes' loops waited for a core about as long as they ran, and 420 stack samples showed no hot spot. So it was probably cold JVMs without enough CPU. | Not changed |
 | The recorder did not recognize its own records | Tokens now salt the client ids. With the ids corrected in both histories, only the 2 `availability` remained. | It reads its id from `WELCOME` |
 

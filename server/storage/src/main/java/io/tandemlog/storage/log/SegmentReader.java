@@ -163,7 +163,9 @@ final class SegmentReader implements AutoCloseable {
   /** Returns the first batch boundary from {@code lowest} to {@code highest}, or -1. */
   long findFirstBatchBoundary(long lowest, long highest) {
     int blockBytes = format.blockBytes();
-    ByteBuffer blocks = ByteBuffer.allocate(BLOCKS_PER_READ * blockBytes);
+    ByteBuffer blocks =
+        ByteBuffer.allocate(
+            Math.clamp(highest - lowest + blockBytes, 0, BLOCKS_PER_READ * blockBytes));
     for (long end = format.alignUp(lowest); end <= highest; ) {
       long start = end - blockBytes;
       int length = (int) Math.min(blocks.capacity(), format.alignDown(highest) - start);

@@ -392,16 +392,18 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   @Override
   public LogRange extendToBatches(long start, long end) {
-    return new LogRange(findPreviousBoundary(start), findNextBoundary(end));
+    return new LogRange(findPreviousBoundary(start), findNextBoundary(end, syncedPosition));
   }
 
   @Override
   public boolean releaseRange(long start, long end) {
     synchronized (releaseLock) {
       // The log starts on a batch boundary, where a recovery from position 0 can begin to parse.
+      // Both searches stay inside the range, because damage around it may have no boundary at all.
+      long syncedEnd = Math.min(end, syncedPosition);
+      long batchStart = findNextBoundary(start, syncedEnd);
       boolean hasFreedSegment =
-          files.releaseRange(
-              findNextBoundary(start), findPreviousBoundary(Math.min(end, syncedPosition)));
+          batchStart < syncedEnd && files.releaseRange(batchStart, findPreviousBoundary(syncedEnd));
       if (hasFreedSegment) {
         reader.closeReleasedFiles();
         files.refreshFreeSpace();
@@ -419,13 +421,16 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
             range.start(), reader.findBatchBoundary(range.start() + format.blockBytes(), position));
   }
 
-  /** Returns the first position from {@code position} on that is not inside a stored batch. */
-  private long findNextBoundary(long position) {
+  /**
+   * Returns the first position from {@code position} on that is not inside a stored batch, or not
+   * below the synced {@code maxPosition}.
+   */
+  private long findNextBoundary(long position, long maxPosition) {
     LogRange range = files.getManifest().storedRanges().findRange(position);
     if (range == null || position == range.start()) {
       return position;
     }
-    long limit = Math.min(range.end(), syncedPosition);
+    long limit = Math.min(range.end(), maxPosition);
     long boundary = reader.findFirstBatchBoundary(position, limit);
     return boundary < 0 ? Math.max(position, limit) : boundary;
   }

@@ -86,6 +86,28 @@ class LogGapTest implements SharedLog.DamageInspector {
   }
 
   @Test
+  void releasesInsideDamageReadOnlyTheirOwnRanges() {
+    appendUpTo(60 * SEGMENT_BYTES);
+    int blockBytes = fixture.directory.getBlockBytes();
+    LogRange damage = new LogRange(5 * SEGMENT_BYTES, 55 * SEGMENT_BYTES);
+    for (long block = damage.start(); block < damage.end(); block += blockBytes) {
+      LogFixture.damageLog(fixture.directory, block + blockBytes - 1, 0x40);
+    }
+
+    // The cleaner requests each gap between two damaged records.
+    for (long block = damage.start(); block < damage.end(); block += blockBytes) {
+      long previousReadBytes = fixture.directory.getReadBytes();
+      assertThat(fixture.log.releaseRange(block + 1, block + blockBytes + 1)).isFalse();
+      assertThat(fixture.directory.getReadBytes() - previousReadBytes)
+          .isLessThanOrEqualTo(2L * blockBytes);
+    }
+
+    LogRange batches = fixture.log.extendToBatches(damage.start(), damage.end());
+    assertThat(fixture.log.releaseRange(batches.start(), batches.end())).isTrue();
+    assertStoredRecordsAreIntact();
+  }
+
+  @Test
   void verifierReportsDamageOnBothSidesOfAGap() {
     appendUpTo(10 * SEGMENT_BYTES);
     fixture.log.releaseRange(3 * SEGMENT_BYTES, 7 * SEGMENT_BYTES);

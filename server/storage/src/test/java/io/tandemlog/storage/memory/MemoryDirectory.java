@@ -41,6 +41,7 @@ public final class MemoryDirectory implements BlockDirectory {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private long capacityBytes = 1L << 40;
   private long operationsUntilFailure = Long.MAX_VALUE;
+  private long readBytes;
   private boolean failsNextSync;
   private Runnable discardListener = () -> {};
 
@@ -114,6 +115,11 @@ public final class MemoryDirectory implements BlockDirectory {
     copy.durableFiles.putAll(copy.files);
     copy.capacityBytes = capacityBytes;
     return copy;
+  }
+
+  /** Returns the total size of all reads so far. */
+  public synchronized long getReadBytes() {
+    return readBytes;
   }
 
   /** Sets the size of the disk. Creating a file beyond it fails. */
@@ -236,6 +242,7 @@ public final class MemoryDirectory implements BlockDirectory {
     @Override
     public void read(long offset, ByteBuffer buffer) {
       synchronized (MemoryDirectory.this) {
+        readBytes += buffer.remaining();
         file.read(offset, buffer);
       }
     }
