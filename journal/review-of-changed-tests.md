@@ -84,7 +84,30 @@ Of seeds 5,100,001 to 5,108,000 at 9288ed30, one failed like 4,010,657 below, an
 `vote-needs-proof` did not remove the rule that it names, not even at 8fe76806. It changed only the issuing of proofs. Seeds then failed for lack of progress, and the run was stopped after 6 minutes at 14 GB.
 It now changes the election, and the Raft tests report lost entries.
 
-## Not tried
+## Second review, from 2e89cc70 to 0b64b58d
 
-The recovery number is cluster-wide. By reading, a transaction between two intact partitions can therefore get mixed votes during the recovery of a third, and end follows after a change of leader.
-The guarantees name only transactions that include the recovered partition.
+Another independent reviewer (a model) read the edits that removed lines from tests, checkers and scripts, including those above. None hid a lost record.
+It also confirmed the first reviewer's suspicion that a recovery [ends unrelated follows](bug-recovery-ends-unrelated-follow.md).
+
+| Edit | Verdict |
+|---|---|
+| The simulated operators and raised epochs (ae5e0ea5) | Stricter. The rebuild delay counts from the start of the run, and an injected fault on a disk excuses any of its lost entries, so both are still coarse. |
+| `RecordingClient` (5c1215bb) | Wider, and right. It accepts only an unknown outcome, and only if the coordinator was recovered during the call. |
+| `DiskTrustOperator` (3f5d3471) | Wider, and within the guarantees. It covers every group with a leaderless replica without proof while the command runs, even if the command does not reach that replica. |
+| The audit's checker and faults | Stricter. A pause now excuses only one socket in each direction. The check of a revoked token's writes has moved into the checker, and has a planted fault. |
+| `vote-needs-proof`, `ClusterSizeTest` | Right. The earlier check for leaderless partitions remains as its own test. |
+| `ReusedIdTest.otherTokenLearnsNoOffset` | Right. Another token now has another client id, and the other tests of that class cover equal ids. |
+| `LeaderFollowMemoryTest`, `test_reopened_follow_repeats_its_timeline` | Right. Each follows a changed size or frame. |
+| `TokenClusterTest`, `revoked_token_creates_incarnation.py` | Right. Both still require that the node knows the token. The script now also tries `--accept-data-loss`. |
+| `revocation_lost_in_crash.py` | **Loosened.** It accepted 503, which a cut-off node also gives after losing the revocation. A node that has confirmed must end with 401 again. |
+| `remount_two_volumes.py` | **Another requirement.** Mounting both volumes must no longer suffice, but following `status` must. The limit of 30 s now applies to availability, and all records are still checked. |
+| `BootstrapTest` | Rewritten for another rule of choosing a cluster. The members now share the join list, and an ambiguous list must join nothing. |
+| Three cases of `LogDamageTest`, `vanished_tail.py` | Right. One bit no longer imitates a torn write. The original damage is the case `--one-bit`, and two bits remain an open case. |
+| `restore_follow.py --running-only` | Right. The whole check remains as an open case. |
+| `PartitionMemoryTest.formerLeaderReleasesItsTransactions` | Left as it is. `System.gc()` returns only after a whole collection, and no option of the build disables it. It passed with Serial, G1 and ZGC. |
+| All others | Added cases, options or checks, or changed signatures. |
+
+`power_loss.py --one-node` restarted its node with two join addresses that it had never had, so the node rightly waited. It now keeps its list.
+
+One of seeds 7,300,001 to 7,301,500 failed on a build between 41c2be9c and a6507cbc, and is unexplained. A clone's disk replaced that of its running original, and was then refused as another copy of the cluster
+until the run ended. The other nodes were healthy. That seed, 7,300,504, passes at bd3577b7, but we know of no change that fixes the cause.

@@ -51,7 +51,8 @@ def run_round(cluster, trigger_path, name):
     print(f"unconfirmed_nodes is {unconfirmed_nodes}; after the restart: {statuses}")
     cluster.proxies.isolated_nodes.clear()
     assert cluster.wait_until_healthy()
-    return 200 in statuses and not unconfirmed_nodes
+    # Only 401 shows that the node still has the revocation.
+    return (200 in statuses or statuses[-1] != 401) and not unconfirmed_nodes
 
 
 def run_rounds():
@@ -66,7 +67,7 @@ def run_rounds():
     cluster.initialize("--partitions", "6")
     results = [run_round(cluster, trigger_path, f"token-{index}") for index in range(ROUND_COUNT)]
     return any(results), (
-        f"the node accepted a token whose revocation it had confirmed in {sum(results)} of"
+        f"the node lost a revocation that it had confirmed in {sum(results)} of"
         f" {len(results)} rounds"
     )
 

@@ -61,13 +61,13 @@ def run_phase(servers, disks, phase):
         )
     if phase == "upgrade":
         select_current_release()
-        servers.start_nodes(NODES)
+        servers.start_nodes(NODES, join=NODES)
         cut_power(servers, disks, NODES, b"tandem-format 4", 10)
     if phase in ("start", "upgrade"):
         for pattern, max_flush_count in ((b"", 30), (TABLE_MAGIC, 20)):
-            servers.start_nodes(NODES)
+            servers.start_nodes(NODES, join=NODES)
             cut_power(servers, disks, NODES, pattern, max_flush_count)
-    servers.start_nodes(NODES)
+    servers.start_nodes(NODES, join=NODES)
 
 
 def run_rounds(servers, disks):
