@@ -104,6 +104,7 @@ It also confirmed the first reviewer's suspicion that a recovery [ends unrelated
 | `BootstrapTest` | Rewritten for another rule of choosing a cluster. The members now share the join list, and an ambiguous list must join nothing. |
 | Three cases of `LogDamageTest`, `vanished_tail.py` | Right. One bit no longer imitates a torn write. The original damage is the case `--one-bit`, and two bits remain an open case. |
 | `restore_follow.py --running-only` | Right. The whole check remains as an open case. |
+| The audit reopens follows after a new timeline (ae568d38, a later commit) | Right. The protocol requires it, and any other end of a follow is still recorded as an error. |
 | `PartitionMemoryTest.formerLeaderReleasesItsTransactions` | Left as it is. `System.gc()` returns only after a whole collection, and no option of the build disables it. It passed with Serial, G1 and ZGC. |
 | All others | Added cases, options or checks, or changed signatures. |
 
