@@ -15,4 +15,7 @@ disk has no proof, and a unanimous election needs the vanished one. We removed t
 whose addresses were in use. It now names only voters of groups without a leader, and only as many as can be mounted without stopping another group. A member at whose address
 another member answers counts as hidden, not as down. A first version used the rules of `safe-to-stop`, and advised waiting for ever, because no node of a minority counts there. The fix has no cost.
 
+**With reboots.** The fix's tester (a model) made each restart a reboot. A group then waits for a voter because the others lack proof, and that advice still said to start a node
+whose address was in use, or else to use `trust-disk`. Both kinds of wait now get the same step. The unit test rejects the old advice, and the script has `--reboot`.
+
 **Tests.** `UnmountedVolumeTest.adviceEndsTheWaitAfterSuccessiveUnmountedStarts`. `testing/faults/operator/remount_two_volumes.py` followed the old manual, and now follows `status`. Its mode `--both` keeps the old steps before that.

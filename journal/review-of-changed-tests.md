@@ -52,6 +52,16 @@ An independent tester (a model) checked the edits of 2bc47bd3 and 4c48769d.
 | `revoked_token_creates_incarnation.py` | The edit changed only the staging. But the command no longer reached the check that it was written for, and since f97abf25 it changes nothing without `--accept-data-loss`. It now also runs with that option. The earlier form waits for a token's `status` at a lone node, which is refused by design. |
 | `RevocationTest.tokenCannotRecoverAnIsolatedNode`, `tokenDeclaresNoNodeLost…` | **Weakened without an edit.** The new refusal has the expected words, so both passed with `requireSecret` disabled. Both cases of `tokenCannotRecoverHalfOfACluster` fail then. |
 
+## Later changes
+
+Another independent tester (a model) checked these.
+
+| Test | Verdict |
+|---|---|
+| `remount_two_volumes.py` at 39c9adfb | Right to follow `status`. Both modes fail on the commit before, and the control passes there. Mounting both volumes still stops partitions until the operator mounts what `status` names, so the fix changed the advice and not that wait. The control's timeout had been **loosened** to 240 s, and is 30 s again. The case now also checks records that a volume lacks. |
+| `UnmountedVolumeTest.adviceEndsTheWait…` | **Too wide.** It had no reboots, and mounted a disk when told to start a node, so it could not show [wrong advice](bug-remounted-volumes.md). |
+| `version-7.tsv` at fbafb998 | Right. The bytes are the same, and only the decoded text changed, from `true` to `VERIFIED`. No line has the new value 2; `RestoreTest` stores and reads it. |
+
 ## Earlier points
 
 | Point | Result |

@@ -2,7 +2,7 @@
 
 Two of three nodes start without their volumes, a few seconds apart, while one partition is too
 large to be rebuilt in that time. The operator then mounts the disks that `status` names.
---both first mounts both volumes, against that advice.
+--both first mounts both volumes, against that advice. --reboot makes each restart a reboot.
 --control starts both without their volumes at the same time.
 """
 
@@ -14,6 +14,7 @@ from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
 
 NODES = [0, 1, 2]
 UNMOUNTED_NODES = [1, 2]
+REBOOTS = "--reboot" in sys.argv
 STREAMS = [f"agent-{index}" for index in range(40)]
 
 
@@ -25,6 +26,7 @@ def list_replaced_ids(servers):
 def swap_disks(servers, nodes):
     """Restarts each node on the directory that is hidden: its volume or its mount point."""
     servers.stop_nodes(nodes)
+    servers.clear_continuity(nodes if REBOOTS else [])
     for node in nodes:
         visible = servers.get_data_directory(node).rename(servers.root / "visible")
         (servers.root / f"volume-{node}").rename(servers.get_data_directory(node))
@@ -52,6 +54,7 @@ def check_remount():
 
     for nodes in [UNMOUNTED_NODES] if IS_CONTROL else [[node] for node in UNMOUNTED_NODES]:
         servers.stop_nodes(nodes)
+        servers.clear_continuity(nodes if REBOOTS else [])
         for node in nodes:
             servers.get_data_directory(node).rename(servers.root / f"volume-{node}")
         servers.start_nodes(nodes)
@@ -67,7 +70,8 @@ def check_remount():
     if "--both" in sys.argv:
         swap_disks(servers, UNMOUNTED_NODES)
         servers.wait_healthy(0, 20)
-    for _ in UNMOUNTED_NODES:
+    # Disks without proof also need the vote of a mount point, which takes one more step.
+    for _ in range(3 if REBOOTS else 2):
         swap_disks(servers, UNMOUNTED_NODES if IS_CONTROL else find_advised_nodes(servers))
         if is_available := wait_until(
             lambda: servers.get_status(0).get("state") in ("healthy", "degraded"), 30

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Nodes start on empty mount points, and later on their volumes. No volume may be quarantined. */
@@ -59,8 +58,8 @@ class UnmountedVolumeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void adviceEndsTheWaitAfterSuccessiveUnmountedStarts(boolean mountsBothFirst) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void adviceEndsTheWaitAfterSuccessiveUnmountedStarts(boolean mountsBothFirst, boolean reboots) {
     for (int delayMillis = 100; delayMillis <= 1000; delayMillis += 100) {
       ControlFixture fixture = startCluster(delayMillis, 3, 24);
       fixture.commitRecords();
@@ -69,17 +68,17 @@ class UnmountedVolumeTest {
       nodes.forEach(SimulatedNode::allowQuarantine);
       Map<SimulatedNode, MemoryStorage> hiddenDisks = new HashMap<>();
       for (SimulatedNode node : nodes) {
-        swapDisk(node, hiddenDisks);
+        swapDisk(node, hiddenDisks, reboots);
         fixture.runFor(delayMillis * MILLISECOND);
       }
       fixture.runFor(10 * SECOND);
       if (mountsBothFirst && fixture.getNodeFields("id").containsAll(List.of(2, 3))) {
-        nodes.forEach(node -> swapDisk(node, hiddenDisks));
+        nodes.forEach(node -> swapDisk(node, hiddenDisks, reboots));
       }
 
       for (int step = 0; step < 4; step++) {
         fixture.runFor(10 * SECOND);
-        findAdvisedNodes(fixture).forEach(node -> swapDisk(node, hiddenDisks));
+        findAdvisedNodes(fixture).forEach(node -> swapDisk(node, hiddenDisks, reboots));
       }
 
       fixture.waitUntilHealthy();
@@ -100,14 +99,26 @@ class UnmountedVolumeTest {
             .filter(member -> advisedIds.contains(member.path("id").asString()))
             .map(member -> member.path("address").asString())
             .toList();
+    // A member counts as down while the empty node at its address has not been admitted.
+    if (!advisedIds.isEmpty() && advice.group().startsWith("reconnect")) {
+      assertThat(status.path("nodes"))
+          .as(status.path("summary").asString())
+          .filteredOn(member -> member.path("state").asString().equals("up"))
+          .noneMatch(member -> addresses.contains(member.path("address").asString()));
+    }
     return fixture.cluster.getNodes().stream()
         .filter(node -> addresses.contains(node.getAddress()))
         .toList();
   }
 
   /** Restarts a node on its mount point if it ran on its volume, and the reverse. */
-  private static void swapDisk(SimulatedNode node, Map<SimulatedNode, MemoryStorage> hiddenDisks) {
-    node.kill();
+  private static void swapDisk(
+      SimulatedNode node, Map<SimulatedNode, MemoryStorage> hiddenDisks, boolean reboots) {
+    if (reboots) {
+      node.powerOff();
+    } else {
+      node.kill();
+    }
     MemoryStorage hidden = hiddenDisks.put(node, node.getDisk().getStorage().copy());
     if (hidden == null) {
       node.wipe();

@@ -24,6 +24,7 @@ final class HealthCheck {
 
   private final ClusterStatus status;
   private final ClusterMetadata metadata;
+  private final RestartAdvice restartAdvice;
   private final BitSet partitionLeaderIds = new BitSet();
   private final BitSet partitionVoterIds = new BitSet();
 
@@ -33,7 +34,8 @@ final class HealthCheck {
   HealthCheck(ClusterStatus status) {
     this.status = status;
     metadata = status.getMetadata();
-    restartStep = new RestartAdvice(status).describeStep();
+    restartAdvice = new RestartAdvice(status);
+    restartStep = restartAdvice.describeStep();
     for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
       int leaderId = status.getLeader(partitionId);
       ReplicaReport leader = status.getReplica(partitionId, leaderId);
@@ -105,8 +107,7 @@ final class HealthCheck {
           "no leader until "
               + nodes
               + " can vote, because too few replicas can prove that their disks are current",
-          "start or reconnect "
-              + nodes
+          restartAdvice.describeStep(awaitedIds)
               + ", or see \"tandem node trust-disk --help\" if that is impossible");
     } else if (!status.findHaltedNodes(groupId).isEmpty()) {
       return describeHaltedReplicas(status.findHaltedNodes(groupId), leader);

@@ -15,15 +15,13 @@ import java.util.List;
 final class RestartAdvice {
   private final ClusterStatus status;
   private final ClusterMetadata metadata;
+  private final List<Integer> downIds = new ArrayList<>();
+  private final List<NodeRecord> displaced = new ArrayList<>();
+  private final String diskStep;
 
   RestartAdvice(ClusterStatus status) {
     this.status = status;
     metadata = status.getMetadata();
-  }
-
-  String describeStep() {
-    List<Integer> downIds = new ArrayList<>();
-    List<NodeRecord> displaced = new ArrayList<>();
     for (NodeRecord node : metadata.nodes().values()) {
       if (status.getReport(node.id()) != null || metadata.isRetired(node.id())) {
         continue;
@@ -34,9 +32,22 @@ final class RestartAdvice {
         downIds.add(node.id());
       }
     }
-    if (!downIds.isEmpty()) {
-      return "start or reconnect " + ProblemList.formatIds("node", downIds);
-    } else if (displaced.isEmpty()) {
+    diskStep = describeDiskStep();
+  }
+
+  String describeStep() {
+    return describeStep(downIds);
+  }
+
+  /** Returns the step that brings back {@code nodeIds}. A displaced node needs its disk mounted. */
+  String describeStep(List<Integer> nodeIds) {
+    return displaced.stream().map(NodeRecord::id).toList().containsAll(nodeIds)
+        ? diskStep
+        : "start or reconnect " + ProblemList.formatIds("node", nodeIds);
+  }
+
+  private String describeDiskStep() {
+    if (displaced.isEmpty()) {
       return "start a node with an empty disk for each lost one";
     }
     List<NodeRecord> awaited = displaced.stream().filter(this::isAwaited).toList();
