@@ -25,3 +25,8 @@ Five tests of `PartitionMemoryTest` fail without the fix: `wideAppendIsSpreadOve
 
 Streams with cursors cause checkpoints sooner. A leader reads a stream's stored state once more for each trim by retention. Neither was timed. A node of 200 MB refuses a `stat`
 or read whose streams have over 12 MB of cursors. An entry that an earlier release logged is still applied whole, so its replay can need a larger heap once.
+
+## A limit that was too low
+
+A review found that the new limit, twice one loop's budget, fell from 32 MiB to about 25 MiB on a node of 2 GB with seven loops. It is 32 MiB again from 96 MiB of heap per loop,
+which the default number of loops always leaves (`ResultLimitTest`). Only nodes with a smaller heap keep a lower limit: about 12 MiB at 200 MB, and 18 MiB at 300 MB.
