@@ -22,3 +22,4 @@ The script is `edge/client_id_changes_at_open_node.py`.
 **Cost.** A client that shows another cluster's token to an open node waits for one query, must not send before `WELCOME`, and cannot connect while the controller is down.
 
 **What remains, by reading.** At a node without a secret, the id can still change for a token without the prefix, and for a revoked one that is deleted after at least 1,024 later revocations.
+The clients [now detect that](bug-resend-under-another-client-id.md).

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import hashlib
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -93,6 +94,8 @@ class FakeCluster:
         self.cluster_id = 77
         self.history_id = b""
         self.credential = ""
+        # With None, WELCOME has no client id, as before data format 5.
+        self.client_id_salt: bytes | None = None
         self.commit_window_bytes = 8 << 20
         self.clock_offset_micros = 0
         self.credit_frame_count = 0
@@ -241,7 +244,10 @@ class FakeGateway(asyncio.Protocol):
             return
         body = encode_varints(1, 0) + INT64.pack(cluster.cluster_id) + encode_varints(1)
         body += INT64.pack(cluster.get_micros()) + encode_varints(cluster.commit_window_bytes)
-        self.send_frame(wire.WELCOME, body + encode_addresses(cluster.addresses))
+        body += encode_addresses(cluster.addresses)
+        if cluster.client_id_salt is not None:
+            body += hashlib.sha256(cluster.client_id_salt + reader.read_bytes()).digest()[:8]
+        self.send_frame(wire.WELCOME, body)
 
     def _on_follow_open(self, reader: Reader) -> None:
         follow_id, stream, flags = reader.read_varint(), reader.read_string(), reader.read_byte()

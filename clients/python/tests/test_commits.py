@@ -48,6 +48,36 @@ async def test_resends_the_same_ids_in_order_after_a_reconnect(cluster, client):
     assert (copies[1].watermark, copies[1].seen_timestamp) == (2, 1007)
 
 
+async def test_closes_instead_of_resending_under_another_client_id(cluster, client):
+    transaction = create_transaction("x")
+    future = client.commit(transaction)
+    await cluster.take_commits(1)
+    cluster.on_commit = lambda commit: commit.answer_offset()
+    cluster.client_id_salt = b"salt"
+    cluster.gateway.transport.abort()
+    await assert_error(future, ErrorCode.UNAUTHENTICATED, False)
+    await assert_error(client.commit(transaction), ErrorCode.UNAUTHENTICATED, False)
+    await assert_error(client.commit(create_transaction("y")), ErrorCode.UNAUTHENTICATED)
+
+
+async def test_resends_to_an_upgraded_node_that_names_the_unsalted_client_id(cluster, client):
+    commit_texts(client, "x")
+    await cluster.take_commits(1)
+    cluster.client_id_salt = b""
+    cluster.gateway.transport.abort()
+    assert describe_commits(await cluster.take_commits(1)) == [("x", 1, 0)]
+
+
+async def test_adopts_another_client_id_while_no_commit_is_unanswered(cluster, client):
+    cluster.client_id_salt = b"salt"
+    cluster.gateway.transport.abort()
+    await client.stat("a")
+    commit_texts(client, "x")
+    await cluster.take_commits(1)
+    cluster.gateway.transport.abort()
+    assert describe_commits(await cluster.take_commits(1)) == [("x", 1, 0)]
+
+
 async def test_renumbers_an_aborted_chain_in_order_with_a_doubling_window(cluster, client):
     commit_texts(client, "xyz")
     for commit in await cluster.take_commits(3):

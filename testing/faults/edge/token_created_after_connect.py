@@ -2,7 +2,10 @@
 
 A cluster with TLS is getting its secret, which node 2 still lacks. A client that already has its
 future token connects there. `token.create` then registers that token, and node 2 is killed while
-the client commits. --control registers the token before the client connects.
+the client commits. The client may then close with UNAUTHENTICATED, but each stream must have
+exactly its acknowledged records, and at most one copy of a record whose outcome is unknown.
+--control registers the token before the client connects, and allows no error. --old-client takes
+the Python client from OLD_RELEASE.
 """
 
 import asyncio
@@ -13,7 +16,10 @@ import sys
 
 from rig import IS_CONTROL, Cluster, run_scenario
 
-sys.path.insert(0, "clients/python/src")
+sys.path.append("testing/faults/answers")
+from client_selection import get_client_path
+
+sys.path.insert(0, get_client_path())
 import tandemlog
 
 OPEN_NODE = 2
@@ -36,21 +42,41 @@ async def create_token(cluster):
 
 
 async def commit_records(cluster, client, stream):
+    """Returns the numbers of acknowledged commits and of those with an unknown outcome."""
     for index in range(COMMITS_PER_STREAM):
-        await client.commit(tandemlog.Transaction().append(stream, str(index)))
+        transaction = tandemlog.Transaction().append(stream, str(index))
+        # The second call repeats the object, which must not store a second copy either.
+        await asyncio.gather(client.commit(transaction), return_exceptions=True)
+        try:
+            await client.commit(transaction)
+        except tandemlog.TandemError as error:
+            if IS_CONTROL or error.code != tandemlog.ErrorCode.UNAUTHENTICATED:
+                raise
+            return index, int(not error.is_outcome_known)
         if stream == STREAMS[0] and index == COMMITS_PER_STREAM // 2:
             loop = asyncio.get_running_loop()
             loop.call_later(0.01, cluster.send_signal, OPEN_NODE, signal.SIGKILL)
+    return COMMITS_PER_STREAM, 0
 
 
-async def count_stored_records(cluster):
+async def check_stored_records(cluster):
     if IS_CONTROL:
         await create_token(cluster)
     async with connect_client(cluster, OPEN_NODE, TOKEN) as client:
         if not IS_CONTROL:
             await create_token(cluster)
-        await asyncio.gather(*(commit_records(cluster, client, stream) for stream in STREAMS))
-        return sum([(await client.stat(stream)).next_offset for stream in STREAMS])
+        counts = await asyncio.gather(*(commit_records(cluster, client, name) for name in STREAMS))
+    async with connect_client(cluster, 0, TOKEN) as reader:
+        record_counts = [(await reader.stat(stream)).next_offset for stream in STREAMS]
+    has_bug = any(
+        not acknowledged <= stored <= acknowledged + unknown
+        for (acknowledged, unknown), stored in zip(counts, record_counts, strict=True)
+    )
+    acknowledged_count, unknown_count = map(sum, zip(*counts, strict=True))
+    return has_bug, (
+        f"{acknowledged_count} acknowledged commits and {unknown_count} with an unknown outcome"
+        f" stored {sum(record_counts)} records"
+    )
 
 
 def check_commits():
@@ -58,9 +84,7 @@ def check_commits():
     cluster.node_options[0] = cluster.node_options[1] = cluster.server_options[:2]
     del cluster.server_options[:2]
     cluster.form_cluster("--partitions", "6")
-    record_count = asyncio.run(count_stored_records(cluster))
-    commit_count = len(STREAMS) * COMMITS_PER_STREAM
-    return record_count != commit_count, f"{commit_count} commits stored {record_count} records"
+    return asyncio.run(check_stored_records(cluster))
 
 
 run_scenario(check_commits)

@@ -91,6 +91,9 @@ class PendingCommit:
             self.outcome.is_retryable or not self.outcome.is_outcome_known
         )
 
+    def may_commit(self) -> bool:
+        return self.state in (IN_FLIGHT, UNRESOLVED)
+
     def can_start_again(self) -> bool:
         """Returns whether it failed so that a new submission cannot write a second copy."""
         return isinstance(self.outcome, TandemError) and (
@@ -110,7 +113,7 @@ class PendingCommit:
 
     def create_abandon_error(self, cause: TandemError) -> TandemError:
         """A keyed transaction stays unknown, because an earlier run may have committed its key."""
-        may_commit = self.state in (IN_FLIGHT, UNRESOLVED) or self.content.is_keyed
+        may_commit = self.may_commit() or self.content.is_keyed
         return copy_error(cause, is_outcome_known=not may_commit)
 
 

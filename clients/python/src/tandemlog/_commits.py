@@ -120,6 +120,9 @@ class CommitPipeline:
                 commit.chain.mark_unresolved(commit)
                 self._queue_to_send(commit.chain)
 
+    def has_unresolved_commits(self) -> bool:
+        return any(commit.may_commit() for commit in self._sequences.unfinished.values())
+
     def on_result(self, reader: Reader) -> None:
         """Decodes a result before it changes any state, so that a malformed one changes none."""
         sequence, status = reader.read_varint(), reader.read_byte()

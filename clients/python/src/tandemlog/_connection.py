@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import secrets
 import ssl
@@ -49,6 +50,9 @@ class ConnectionListener(Protocol):
 
     def has_unanswered_requests(self) -> bool: ...
 
+    def has_unresolved_commits(self) -> bool:
+        """Returns whether a transaction was sent, and may have committed or may still commit."""
+
     def on_frame(self, frame_type: int, reader: Reader) -> None: ...
 
     def on_partial_record(self, follow_id: int) -> None: ...
@@ -57,7 +61,10 @@ class ConnectionListener(Protocol):
         """Adds pending frames to the batch that is about to be written."""
 
     def on_rejected(self, error: TandemError) -> None:
-        """The credential is revoked, every server refused for good, or the process is a fork."""
+        """The credential is revoked, every server refused for good, or the process is a fork.
+
+        It also reports a client id that changed with commits unresolved.
+        """
 
     def on_reconnect_refused(self, error: TandemError) -> None:
         """A node refuses a reconnect for good, and no other accepts it. Attempts go on."""
@@ -86,6 +93,9 @@ class GatewayConnection:
             settings.check_host(parse_address(address)[0])
         self._tls_context = settings.create_tls_context()
         self._identity = secrets.token_bytes(16)
+        # A node from before data format 5 derives this id, and names none in WELCOME.
+        self._unsalted_client_id = Reader(hashlib.sha256(self._identity).digest()).read_int64()
+        self._client_id = self._unsalted_client_id
         self._tick_seconds = settings.silence_timeout / TICKS_PER_TIMEOUT
         self._attempt: _Attempt | None = None
         self._output = bytearray()
@@ -335,6 +345,8 @@ class GatewayConnection:
         cluster_id, _node_id = reader.read_int64(), reader.read_varint()
         cluster_micros, commit_window_bytes = reader.read_int64(), reader.read_varint()
         addresses = reader.read_strings()
+        has_client_id = reader.index < len(reader.data)
+        client_id = reader.read_int64() if has_client_id else self._unsalted_client_id
         self._addresses.refusing.clear()
         if cluster_id == 0:
             reason = 'the node is starting, or belongs to no cluster; "tandem status" says which'
@@ -344,6 +356,17 @@ class GatewayConnection:
             reason = f"its cluster id is {cluster_id:x}, expected {self.cluster_id:x}"
             self._fail_attempt(ErrorCode.WRONG_CLUSTER, reason)
             return
+        if client_id != self._client_id and self._listener.has_unresolved_commits():
+            # Under client_id, a retransmission would be stored again, and a later transaction
+            # could overtake a delayed transmission.
+            reason = (
+                "the client id changed while commits were unanswered, because a node without a"
+                " secret did not know the token; create a new client"
+            )
+            self._detach_attempt()
+            self._listener.on_rejected(TandemError(ErrorCode.UNAUTHENTICATED, reason))
+            return
+        self._client_id = client_id
         self._addresses.clear_reconnect_refusal()
         is_first_welcome = self.cluster_id == 0
         self.cluster_id = cluster_id

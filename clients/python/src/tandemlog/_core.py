@@ -46,6 +46,9 @@ class ClientCore:
     def has_unanswered_requests(self) -> bool:
         return self.requests.has_unanswered_requests()
 
+    def has_unresolved_commits(self) -> bool:
+        return self.commits.has_unresolved_commits()
+
     def on_frame(self, frame_type: int, reader: Reader) -> None:
         if wire.FOLLOW_OPENED <= frame_type <= wire.FOLLOW_CLOSED:
             self.follows.on_frame(frame_type, reader)

@@ -139,6 +139,11 @@ final class ClientCore implements GatewayConnection.Listener {
     return requests.hasUnansweredRequests();
   }
 
+  @Override
+  public boolean hasUnresolvedCommits() {
+    return commits.hasUnresolvedCommits();
+  }
+
   private void completeConnectWaiters() {
     if (gateway.isReady()) {
       connectWaiters

@@ -339,6 +339,10 @@ final class CommitPipeline {
     return !sendQueue.isEmpty() || !retryQueue.isEmpty();
   }
 
+  boolean hasUnresolvedCommits() {
+    return sequences.getUnfinished().stream().anyMatch(PendingCommit::mayCommit);
+  }
+
   boolean isPipelining() {
     return chains.size() >= PIPELINING_SENDER_COUNT;
   }

@@ -66,7 +66,10 @@ final class GatewayConnection {
 
     void onWritable();
 
-    /** Reports a revoked token, or that every server refused the first connection for good. */
+    /**
+     * Reports a revoked token, a client id that changed with commits unresolved, or that every
+     * server refused the first connection for good.
+     */
     void onRejected(ErrorDetail error);
 
     /**
@@ -77,6 +80,9 @@ final class GatewayConnection {
     boolean hasAdminRequests();
 
     boolean hasUnansweredRequests();
+
+    /** Returns whether a transaction has been sent, and may have committed or may still commit. */
+    boolean hasUnresolvedCommits();
 
     /** Returns whether so many senders have transactions in flight that more will follow soon. */
     boolean isPipelining();
@@ -490,14 +496,24 @@ final class GatewayConnection {
             "its cluster id is %x, expected %x".formatted(welcome.clusterId(), clusterId));
         return;
       }
+      long newClientId =
+          welcome.clientId() != 0 ? welcome.clientId() : ClientIds.deriveClientId(identity);
+      if (newClientId != clientId && listener.hasUnresolvedCommits()) {
+        // Under newClientId, a retransmission would be stored again, and a later transaction could
+        // overtake a delayed transmission.
+        fail(
+            ErrorCode.UNAUTHENTICATED,
+            "the client id changed while commits were unanswered, because a node without a secret"
+                + " did not know the token; create a new client");
+        listener.onRejected(lastError);
+        return;
+      }
+      clientId = newClientId;
       addresses.setRefusing(address, false);
       addresses.clearReconnectRefusal();
       handshakeRefusal = null;
       boolean isFirstWelcome = clusterId == 0 && welcome.clusterId() != 0;
       clusterId = welcome.clusterId();
-      if (welcome.clientId() != 0) {
-        clientId = welcome.clientId();
-      }
       addresses.updateAddresses(welcome.addresses());
       // Clients that were all given the same address would otherwise share one gateway.
       if (isFirstWelcome) {

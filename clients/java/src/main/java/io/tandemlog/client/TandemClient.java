@@ -33,7 +33,7 @@ public interface TandemClient extends AutoCloseable {
 
   /**
    * Returns the first half of this client's transaction ids. With a token, it is valid only once
-   * the client has connected.
+   * the client has connected, and can change at a reconnect if a node lacks the secret.
    */
   long getClientId();
 

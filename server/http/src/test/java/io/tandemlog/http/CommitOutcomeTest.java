@@ -46,6 +46,27 @@ class CommitOutcomeTest {
   }
 
   @Test
+  void changedClientIdDuplicatesNoCommitAndRefusesNoLaterOne() throws Exception {
+    try (HttpCluster cluster = new HttpCluster(directory, 2, true, 24 << 20, true).initialize(1)) {
+      String[] headers = {"Authorization", "Bearer tdm_late"};
+      waitUntil(() -> cluster.send("/v1/commit", KEYED, headers).statusCode() == 200);
+      cluster.registerToken("late", "tdm_late", "append,sender:");
+      CompletableFuture<Void> resumption = cluster.pauseLoops();
+      try {
+        // The node's own client reconnects after 5 s of silence.
+        assertThat(describeError(cluster.send("/v1/commit?timeout_ms=7000", KEYLESS, headers)))
+            .contains("unknown");
+      } finally {
+        resumption.complete(null);
+      }
+
+      // This duplicate is ordered after any retransmission of KEYLESS.
+      waitUntil(() -> cluster.send("/v1/commit", KEYED, headers).statusCode() == 200);
+      assertThat(cluster.client.stat("s").join().nextOffset()).isLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
   void refusalIsFailedOnlyWithoutAKey() throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 1, false, 24 << 20)) {
       String path = "/v1/commit";

@@ -58,6 +58,17 @@ final class HttpCluster implements AutoCloseable {
   /** Starts nodes that belong to no cluster. Secure ones have TLS and {@link #SECRET}. */
   HttpCluster(Path directory, int nodeCount, boolean isSecure, long httpMemoryBytes)
       throws Exception {
+    this(directory, nodeCount, isSecure, httpMemoryBytes, false);
+  }
+
+  /** With {@code isFirstNodeOpen}, the first node of a secure cluster lacks the secret. */
+  HttpCluster(
+      Path directory,
+      int nodeCount,
+      boolean isSecure,
+      long httpMemoryBytes,
+      boolean isFirstNodeOpen)
+      throws Exception {
     this.isSecure = isSecure;
     TlsFiles tls = isSecure ? TestCertificates.issueCertificate(directory.resolve("tls")) : null;
     List<String> addresses = LoopbackAddresses.findFreeAddresses(nodeCount);
@@ -82,7 +93,8 @@ final class HttpCluster implements AutoCloseable {
                           address,
                           addresses,
                           "",
-                          new SharedSecret(SECRET, true),
+                          new SharedSecret(
+                              isFirstNodeOpen && servers.isEmpty() ? "" : SECRET, true),
                           node.sessions(),
                           node.data(),
                           node.replication(),
@@ -101,7 +113,8 @@ final class HttpCluster implements AutoCloseable {
                   16,
                   httpMemoryBytes)));
     }
-    ClientBuilder clientBuilder = TandemClient.builder().servers(addresses.getLast());
+    ClientBuilder clientBuilder =
+        TandemClient.builder().servers(addresses.getLast()).pinGateway(isFirstNodeOpen);
     HttpClient.Builder httpBuilder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (isSecure) {
       clientBuilder.token(SECRET).tls(tls.caFile());
@@ -227,13 +240,17 @@ final class HttpCluster implements AutoCloseable {
 
   String createToken(String name, String... grants) {
     String token = Tokens.createToken(new java.security.SecureRandom());
+    registerToken(name, token, grants);
+    return token;
+  }
+
+  void registerToken(String name, String token, String... grants) {
     client
         .admin(
             "token.create",
             JSON.writeValueAsString(
                 Map.of("name", name, "sha256", Tokens.hashToken(token), "grants", grants)))
         .join();
-    return token;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tandemlog.http.bridge;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -118,6 +119,15 @@ public final class BridgedClient {
     client.close();
   }
 
+  /** A client closes itself if WELCOME changes its id while commits are unresolved. */
+  private void closeIfClientIsClosed() {
+    CompletableFuture<Void> connected = client.whenConnected();
+    if (connected.isCompletedExceptionally()) {
+      TandemException error = TandemException.unwrap(connected.exceptionNow());
+      close(ErrorDetail.of(error.getCode(), error.getMessage()));
+    }
+  }
+
   private void scheduleWelcomeTimeout() {
     if (welcomeTimeout == null) {
       welcomeTimeout =
@@ -177,6 +187,9 @@ public final class BridgedClient {
         isClusterInitialized = Welcome.read(body).clusterId() != 0;
         cancelWelcomeTimeout();
         handshake.complete(null);
+        if (client.getGatewayAddress() == null) {
+          closeIfClientIsClosed();
+        }
       } else if (frameType == FrameType.GOAWAY && isExclusive) {
         close(ErrorDetail.of(ErrorCode.UNAVAILABLE, Wire.readString(body)));
       } else if (frameType == FrameType.CONNECTION_ERROR) {

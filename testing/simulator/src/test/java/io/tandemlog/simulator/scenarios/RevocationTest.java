@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
@@ -18,6 +20,8 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -319,6 +323,81 @@ class RevocationTest {
     assertReconnectKeepsClientId(scenario.connectClient(staleNode, "tdm_unknown"));
   }
 
+  @Test
+  void tokenCreatedAfterTheConnectDuplicatesNoCommit() {
+    startClusterWithOpenNode();
+    TandemClient holder = scenario.connectClient(staleNode, "tdm_late");
+    runCommand("token.create", formatCreation("late", "tdm_late"));
+
+    assertReconnectUnderAnotherIdDuplicatesNoCommit(holder);
+  }
+
+  @Test
+  void missedTokenWithoutThePrefixDuplicatesNoCommit() {
+    startClusterWithOpenNode();
+    startFault(false);
+    runCommand("token.create", formatCreation("own", "unprefixed"));
+    // A cut-off node sends GOAWAY once, to the clients that it has by then.
+    scenario.runFor(5 * SECOND);
+    TandemClient holder = scenario.connectClient(staleNode, "unprefixed");
+    endFault();
+
+    assertReconnectUnderAnotherIdDuplicatesNoCommit(holder);
+  }
+
+  @Test
+  void prunedTokenDuplicatesNoCommit() {
+    startClusterWithOpenNode();
+    TandemClient holder = scenario.connectClient(staleNode, token);
+    runCommand("token.revoke", REVOKE);
+    // The table is pruned to 1,024 revoked tokens when it has more than 2,048.
+    for (int start = 0; start < 2048; start += 16) {
+      List<String> names = IntStream.range(start, start + 16).mapToObj(i -> "t" + i).toList();
+      runCommands("token.create", names.stream().map(name -> formatCreation(name, name)));
+      runCommands("token.revoke", names.stream().map("{\"name\":\"%s\"}"::formatted));
+    }
+
+    assertReconnectUnderAnotherIdDuplicatesNoCommit(holder);
+  }
+
+  @Test
+  void clientWithoutAnUnansweredCommitAdoptsAnotherId() {
+    startClusterWithOpenNode();
+    TandemClient holder = scenario.connectClient(staleNode, "tdm_late");
+    long firstClientId = holder.getClientId();
+    scenario.commit(holder, appendToAll("first", "a"));
+    runCommand("token.create", formatCreation("late", "tdm_late"));
+
+    holder.reconnect();
+    scenario.commit(holder, appendToAll("second", "a"));
+
+    assertThat(holder.getClientId()).isNotEqualTo(firstClientId);
+    assertThat(scenario.readTexts("a")).containsExactly("first", "second");
+  }
+
+  private void assertReconnectUnderAnotherIdDuplicatesNoCommit(TandemClient client) {
+    String stream = scenario.findStream(currentNode, "a");
+    scenario.commit(client, appendToAll("first", stream));
+    Transaction unkeyed = appendToAll("unkeyed", stream).build();
+    Transaction keyed = appendToAll("keyed", stream).idempotencyKey("key").build();
+    scenario.holdMessages(currentNode, staleNode);
+    var unkeyedResult = client.commit(unkeyed);
+    var keyedResult = client.commit(keyed);
+    scenario.runFor(Scenario.STEP_NANOS);
+    client.reconnect();
+    endFault();
+
+    var retries = List.of(client.commit(unkeyed), operator.commit(unkeyed));
+    cluster.waitFor(operator.commit(keyed));
+
+    assertThat(scenario.readTexts(stream)).containsExactly("first", "unkeyed", "keyed");
+    for (var result : List.of(unkeyedResult, keyedResult, retries.get(0), retries.get(1))) {
+      assertThat(scenario.awaitError(result))
+          .returns(ErrorCode.UNAUTHENTICATED, TandemException::getCode)
+          .returns(false, TandemException::isOutcomeKnown);
+    }
+  }
+
   private void assertReconnectKeepsClientId(TandemClient client) {
     long clientId = client.getClientId();
     client.reconnect();
@@ -405,6 +484,11 @@ class RevocationTest {
   private static String formatCreation(String name, String token) {
     return "{\"name\":\"%s\",\"sha256\":\"%s\",\"grants\":[\"admin\",\"append,read,sender,manage:\"]}"
         .formatted(name, Tokens.hashToken(token));
+  }
+
+  private void runCommands(String command, Stream<String> argumentObjects) {
+    var results = argumentObjects.map(arguments -> operator.admin(command, arguments));
+    cluster.waitFor(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
   }
 
   private String runCommand(String command, String arguments) {
