@@ -186,6 +186,25 @@ class InconsistentReplicaTest {
     assertThat(scenario.getCount(REBUILD_COUNTER)).isOne();
   }
 
+  @Test
+  void trustDiskContinuesWithANodeThatHadNoStepAtFirst() {
+    changeTable(leader, PartitionKeys.STREAM_TABLE, _ -> null);
+    changeTable(leader, PartitionKeys.CHUNK_TABLE, _ -> null);
+    appendRecord();
+    cluster.waitUntil("the halts", () -> scenario.getCount(HALT_COUNTER) == 2);
+    otherFollower.kill();
+    otherFollower.wipe();
+    otherFollower.start();
+    scenario.runFor(10 * SECOND);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(12 * SECOND);
+
+    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    appendRecord();
+    assertThat(scenario.readTexts(stream)).endsWith(texts.getLast());
+  }
+
   private void writeGarbage() {
     for (int i = 0; i < 1000; i++, garbageCount++) {
       scenario.commit(client, appendToAll(".".repeat(10_000), otherStream));

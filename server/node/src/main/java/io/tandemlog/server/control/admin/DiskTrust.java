@@ -102,15 +102,17 @@ public final class DiskTrust {
     }
     Map<Integer, Request> requests = new TreeMap<>();
     List<Integer> oldIds = new ArrayList<>();
+    List<String> starts = new ArrayList<>();
     for (Map.Entry<Integer, List<Step>> plan : planSteps(status, nodeIds).entrySet()) {
       int nodeId = plan.getKey();
       NodeReport report = status.getReport(nodeId);
       List<Step> steps = plan.getValue();
       if (report == null ? nodeIds.size() == 1 : !report.isServing()) {
         throw CommandException.ofUnavailable("node " + nodeId + " is down or still starting");
-      } else if (report == null || steps.isEmpty()) {
+      } else if (report == null) {
         continue;
       }
+      starts.add(Long.toHexString(report.continuity().startId()));
       if (steps.removeIf(
           step ->
               step.type == StepType.GRANT_PROOF
@@ -123,7 +125,7 @@ public final class DiskTrust {
       }
     }
     if (!requests.isEmpty()) {
-      return reply -> sendRequests(requests, arguments, reply);
+      return reply -> sendRequests(requests, starts, arguments, reply);
     } else if (status.getMetadata().placements().stream()
         .anyMatch(placement -> status.isReplayingLog(placement.groupId()))) {
       throw CommandException.ofUnavailable("a replica is still being rebuilt from its own log");
@@ -136,15 +138,18 @@ public final class DiskTrust {
     return Action.ofResult(new JsonObject().put("trusted", arguments.get("starts") != null));
   }
 
-  /** The repeated command names the starts, so a delayed copy of it cannot vouch for later ones. */
+  /**
+   * The repeated command names {@code starts}, so a delayed copy of it cannot vouch for later ones.
+   * They include nodes without a request, which may need one after the others' steps.
+   */
   private void sendRequests(
-      Map<Integer, Request> requests, JsonObject arguments, AdminService.Reply reply) {
-    List<String> starts =
+      Map<Integer, Request> requests, List<String> starts, JsonObject arguments, AdminService.Reply reply) {
+    List<String> requestedStarts =
         requests.values().stream().map(request -> Long.toHexString(request.startId())).toList();
     if (arguments.get("starts") == null) {
       reply.requestRepeat(arguments.put("starts", starts).toString());
       return;
-    } else if (!arguments.getStrings("starts").containsAll(starts)) {
+    } else if (!arguments.getStrings("starts").containsAll(requestedStarts)) {
       throw CommandException.ofInvalid("a node has restarted during trust-disk; run it again");
     }
     requests.forEach((nodeId, request) -> context.sendMessage(nodeId, Request.TYPE, request));
