@@ -26,5 +26,4 @@ Three tests of that class imitated a torn write with one bit, and now invert a b
 
 **Cost.** The log's writer computes one more checksum over each batch. We did not measure that. The log does not grow, and earlier formats have zeros in that field.
 
-**Still open.** `--reboot --one-bit` later lost the record in one run. That node logged that its replay skipped the damage, so a later seal had probably marked the batch, and only an
-unmarked batch is corrected. The other holder knew that its disk was old, and the election went on regardless. The case is an expected failure again.
+**Later.** `--reboot --one-bit` lost the record again in one run, because [a marked batch was not corrected](bug-flipped-bit-in-marked-batch.md).

@@ -1,8 +1,8 @@
 """A partition whose only copy of one record is damaged must say so, and an operator command must
 restart it.
 
-Nodes 1 and 2 commit 200 records while node 3 is down. Node 2 is lost for good, and one bit of one
-record flips on node 1. Nodes 1 and 3 then run. --control flips no bit.
+Nodes 1 and 2 commit 200 records while node 3 is down. Node 2 is lost for good, and two bits of one
+record flip on node 1. Nodes 1 and 3 then run. --control flips no bit.
 
 --follow then follows the damaged stream, and expects all its records or an error within 45 s.
 """
@@ -16,12 +16,12 @@ SURVIVORS = [0, 2]
 STREAMS = ["agent-1", "agent-2"]
 
 
-def flip_bit(directory, marker):
+def flip_bits(directory, marker):
     for path in directory.glob("tandem/log/*.segment"):
         if (position := path.read_bytes().find(marker)) >= 0:
             with path.open("r+b") as segment:
                 segment.seek(position)
-                segment.write(bytes([marker[0] ^ 1]))
+                segment.write(bytes([marker[0] ^ 0b11]))
             return
     raise AssertionError(f"no segment contains {marker}")
 
@@ -35,7 +35,7 @@ def check_recovery():
     servers.kill_nodes([1])
     servers.stop_nodes([0])
     if not IS_CONTROL:
-        flip_bit(servers.get_data_directory(0), b"batch3-5/0")
+        flip_bits(servers.get_data_directory(0), b"batch3-5/0")
     servers.start_nodes(SURVIVORS)
 
     def wait_for_leader(seconds):

@@ -39,7 +39,7 @@ async def run():
     logs = [LogFiles(path) for path in directories[: 3 if IS_CONTROL else 2]]
     positions = [log.start_position + log.read_bytes().rindex(DATA) for log in logs]
     for log, position in zip(logs, positions, strict=True):
-        log.write_block(position, b"=")
+        log.write_block(position, b"?")
     if not IS_CONTROL:
         shutil.rmtree(directories[2])
     cluster.start_nodes(0, 1, 2)

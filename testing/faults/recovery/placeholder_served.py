@@ -71,7 +71,7 @@ async def run():
     cluster.kill_nodes(*peers)
     cluster.stop_nodes(*holders)
     for log in [] if IS_CONTROL else map(LogFiles, directories):
-        log.write_block(log.start_position + log.read_bytes().index(DATA), b"=")
+        log.write_block(log.start_position + log.read_bytes().index(DATA), b"?")
     cluster.server_options = []
     cluster.start_nodes(behind_node, *holders)
     if not IS_CONTROL:

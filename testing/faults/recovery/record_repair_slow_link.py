@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A flipped bit in a 4 MiB record on its leader is never repaired over a link of 40 Mbit/s, so the
+"""Damage to a 4 MiB record on its leader is never repaired over a link of 40 Mbit/s, so the
 record is unreadable.
 
 Needs root, for a network namespace. --control reads over the same link without the damage.
@@ -34,7 +34,7 @@ async def run():
         log = LogFiles(cluster.get_data_directory(0))
         if not IS_CONTROL:
             log.write_block(
-                log.start_position + log.read_bytes().index(data[:64]), bytes([data[0] ^ 1])
+                log.start_position + log.read_bytes().index(data[:64]), bytes([data[0] ^ 0b11])
             )
         limit_bandwidth("40mbit")
         cluster.start_nodes(0)

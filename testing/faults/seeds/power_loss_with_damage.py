@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""All nodes lose power, the followers 0.2 s before the leader. One bit flips in an
+"""All nodes lose power, the followers 0.2 s before the leader. Two bits flip in an
 entry that only the leader has.
 
 --one-reboot kills all nodes, and reboots only one follower. --control leaves out the bit flip.

@@ -186,14 +186,16 @@ class Cluster:
                         file.write(copy.stat().st_ino.to_bytes(8, "big"))
         self.signal_nodes(signal.SIGCONT, *running_nodes)
 
-    def flip_log_bit(self, node, data, mask=1):
-        """Flips the bits of `mask` in the record `data` in the log of a stopped node."""
+    def flip_log_bit(self, node, data, mask=0b11):
+        """Flips the bits of `mask` in the record `data` in the log of a stopped node, and returns
+        the segment and the position in it. A recovery corrects one bit.
+        """
         for segment in self.get_data_directory(node).glob("tandem/log/*.segment"):
             if (position := segment.read_bytes().find(data.encode())) >= 0:
                 with segment.open("r+b") as file:
                     file.seek(position)
                     file.write(bytes([ord(data[0]) ^ mask]))
-                return
+                return segment, position
         raise AssertionError(f"the log of node {node} lacks {data!r}")
 
     def run_command(self, node, *arguments, timeout=60):

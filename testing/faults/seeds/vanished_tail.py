@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""vanished_tail.py [rollback|two-flips] [--reboot] [--one-bit] [--control].
+"""vanished_tail.py [rollback|two-flips] [--reboot] [--one-bit] [--marked] [--control].
 
 A and B acknowledge a record while C is down, and are killed. Two bits of the record flip on A, or
 with --one-bit only one, which a recovery corrects.
   rollback   B's data directory is restored from a copy that lacks the record.
   two-flips  The record has the same damage on B.
 All three nodes start. The continuity files stay, unless --reboot is given. --control leaves B's
-disk intact.
+disk intact. With --marked, A's log ends one block after the record's, as if the power had failed
+just after the empty batch that marks the record as synced.
 """
 
 import sys
@@ -16,6 +17,14 @@ from concurrent.futures import ThreadPoolExecutor
 from rig import IS_CONTROL, Cluster, log_step, run_scenario
 
 A, B, C = 0, 1, 2
+BLOCK_BYTES = 4096
+
+
+def erase_after_next_block(segment, position):
+    end = (position // BLOCK_BYTES + 2) * BLOCK_BYTES
+    with segment.open("r+b") as file:
+        file.seek(end)
+        file.write(bytes(segment.stat().st_size - end))
 
 
 def stage_vanished_tail():
@@ -28,12 +37,16 @@ def stage_vanished_tail():
     follow = ThreadPoolExecutor().submit(cluster.read_event_stream, B, "agent")
     time.sleep(1)
     acknowledged = cluster.commit_records(B, "acknowledged", 1, ["agent"])
+    if "--marked" in sys.argv:
+        time.sleep(0.2)
     # A later entry, which follows within a second, would show that the damaged one existed.
     (cluster.power_off_nodes if "--reboot" in sys.argv else cluster.kill_nodes)(A, B)
     assert acknowledged == {("agent", 5): "acknowledged-0."}, acknowledged
     event_id = [line for line in follow.result() if line.startswith("id:")][-1][3:].strip()
     mask = 0b1 if "--one-bit" in sys.argv else 0b11
-    cluster.flip_log_bit(A, "acknowledged-0.", mask)
+    segment, position = cluster.flip_log_bit(A, "acknowledged-0.", mask)
+    if "--marked" in sys.argv:
+        erase_after_next_block(segment, position)
     if "two-flips" in sys.argv and not IS_CONTROL:
         cluster.flip_log_bit(B, "acknowledged-0.", mask)
     elif not IS_CONTROL:

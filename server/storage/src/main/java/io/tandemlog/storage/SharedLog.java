@@ -177,7 +177,7 @@ public interface SharedLog {
 
     /**
      * Reports, in order with the records, that any records from {@code start} to {@code end}
-     * (exclusive) are lost. By default this ends the recovery, and leaves the log unchanged.
+     * (exclusive) are lost. By default this ends the recovery, which has then discarded nothing.
      */
     default void visitDamage(long start, long end) {
       throw new CorruptionException(

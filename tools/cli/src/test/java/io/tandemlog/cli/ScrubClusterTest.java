@@ -51,14 +51,14 @@ class ScrubClusterTest {
         awaitNode(client, cluster);
 
         cluster.stopNode(0);
-        flipBit(findFile(data.resolve("log"), ".segment"), "text 7.");
+        flipBits(findFile(data.resolve("log"), ".segment"), "text 7.", 0b11);
         cluster.restartNode(0);
         JsonNode repaired = awaitNode(client, cluster);
         assertThat(repaired.path("id").asInt()).isEqualTo(nodeId);
         assertThat(repaired.path("counters").path("record.repaired").asInt(0)).isPositive();
 
         cluster.stopNode(0);
-        flipBit(findFile(data.resolve("store"), ".sst"), "");
+        flipBits(findFile(data.resolve("store"), ".sst"), "", 0b1);
         cluster.restartNode(0);
         awaitNode(client, cluster);
         assertThat(data.resolve("store.damaged.2")).doesNotExist();
@@ -99,9 +99,9 @@ class ScrubClusterTest {
   }
 
   /** Damages the first occurrence of {@code text}. */
-  private static void flipBit(Path file, String text) throws IOException {
+  private static void flipBits(Path file, String text, int mask) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    bytes[new String(bytes, ISO_8859_1).indexOf(text)] ^= 1;
+    bytes[new String(bytes, ISO_8859_1).indexOf(text)] ^= (byte) mask;
     Files.write(file, bytes);
   }
 }

@@ -14,11 +14,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads and verifies the log, and in recovery tells a torn tail from damage. A torn batch is
- * dropped whole, so the log resumes on a block boundary and no synced block is rewritten. A damaged
- * batch loses only the records that fail their checksums.
+ * dropped whole, so the log resumes on a block boundary. A synced block is rewritten only to
+ * correct one flipped bit. Any other damaged batch loses only the records that fail their
+ * checksums.
  */
 final class LogScanner {
   static final long DAMAGED = -1;
+  private static final long NO_POSITION = -1;
   private static final int BLOCKS_PER_READ = 1024;
   private static final Logger LOGGER = LoggerFactory.getLogger(LogScanner.class);
 
@@ -33,8 +35,8 @@ final class LogScanner {
   private long lastTrailerEnd;
   private long unreadableEnd;
 
-  /** The address, in bits, of the one bit that {@link #load} inverts. */
-  private long correctedBit = BatchChecksum.NO_BIT;
+  /** The position at which {@link #load} substitutes {@link #correctedBlock} for the stored one. */
+  private long correctedPosition = NO_POSITION;
 
   private @Nullable ByteBuffer correctedBlock;
 
@@ -51,8 +53,9 @@ final class LogScanner {
    * Visits the records and the damage from {@code start}, and returns where the log ends.
    *
    * @param minEnd an aligned position, at least {@code start}, up to which the log was synced
+   * @param writer stores the corrected blocks
    */
-  long scan(long start, long minEnd, SharedLog.RecordVisitor visitor) {
+  long scan(long start, long minEnd, SegmentWriter writer, SharedLog.RecordVisitor visitor) {
     long position = visitIntactBatches(start, visitor);
     findMarksAfter(position);
     if (position == start && start == minEnd && start > highestMark && readTrailer(start) == null) {
@@ -60,38 +63,35 @@ final class LogScanner {
     }
     // An unreadable block may hold a mark, and may become readable again, so it is not overwritten.
     long retainedEnd = Math.max(Math.max(highestMark, minEnd), unreadableEnd);
-    while (position < retainedEnd) {
-      long end = findBatchEnd(position, manifest.getAllocatedEnd());
-      if (readTrailer(end) == null) {
-        end = retainedEnd;
+    while (true) {
+      long end = correctBatch(position, writer);
+      if (end == DAMAGED) {
+        if (position >= retainedEnd) {
+          return position;
+        }
+        end = findBatchEnd(position, manifest.getAllocatedEnd());
+        if (readTrailer(end) == null) {
+          end = retainedEnd;
+        }
       }
       visitBatch(position, end, visitor);
       position = visitIntactBatches(end, visitor);
     }
-    return tryCorrectBatch(position) ? visitIntactBatches(position, visitor) : position;
-  }
-
-  /** Stores the block in which {@link #scan} has corrected a bit, if any. */
-  void writeCorrection(SegmentWriter writer) {
-    if (correctedBit != BatchChecksum.NO_BIT) {
-      long position = format.alignDown(correctedBit / Byte.SIZE);
-      LOGGER.warn("Corrected a damaged bit of the log at position {}", correctedBit / Byte.SIZE);
-      writer.rewriteBlock(position, requireNonNull(correctedBlock));
-    }
   }
 
   /**
-   * Returns whether inverting one bit makes the unmarked batch at {@code position} intact. That
-   * batch may have been acknowledged, and keeping a whole batch is safe even if it was not.
+   * Inverts the one bit that makes the batch at {@code position} intact, and returns the batch's
+   * end, or {@link #DAMAGED}. Keeping a whole batch is safe even if its write was torn. A marked
+   * batch is corrected too, because skipped damage does not show whose last entries it hides.
    */
-  private boolean tryCorrectBatch(long position) {
+  private long correctBatch(long position, SegmentWriter writer) {
     if (position >= lastTrailerEnd) {
-      return false;
+      return DAMAGED;
     }
     long end = findBatchEnd(position, lastTrailerEnd);
     FrameFormat.Trailer trailer = readTrailer(end);
     if (trailer == null || !FrameFormat.hasBatchChecksum(trailer.sealBytes())) {
-      return false;
+      return DAMAGED;
     }
     long checksumPosition = FrameFormat.getBatchChecksumPosition(end);
     BatchChecksum checksum = new BatchChecksum();
@@ -100,20 +100,28 @@ final class LogScanner {
     }
     long bitIndex = checksum.findFlippedBit(load(checksumPosition, Integer.BYTES).getInt());
     if (bitIndex == BatchChecksum.NO_BIT) {
-      return false;
+      return DAMAGED;
     }
-    setCorrectedBit(position * Byte.SIZE + bitIndex);
-    if (verifyBatch(position) == DAMAGED) {
-      setCorrectedBit(BatchChecksum.NO_BIT);
-      return false;
+    long bytePosition = position + bitIndex / Byte.SIZE;
+    long blockPosition = format.alignDown(bytePosition);
+    if (correctedBlock == null) {
+      correctedBlock = reader.allocateBuffer(format.blockBytes());
     }
-    ByteBuffer block = load(format.alignDown(correctedBit / Byte.SIZE), format.blockBytes());
-    correctedBlock = reader.allocateBuffer(format.blockBytes()).put(block).flip();
-    return true;
+    ByteBuffer block = correctedBlock.duplicate().put(load(blockPosition, format.blockBytes()));
+    int index = (int) (bytePosition - blockPosition);
+    block.put(index, (byte) (block.get(index) ^ (1 << (bitIndex % Byte.SIZE))));
+    setCorrectedPosition(blockPosition);
+    if (verifyBatch(position) != end) {
+      setCorrectedPosition(NO_POSITION);
+      return DAMAGED;
+    }
+    writer.rewriteBlock(blockPosition, block.flip());
+    LOGGER.warn("Corrected a damaged bit of the log at position {}", bytePosition);
+    return end;
   }
 
-  private void setCorrectedBit(long bitAddress) {
-    correctedBit = bitAddress;
+  private void setCorrectedPosition(long position) {
+    correctedPosition = position;
     windowEnd = windowStart;
   }
 
@@ -279,10 +287,12 @@ final class LogScanner {
       ByteBuffer blocks =
           window.slice((int) (windowEnd - windowStart), (int) (readEnd - windowEnd));
       unreadableEnd = Math.max(unreadableEnd, reader.readBlocks(windowEnd, blocks));
-      long index = Math.floorDiv(correctedBit, Byte.SIZE) - windowEnd;
-      if (index >= 0 && index < blocks.limit()) {
+      if (correctedPosition >= windowEnd && correctedPosition < readEnd) {
         blocks.put(
-            (int) index, (byte) (blocks.get((int) index) ^ (1 << (correctedBit % Byte.SIZE))));
+            (int) (correctedPosition - windowEnd),
+            requireNonNull(correctedBlock),
+            0,
+            format.blockBytes());
       }
       windowEnd = readEnd;
     }

@@ -55,10 +55,11 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
-  /** Replaces one block during a recovery, which syncs it with the rest of the unmarked range. */
+  /** Replaces one block durably during a recovery. */
   void rewriteBlock(long position, ByteBuffer block) {
     try (BlockFile file = files.openSegment(position / segmentBytes)) {
       file.write(position % segmentBytes, block);
+      file.sync();
     }
   }
 

@@ -147,9 +147,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     }
     ByteBuffer window = ringMemory.slice(0, Math.min(ringMemory.capacity(), RECOVERY_WINDOW_BYTES));
     LogScanner scanner = new LogScanner(reader, format, manifest, window);
-    long end = scanner.scan(Math.max(fromPosition, manifest.startPosition()), minEnd, visitor);
+    long end =
+        scanner.scan(Math.max(fromPosition, manifest.startPosition()), minEnd, writer, visitor);
     readErrors.checkRepeatable(reader);
-    scanner.writeCorrection(writer);
     if (scanner.getHighestMark() < end) {
       writer.syncRecoveredRange(scanner.getHighestMark(), end);
     }

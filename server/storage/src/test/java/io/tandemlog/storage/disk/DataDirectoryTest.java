@@ -201,6 +201,7 @@ class DataDirectoryTest extends StorageContract {
     long position = appendSynced(1000);
     storage.close();
     flipBit(findFile("log", "0.segment"), (int) position + 500);
+    flipBit(findFile("log", "0.segment"), (int) position + 501);
     assertThatThrownBy(() -> restart(0)).isInstanceOf(CorruptionException.class);
   }
 

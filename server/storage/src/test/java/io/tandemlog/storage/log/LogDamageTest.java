@@ -23,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogDamageTest {
   private static final String FIRST_SEGMENT = "0000000000000000.segment";
 
+  /** The smallest damage that a recovery does not correct. */
+  private static final int TWO_BITS = 0b11;
+
   private final LogFixture fixture = new LogFixture();
 
   /** A recovery that continues after damage. */
@@ -47,8 +50,9 @@ class LogDamageTest {
     }
   }
 
-  @Test
-  void flipInAnyMarkedByteIsDetectedUnlessItIsPadding() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, TWO_BITS})
+  void flipInAnyMarkedByteIsCorrectedOrDetectedUnlessItIsPadding(int mask) {
     for (int length : new int[] {0, 300, 7}) {
       fixture.records.append(fixture.log, length);
       fixture.appendSynced(length);
@@ -59,7 +63,7 @@ class LogDamageTest {
     int detectedCount = 0;
     for (long address = fixture.log.getStartPosition(); address < markedEnd; address++) {
       MemoryDirectory damaged = fixture.directory.copy();
-      LogFixture.damageLog(damaged, address, 1 << (address % 8));
+      LogFixture.damageLog(damaged, address, mask << (address % (9 - Integer.bitCount(mask))));
       try {
         assertThat(TestRecords.recover(LogFixture.openLog(damaged), 0))
             .isEqualTo(fixture.records.getAll());
@@ -68,8 +72,9 @@ class LogDamageTest {
       }
     }
     // The trailer shows where the records end, so a damaged seal marker hides nothing.
+    int recordBytes = 2 * 307 + 6 * FrameFormat.HEADER_BYTES;
     assertThat(detectedCount)
-        .isEqualTo(2 * 307 + 6 * FrameFormat.HEADER_BYTES + 3 * FrameFormat.TRAILER_BYTES);
+        .isEqualTo((mask == TWO_BITS ? recordBytes : 0) + 3 * FrameFormat.TRAILER_BYTES);
   }
 
   @Test
@@ -85,7 +90,7 @@ class LogDamageTest {
     int detectedCount = 0;
     for (int round = 0; round < 2000; round++) {
       MemoryDirectory damaged = fixture.directory.copy();
-      damaged.flipBit(random);
+      damaged.flipBits(random);
       try {
         assertThat(TestRecords.recover(LogFixture.openLog(damaged), 0)).isEqualTo(expected);
       } catch (CorruptionException e) {
@@ -99,13 +104,13 @@ class LogDamageTest {
   void corruptionIsReportedByEveryRecovery() {
     long position = fixture.appendSynced(100);
     fixture.appendSynced(100);
-    LogFixture.damageLog(fixture.directory, position + 50, 1);
+    LogFixture.damageLog(fixture.directory, position + 50, TWO_BITS);
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThatThrownBy(fixture::restart)
           .isInstanceOf(CorruptionException.class)
           .hasMessageContaining("position " + position);
     }
-    LogFixture.damageLog(fixture.directory, position + 50, 1);
+    LogFixture.damageLog(fixture.directory, position + 50, TWO_BITS);
     assertThat(fixture.restart()).isEqualTo(fixture.records.getAll());
   }
 
@@ -113,7 +118,7 @@ class LogDamageTest {
   void recoveredRecordsCountAsMarked() {
     long position = fixture.appendWritten(100);
     assertThat(fixture.restart()).containsOnlyKeys(position);
-    LogFixture.damageLog(fixture.directory, position + 50, 1);
+    LogFixture.damageLog(fixture.directory, position + 50, TWO_BITS);
     assertThatThrownBy(fixture::restart).isInstanceOf(CorruptionException.class);
   }
 
@@ -130,6 +135,35 @@ class LogDamageTest {
         assertThat(TestRecords.recover(LogFixture.openLog(damaged), 0))
             .isEqualTo(fixture.records.getAll());
         damaged.crash(new SplittableRandom(address));
+      }
+    }
+  }
+
+  @Test
+  void flipsInSeveralBatchesAreCorrectedDurablyAroundOtherDamage() {
+    long firstPosition = fixture.appendSynced(10_000);
+    long lostPosition = fixture.appendSynced(100);
+    long[] flippedPositions = {
+      firstPosition, fixture.appendSynced(10_000), fixture.appendSynced(10_000)
+    };
+    for (long position : flippedPositions) {
+      LogFixture.damageLog(fixture.directory, position + 9000, 1);
+    }
+    LogFixture.damageLog(fixture.directory, lostPosition + 50, TWO_BITS);
+    fixture.records.getAll().remove(lostPosition);
+
+    Recovery recovery = new Recovery(fixture.directory, 0);
+
+    assertThat(recovery.records).isEqualTo(fixture.records.getAll());
+    assertThat(recovery.damagedRanges).containsOnlyKeys(lostPosition);
+    for (int seed = 0; seed < 10; seed++) {
+      MemoryDirectory crashed = fixture.directory.copy();
+      crashed.crash(new SplittableRandom(seed));
+      SegmentedLog log = LogFixture.openLog(crashed);
+      assertThat(TestRecords.recover(log, recovery.log.getEndPosition())).isEmpty();
+      for (long position : flippedPositions) {
+        assertThat(TestRecords.readRecord(log, position, 10_000))
+            .isEqualTo(fixture.records.getAll().get(position));
       }
     }
   }
@@ -178,7 +212,7 @@ class LogDamageTest {
     fixture.records.getAll().remove(position);
     for (long address = position; address < nextPosition; address++) {
       MemoryDirectory damaged = fixture.directory.copy();
-      LogFixture.damageLog(damaged, address, 1 << (address % 8));
+      LogFixture.damageLog(damaged, address, TWO_BITS << (address % 7));
       Recovery recovery = new Recovery(damaged, 0);
       assertThat(recovery.records).isEqualTo(fixture.records.getAll());
       assertThat(recovery.damagedRanges).isEqualTo(Map.of(position, nextPosition));
@@ -220,7 +254,7 @@ class LogDamageTest {
   void unmarkedBatchThatTheCallerKnowsAsSyncedIsNotTorn() {
     long position = fixture.records.append(fixture.log, 100);
     long nextPosition = fixture.appendSynced(1000);
-    LogFixture.damageLog(fixture.directory, position + 50, 1);
+    LogFixture.damageLog(fixture.directory, position + 50, TWO_BITS);
 
     Recovery recovery = new Recovery(fixture.directory, position + 1);
 

@@ -64,13 +64,14 @@ public final class MemoryDirectory implements BlockDirectory {
     clearFailures();
   }
 
-  /** Flips one bit of a random block that has been written. Returns false if there is none. */
-  public synchronized boolean flipBit(SplittableRandom random) {
+  /** Flips two bits of a random block that has been written. Returns false if there is none. */
+  public synchronized boolean flipBits(SplittableRandom random) {
     int blockCount = files.values().stream().mapToInt(MemoryFile::countWrittenBlocks).sum();
     int remaining = blockCount == 0 ? 0 : random.nextInt(blockCount);
     for (MemoryFile file : files.values()) {
       if (remaining < file.countWrittenBlocks()) {
-        file.flipBit(file.findWrittenBlock(remaining), random.nextInt(BLOCK_BYTES * 8));
+        int bitIndex = random.nextInt(BLOCK_BYTES * 8);
+        file.flipBits(file.findWrittenBlock(remaining), bitIndex / 8, 0b11 << (bitIndex & 0b110));
         return true;
       }
       remaining -= file.countWrittenBlocks();
@@ -78,9 +79,9 @@ public final class MemoryDirectory implements BlockDirectory {
     return false;
   }
 
-  /** Flips the lowest bit of the byte at {@code offset}. */
-  public synchronized void flipBit(String name, long offset) {
-    getFile(name).flipBit((int) (offset / BLOCK_BYTES), (int) (offset % BLOCK_BYTES) * 8);
+  /** Flips the bits of {@code mask} in the byte at {@code offset}. */
+  public synchronized void flipBits(String name, long offset, int mask) {
+    getFile(name).flipBits((int) (offset / BLOCK_BYTES), (int) (offset % BLOCK_BYTES), mask);
   }
 
   /** Makes reads of the block that contains {@code offset} fail, until it is written again. */

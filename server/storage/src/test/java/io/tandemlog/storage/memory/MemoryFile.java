@@ -98,9 +98,9 @@ final class MemoryFile {
     }
   }
 
-  void flipBit(int blockIndex, int bitIndex) {
+  void flipBits(int blockIndex, int byteIndex, int mask) {
     blocks[blockIndex] = blocks[blockIndex].clone();
-    blocks[blockIndex][bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+    blocks[blockIndex][byteIndex] ^= (byte) mask;
   }
 
   void makeUnreadable(int blockIndex) {

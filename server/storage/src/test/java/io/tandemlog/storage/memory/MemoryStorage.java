@@ -93,27 +93,33 @@ public final class MemoryStorage implements NodeStorage {
   }
 
   /**
-   * Flips one bit in the log's files, possibly in padding or released data. Damage to the last
-   * batch while {@link #needsMark} is true looks like a torn write, and loses that batch.
+   * Flips two adjacent bits in the log's files, possibly in padding or released data. A recovery
+   * would correct one. Damage to the last batch while {@link #needsMark} is true looks like a torn
+   * write, and loses that batch.
    */
-  public boolean flipBit() {
+  public boolean flipBits() {
     hasInjectedLoss = true;
-    return directory.flipBit(random);
+    return directory.flipBits(random);
   }
 
   /**
    * Damages the byte of the log at {@code position}.
    *
-   * @param isUnreadable whether reads of its block fail, instead of returning a flipped bit
+   * @param isUnreadable whether reads of its block fail, instead of returning two flipped bits
    */
   public void damageLog(long position, boolean isUnreadable) {
-    hasInjectedLoss = true;
-    String name = getSegmentName(position);
     if (isUnreadable) {
-      directory.makeUnreadable(name, position % settings.segmentBytes());
+      hasInjectedLoss = true;
+      directory.makeUnreadable(getSegmentName(position), position % settings.segmentBytes());
     } else {
-      directory.flipBit(name, position % settings.segmentBytes());
+      flipLogBits(position, 0b11);
     }
+  }
+
+  /** Flips the bits of {@code mask} in the byte of the log at {@code position}. */
+  public void flipLogBits(long position, int mask) {
+    hasInjectedLoss = true;
+    directory.flipBits(getSegmentName(position), position % settings.segmentBytes(), mask);
   }
 
   /** See {@link MemoryStore#addDamage}. */

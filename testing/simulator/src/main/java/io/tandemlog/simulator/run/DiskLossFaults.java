@@ -152,7 +152,7 @@ final class DiskLossFaults {
       // Damage after the last mark is outside the fault model.
       storage.commitAll();
       for (int i = 1 << random.nextInt(7); i > 0; i--) {
-        storage.flipBit();
+        storage.flipBits();
       }
     }
   }

@@ -200,7 +200,7 @@ class DiskLifeCycleTest {
     appendRecords("damaged", 0, 300);
     scenario.runFor(MAINTENANCE_NANOS);
     SimulatedNode leader = scenario.findLeader("damaged");
-    IntStream.range(0, 20).forEach(_ -> leader.getDisk().getStorage().flipBit());
+    IntStream.range(0, 20).forEach(_ -> leader.getDisk().getStorage().flipBits());
 
     assertRecords("damaged", 0, 300);
     assertThat(scenario.getCount("record.repaired")).isPositive();

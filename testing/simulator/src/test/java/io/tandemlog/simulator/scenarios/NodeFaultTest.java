@@ -182,7 +182,7 @@ class NodeFaultTest {
     if (damagedFiles.equals("store")) {
       leader.damageStore(new byte[0], new byte[] {-1}, false);
     } else {
-      IntStream.range(0, 500).forEach(_ -> leader.getDisk().getStorage().flipBit());
+      IntStream.range(0, 500).forEach(_ -> leader.getDisk().getStorage().flipBits());
     }
     leader.start();
     scenario.runFor(2 * SECOND);

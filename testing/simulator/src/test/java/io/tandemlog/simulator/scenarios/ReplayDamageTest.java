@@ -349,6 +349,22 @@ class ReplayDamageTest {
   }
 
   @Test
+  void markedLastEntriesWithOneFlippedBitSurviveARollbackOfTheirOtherHolder() {
+    appendRecords(2);
+    scenario.runFor(3 * SECOND);
+    third.kill();
+    MemoryStorage backup = second.getDisk().getStorage().copy();
+    appendRecords(1);
+    killAllNodes();
+    leader.powerOff();
+    second.powerOff();
+    leader.getDisk().getStorage().flipLogBits(findText(leader, 2).end() - 1, 0b1);
+    second.getDisk().getStorage().restore(backup);
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
   void acceptingALossKeepsEarlierEntriesThatOnlyAReplicaWithoutProofHas() {
     appendRecords(2);
     third.kill();

@@ -196,7 +196,7 @@ class ScrubTest {
 
   private static void flipBits(SimulatedNode node, int count) {
     node.getDisk().getStorage().commitAll();
-    IntStream.range(0, count).forEach(_ -> node.getDisk().getStorage().flipBit());
+    IntStream.range(0, count).forEach(_ -> node.getDisk().getStorage().flipBits());
   }
 
   private static State getState(SimulatedNode node) {

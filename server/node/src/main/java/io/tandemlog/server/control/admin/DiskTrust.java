@@ -143,7 +143,10 @@ public final class DiskTrust {
    * They include nodes without a request, which may need one after the others' steps.
    */
   private void sendRequests(
-      Map<Integer, Request> requests, List<String> starts, JsonObject arguments, AdminService.Reply reply) {
+      Map<Integer, Request> requests,
+      List<String> starts,
+      JsonObject arguments,
+      AdminService.Reply reply) {
     List<String> requestedStarts =
         requests.values().stream().map(request -> Long.toHexString(request.startId())).toList();
     if (arguments.get("starts") == null) {
