@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 class BootstrapTest {
   private static final String INIT = "{\"partitions\":6,\"expected_nodes\":3}";
+  private static final String FOREIGN_HOSTS = "foreign0 foreign1";
 
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private ControlFixture fixture;
@@ -252,69 +254,183 @@ class BootstrapTest {
 
   @Test
   void nodeWaitsForTheClusterThatSharesItsJoinList() {
-    SimulatedNode foreignNode = startTwoClusters(true);
-    List<SimulatedNode> stoppedNodes = fixture.cluster.getNodes().subList(1, 3);
+    startTwoClusters("host0 foreign0", FOREIGN_HOSTS);
+    List<SimulatedNode> stoppedNodes = findNodes("host1 host2");
     stoppedNodes.forEach(SimulatedNode::kill);
 
-    SimulatedNode node = startNode("new", "new:7400", List.of("host0:7400", "foreign0:7400"));
+    SimulatedNode node = startEmptyNode("new", "host0 foreign0");
     fixture.runFor(10 * SECOND);
     stoppedNodes.forEach(SimulatedNode::start);
-    fixture.runFor(10 * SECOND);
 
-    assertThat(fixture.runCommand(foreignNode, "status", "").path("nodes")).hasSize(2);
-    assertThat(node.readNodeId()).isEqualTo(4);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "foreign0:7400 host0:7400 host1:7400",
-        "foreign0:7400 host0:7400 host2:7400",
-        "foreign0:7400 foreign1:7400 host0:7400",
-        "foreign0:7400 host0:7400"
-      })
-  void nodeJoinsTheClusterThatSharesItsJoinList(String joinList) {
-    startTwoClusters(true);
-    fixture.cluster.getNode(2).kill();
-
-    SimulatedNode node = startNode("new", "new:7400", List.of(joinList.split(" ", -1)));
-    fixture.runFor(10 * SECOND);
-
-    assertThat(node.readNodeId()).isEqualTo(4);
+    assertJoinsOwnCluster(node);
   }
 
   @Test
-  void nodeWithAnAmbiguousJoinListJoinsNoCluster() {
-    SimulatedNode foreignNode = startTwoClusters(false);
+  void nodeWaitsForTheAnswerOfASlowJoinAddress() {
+    startTwoClusters("host0 foreign0", FOREIGN_HOSTS);
+    fixture.cluster.getNetwork().setExtraDelay(findNode("host0").getHost(), 200 * MILLISECOND);
 
-    SimulatedNode node =
-        startNode("new", "new:7400", List.of("foreign0:7400", "foreign1:7400", "host0:7400"));
-    fixture.runFor(30 * SECOND);
+    SimulatedNode node = startEmptyNode("new", "host0 foreign0");
+    fixture.runFor(5 * SECOND);
+    fixture.cluster.getNetwork().setExtraDelay(findNode("host0").getHost(), 0);
 
-    assertThat(fixture.runCommand(foreignNode, "status", "").path("nodes")).hasSize(2);
-    assertThat(fixture.getStatus().path("nodes")).hasSize(3);
-    assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
-        .contains("several clusters", "[foreign0:7400, foreign1:7400] and [host0:7400]", "--join");
+    assertJoinsOwnCluster(node);
   }
 
-  /** Starts the fixture's three nodes and a foreign cluster of two, and returns one of those. */
-  private SimulatedNode startTwoClusters(boolean doMembersListForeignNodes) {
+  /** The node on host2 is down, or is the one with the empty disk. */
+  @ParameterizedTest
+  @CsvSource({
+    "new, foreign0 host0 host1",
+    "new, foreign0 host0 host2",
+    "new, foreign0 foreign1 host0",
+    "new, foreign0 host0",
+    "host2, foreign0 host0 host2",
+    "host2, foreign0 foreign1 host0"
+  })
+  void nodeJoinsTheClusterThatSharesItsJoinList(String host, String joinList) {
+    startTwoClusters(joinList, FOREIGN_HOSTS);
+    findNode("host2").kill();
+
+    assertJoinsOwnCluster(startEmptyNode(host, joinList));
+  }
+
+  /** The node on host2 is down, or is the one with the empty disk. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # No member has the list. The lowest, most, silent and own addresses decide nothing.
+          new   | foreign0 foreign1 host0 | host0 host1 host2    | foreign0 foreign1
+          new   | foreign0 host0 host1    | host0 host1 host2    | foreign0 foreign1
+          new   | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1
+          host2 | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1
+          # Only the foreign members have an old entry, in a different list.
+          new   | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1 host0
+          host2 | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1 host0
+          new   | foreign0 host0          | host0 host1 host2    | foreign0 foreign1 host0
+          # Each cluster lists the other.
+          new   | foreign0 host0          | foreign0 host0       | foreign0 host0
+          new   | foreign0 host0          | foreign0 host0 host1 | foreign0 host0
+          # One cluster has the list, and the other has a member at the node's address.
+          host2 | foreign0 host0          | host0 host1          | foreign0 host0
+          """)
+  void nodeWithAnAmbiguousJoinListJoinsNoCluster(
+      String host, String joinList, String memberJoinList, String foreignJoinList) {
+    startTwoClusters(memberJoinList, foreignJoinList);
+    findNode("host2").kill();
+
+    SimulatedNode node = startEmptyNode(host, joinList);
+
+    assertJoinsNoCluster(node);
+    restartNode(node, "host0 host1");
+    assertJoinsOwnCluster(node);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host0", FOREIGN_HOSTS})
+  void silenceOfOneClusterDoesNotSelectTheOther(String stoppedHosts) {
+    startTwoClusters("host0 host1 host2", FOREIGN_HOSTS);
+    SimulatedNode node = startEmptyNode("new", "foreign0 foreign1 host0");
+    fixture.runFor(5 * SECOND);
+
+    findNodes(stoppedHosts).forEach(SimulatedNode::kill);
+    fixture.runFor(60 * SECOND);
+    findNodes(stoppedHosts).forEach(SimulatedNode::start);
+
+    assertJoinsNoCluster(node);
+    assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
+        .contains("[foreign0:7400, foreign1:7400] and [host0:7400]");
+  }
+
+  @Test
+  void invitedNodeDoesNotJoinTheOnlyClusterThatAnswersInItsJoinList() {
+    startTwoClusters("host0 host1", FOREIGN_HOSTS);
+    findNodes("host1 foreign0").forEach(SimulatedNode::kill);
+
+    SimulatedNode node = startEmptyNode("host2", "foreign0 host1");
+    fixture.runFor(10 * SECOND);
+    findNode("foreign0").start();
+
+    assertJoinsNoCluster(node);
+  }
+
+  @Test
+  void joinListOfOnlyRunningMembersOverridesAnInvitation() {
+    startTwoClusters("host0 host1 host2", FOREIGN_HOSTS);
+    findNodes("host1 foreign0").forEach(SimulatedNode::kill);
+
+    SimulatedNode node = startEmptyNode("host2", "foreign0");
+    fixture.runFor(10 * SECOND);
+    findNode("foreign0").start();
+    fixture.runFor(20 * SECOND);
+
+    assertThat(getClusterId(node)).isEqualTo(getClusterId(findNode("foreign0")));
+  }
+
+  /** Starts the fixture's cluster on host0 to host2, and another on {@link #FOREIGN_HOSTS}. */
+  private void startTwoClusters(String memberJoinList, String foreignJoinList) {
     fixture = ControlFixture.startCluster(1, 3, 6);
-    for (String host : List.of("foreign0", "foreign1")) {
-      nodes.add(startNode(host, host + ":7400", List.of("foreign0:7400", "foreign1:7400")));
+    for (String host : FOREIGN_HOSTS.split(" ", -1)) {
+      nodes.add(startNode(host, host + ":7400", listAddresses(FOREIGN_HOSTS)));
     }
     fixture.pollCommand(nodes.get(0), "init", "{\"partitions\":6,\"expected_nodes\":2}", "created");
     nodes.addAll(fixture.cluster.getNodes());
-    if (doMembersListForeignNodes) {
-      for (SimulatedNode member : fixture.cluster.getNodes()) {
-        member.kill();
-        member.setJoinNodes(nodes);
-        member.start();
-        fixture.runFor(5 * SECOND);
-        fixture.waitUntilHealthy();
-      }
+    for (SimulatedNode node : nodes) {
+      restartNode(node, node.getAddress().startsWith("host") ? memberJoinList : foreignJoinList);
+      fixture.runFor(5 * SECOND);
     }
-    return nodes.get(0);
+    nodes.forEach(node -> fixture.cluster.waitUntil("a serving node", node::isServing));
+    fixture.waitUntilHealthy();
+  }
+
+  /** Starts a node on a new {@code host}, or replaces the disk of the node that is there. */
+  private SimulatedNode startEmptyNode(String host, String joinList) {
+    if (findNodes(host).isEmpty()) {
+      nodes.add(startNode(host, host + ":7400", listAddresses(joinList)));
+    } else {
+      findNode(host).wipe();
+      restartNode(findNode(host), joinList);
+    }
+    return findNode(host);
+  }
+
+  private void restartNode(SimulatedNode node, String joinList) {
+    node.kill();
+    node.setJoinNodes(findNodes(joinList));
+    node.start();
+  }
+
+  private void assertJoinsOwnCluster(SimulatedNode node) {
+    fixture.runFor(10 * SECOND);
+    assertThat(fixture.runCommand(findNode("foreign0"), "status", "").path("nodes")).hasSize(2);
+    assertThat(node.readNodeId()).isEqualTo(4);
+  }
+
+  private void assertJoinsNoCluster(SimulatedNode node) {
+    fixture.runFor(30 * SECOND);
+    assertThat(node.getNode().getNodeId()).isZero();
+    assertThat(fixture.runCommand(findNode("foreign0"), "status", "").path("nodes")).hasSize(2);
+    assertThat(fixture.runCommand(findNode("host0"), "status", "").path("nodes")).hasSize(3);
+    assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
+        .contains("several clusters, at [foreign0:7400", "] and [host", "--join")
+        .contains(getClusterId(findNode("foreign0")) + " and " + getClusterId(findNode("host0")));
+  }
+
+  private String getClusterId(SimulatedNode node) {
+    return fixture.runCommand(node, "status", "").path("cluster_id").asString();
+  }
+
+  private SimulatedNode findNode(String host) {
+    return findNodes(host).getFirst();
+  }
+
+  private List<SimulatedNode> findNodes(String hosts) {
+    return nodes.stream().filter(node -> listAddresses(hosts).contains(node.getAddress())).toList();
+  }
+
+  private static List<String> listAddresses(String hosts) {
+    return Stream.of(hosts.split(" ", -1)).map(host -> host + ":7400").toList();
   }
 
   private String getSummaryLater() {

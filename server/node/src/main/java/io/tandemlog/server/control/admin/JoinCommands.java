@@ -34,8 +34,8 @@ public record JoinCommands(
     switch (command) {
       case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
       case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
-      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
-      case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
+      case JoinProtocol.IDENTIFY -> reply.succeed(encodeAnswer(describeSelf(), arguments));
+      case JoinProtocol.REGISTER -> reply.succeed(encodeAnswer(registerNode(arguments), arguments));
       case JoinProtocol.SEARCH -> reply.succeed(search.answerSearch(arguments).toString());
       case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());
       default -> throw CommandException.ofInvalid("unknown command \"" + command + "\"");
@@ -49,6 +49,15 @@ public record JoinCommands(
         .put(JoinProtocol.CLUSTER_ID, metadata.getMetadata().clusterId())
         .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId())
         .put(JoinProtocol.METADATA_VERSION, metadata.getMetadata().version());
+  }
+
+  /** Adds what an empty caller needs to choose its cluster, if {@code arguments} describe one. */
+  private String encodeAnswer(JsonObject answer, JsonObject arguments) {
+    if (arguments.get(JoinProtocol.ADDRESS) instanceof String address) {
+      answer.put(
+          JoinProtocol.HAS_MEMBER_AT_CALLER, metadata.getMetadata().findNodeAt(address) != null);
+    }
+    return answer.toString();
   }
 
   private JsonObject describeCluster() {

@@ -3,8 +3,8 @@ package io.tandemlog.server.control.bootstrap;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.context.NodeServices;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,82 +13,116 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Selects the cluster that may admit an empty node. An old join address can lead to another. */
+/**
+ * Selects the cluster that may admit an empty node. An old join address can lead to another. See
+ * {@code journal/bug-new-node-joins-other-cluster.md}.
+ */
 final class ClusterChoice {
   private static final int MAX_CALL_COUNT = 16;
 
   private final NodeServices services;
+
+  /** The join list without this node's own address. */
   private final List<String> joinAddresses;
 
-  /** The cluster id of each address that has answered as a member. */
-  private final Map<String, Long> clusterIds = new TreeMap<>();
-
-  /** By cluster id, the addresses in the join lists of the members that have answered. */
-  private final Map<Long, Set<String>> memberJoinAddresses = new HashMap<>();
+  /**
+   * The last answer of each address that is a member's. An address that falls silent stays, or a
+   * restart of this node's own cluster would leave the other as the only choice.
+   */
+  private final Map<String, MemberAnswer> answers = new TreeMap<>();
 
   private boolean hasCalledJoinAddresses;
   private int pendingCallCount;
+
+  private record MemberAnswer(long clusterId, Set<String> joinList, boolean hasMemberAtCaller) {}
 
   ClusterChoice(NodeServices services, List<String> joinAddresses) {
     this.services = services;
     this.joinAddresses = joinAddresses;
   }
 
+  /** Records the {@code answer} to a request that contained this node's description. */
   void recordAnswer(String address, JsonObject answer) {
     if (!answer.getBoolean(JoinProtocol.IS_MEMBER)) {
-      clusterIds.remove(address);
+      answers.remove(address);
       return;
     }
-    long clusterId = answer.getLong(JoinProtocol.CLUSTER_ID);
-    if (answer.get(JoinProtocol.JOIN_ADDRESSES) != null) {
-      memberJoinAddresses
-          .computeIfAbsent(clusterId, _ -> new HashSet<>())
-          .addAll(answer.getStrings(JoinProtocol.JOIN_ADDRESSES));
-    }
-    clusterIds.put(address, clusterId);
+    answers.put(
+        address,
+        new MemberAnswer(
+            answer.getLong(JoinProtocol.CLUSTER_ID),
+            answer.get(JoinProtocol.JOIN_ADDRESSES) == null
+                ? Set.of()
+                : Set.copyOf(answer.getStrings(JoinProtocol.JOIN_ADDRESSES)),
+            answer.getBoolean(JoinProtocol.HAS_MEMBER_AT_CALLER)));
     if (!hasCalledJoinAddresses) {
       hasCalledJoinAddresses = true;
       joinAddresses.stream().limit(MAX_CALL_COUNT).forEach(this::identifyNode);
     }
   }
 
-  /**
-   * Returns the only cluster that has answered or, of several, the only one whose members also have
-   * the others' addresses in their join lists. Returns 0 if there is none.
-   */
+  /** Returns the only cluster that has answered or that the join list identifies, or else 0. */
   long chooseClusterId() {
     Map<Long, List<String>> addresses = groupAddressesByCluster();
     List<Long> candidateIds =
-        addresses.keySet().stream().filter(id -> listsOtherClusters(id, addresses)).toList();
+        addresses.entrySet().stream()
+            .filter(
+                entry ->
+                    addresses.size() == 1
+                        || coversJoinList(entry.getValue())
+                        || ownsJoinList(entry.getKey(), entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
     return pendingCallCount == 0 && candidateIds.size() == 1 ? candidateIds.getFirst() : 0;
   }
 
   /** Returns why only an operator can choose the cluster, or null. */
   @Nullable Problem findProblem() {
-    if (pendingCallCount > 0 || clusterIds.isEmpty() || chooseClusterId() != 0) {
+    if (pendingCallCount > 0 || answers.isEmpty() || chooseClusterId() != 0) {
       return null;
     }
+    Map<Long, List<String>> addresses = groupAddressesByCluster();
     return Problem.ofUnavailable(
         "this node has an empty disk, and has found several clusters, at "
-            + groupAddressesByCluster().values().stream()
-                .map(List::toString)
+            + addresses.values().stream().map(List::toString).collect(Collectors.joining(" and "))
+            + ", with the ids "
+            + addresses.keySet().stream()
+                .map(id -> HexFormat.of().toHexDigits(id))
                 .collect(Collectors.joining(" and ")),
-        "restart it with only the addresses of its own cluster in --join");
+        "restart it with only running members of its own cluster in --join");
   }
 
-  /** Other addresses count only while no join address has answered as a member. */
   private Map<Long, List<String>> groupAddressesByCluster() {
-    List<String> listed = clusterIds.keySet().stream().filter(joinAddresses::contains).toList();
-    return (listed.isEmpty() ? clusterIds.keySet() : listed)
-        .stream()
-            .collect(
-                Collectors.groupingBy(clusterIds::get, LinkedHashMap::new, Collectors.toList()));
+    return answers.entrySet().stream()
+        .collect(
+            Collectors.groupingBy(
+                entry -> entry.getValue().clusterId(),
+                LinkedHashMap::new,
+                Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
   }
 
-  private boolean listsOtherClusters(long clusterId, Map<Long, List<String>> addresses) {
-    Set<String> listed = memberJoinAddresses.getOrDefault(clusterId, Set.of());
-    return addresses.entrySet().stream()
-        .allMatch(entry -> entry.getKey() == clusterId || listed.containsAll(entry.getValue()));
+  private boolean coversJoinList(List<String> clusterAddresses) {
+    return !joinAddresses.isEmpty() && clusterAddresses.containsAll(joinAddresses);
+  }
+
+  /**
+   * Returns whether a member of {@code clusterId} has this node's join list, and nothing points to
+   * another cluster: a join address among {@code clusterAddresses}, or a member at this node's
+   * address.
+   */
+  private boolean ownsJoinList(long clusterId, List<String> clusterAddresses) {
+    return answers.values().stream()
+            .anyMatch(answer -> answer.clusterId() == clusterId && hasSameJoinList(answer))
+        && answers.values().stream()
+            .filter(answer -> answer.clusterId() != clusterId)
+            .noneMatch(
+                answer ->
+                    !Collections.disjoint(answer.joinList(), clusterAddresses)
+                        || answer.hasMemberAtCaller());
+  }
+
+  private boolean hasSameJoinList(MemberAnswer answer) {
+    return answer.joinList().equals(Set.copyOf(services.joinAddresses()));
   }
 
   private void identifyNode(String address) {
@@ -97,7 +131,7 @@ final class ClusterChoice {
         services,
         address,
         JoinProtocol.IDENTIFY,
-        new JsonObject(),
+        JoinProtocol.encodeNode(services.self()),
         answer -> {
           recordAnswer(address, answer);
           // A malformed answer throws above, and then counts as an error.

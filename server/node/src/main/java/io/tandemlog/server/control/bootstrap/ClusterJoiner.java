@@ -225,7 +225,7 @@ public final class ClusterJoiner implements CommandHandler {
         services,
         address,
         JoinProtocol.IDENTIFY,
-        new JsonObject(),
+        JoinProtocol.encodeNode(services.self()),
         answer -> {
           if (!recordMembership(address, answer)) {
             addPendingNode(answer);

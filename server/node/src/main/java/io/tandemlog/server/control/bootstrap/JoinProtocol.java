@@ -35,9 +35,13 @@ public final class JoinProtocol {
   public static final String IS_MEMBER = "member";
   public static final String NODE_ID = "node_id";
   public static final String JOIN_ADDRESSES = "join";
+  public static final String ADDRESS = "address";
+
+  /** Whether the answering member's cluster has a member at the request's {@link #ADDRESS}. */
+  public static final String HAS_MEMBER_AT_CALLER = "member_at_caller";
+
   static final String NEXT_ADDRESS = "next";
   static final String RETRY_MILLIS = "retry_ms";
-  static final String ADDRESS = "address";
 
   private static final String METADATA = "metadata";
   public static final int MAX_TEXT_LENGTH = 255;
