@@ -10,8 +10,12 @@ so the first no vote still decides. Taking the epochs from the routes was reject
 
 **What remains.** A partition that has forgotten an id votes no without that mark. With three or more partitions, such a vote still counts as changed by the last recovery.
 Waiting for all other votes instead could block a stream for ever behind a lost partition. The guarantees name this case.
+`RecoveryNumberTest.knownIssueForgottenAbortEndsTheFollowOfAnIntactPartition` asserts that it still shows. An injected vote raises the recovery number there; the abort and the forgetting are real.
 
 **Tests.** `RecoveryNumberTest.recoveryOfAnotherPartitionEndsNoFollow` and `noVoteWithoutAResultMayStandForARecoveredThirdPartition`, and `answers/recovery_ends_unrelated_follow.py`.
 A first script used `partition recover`, which refuses to run while a node that is not lost is down.
 
 **Cost.** 8 bytes of heap per transaction with peers at each leader, and one byte per vote after a cluster's first recovery.
+
+**An open question.** A first version of the known issue's test restarted a participant, and its follow did not end. A participant's only peer is the coordinator, so
+`CommitDriver.recordVote` never takes a forgotten abort there for a mixed one. By reading, its follows could then miss a change of offsets that a third partition's recovery has caused. That was not staged.

@@ -8,6 +8,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Position;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.operation.AbortReason;
@@ -55,6 +57,45 @@ class RecoveryNumberTest extends TwoPartitionFixture {
     injectNoVote(new TransactionId(client.getClientId(), 1), 1);
 
     assertThat(scenario.getCount("commit.stream_epoch_raised")).isPositive();
+  }
+
+  /**
+   * Expected failure: it asserts that a known issue of the README still shows. No partition of the
+   * transaction is recovered and no record changes, so the follow ought to continue.
+   */
+  @Test
+  void knownIssueForgottenAbortEndsTheFollowOfAnIntactPartition() {
+    FollowEvents events = FollowEvents.followStream(otherClient, sender, Position.earliest());
+    inheritForgottenAbort(1);
+
+    assertThat(events.error)
+        .as("the known issue; if it is fixed, invert this test and update the README")
+        .isNotNull()
+        .returns(ErrorCode.HISTORY_CHANGED, TandemException::getCode);
+  }
+
+  @Test
+  void forgottenAbortEndsNoFollowWithoutARecovery() {
+    FollowEvents events = FollowEvents.followStream(otherClient, sender, Position.earliest());
+    inheritForgottenAbort(0);
+
+    events.awaitTexts(scenario, List.of("later"));
+  }
+
+  /** A new coordinator asks for a no vote that was forgotten when its client closed. */
+  private void inheritForgottenAbort(int recoveryNumber) {
+    createAndDelete(receiver);
+    scenario.holdMessages(participant, coordinator);
+    var _ = startCommit(client, appendToAll("aborted", sender, receiver, thirdStream));
+    injectNoVote(new TransactionId(otherClient.getClientId(), 99), recoveryNumber);
+    coordinator.kill();
+    scenario.network.heal();
+    client.close();
+    scenario.runFor(10 * SECOND);
+    coordinator.start();
+    scenario.commit(otherClient, appendToAll("later", sender));
+    scenario.runFor(SECOND);
+    assertThat(scenario.readTexts(sender)).containsExactly("later");
   }
 
   /** Leaves a transaction of recovery number 0 in doubt at a new coordinator with number 1. */
