@@ -30,5 +30,9 @@ correct that list and restart the node.
 **Still open.** If no join address of its own cluster answers, the node sees only the other one, and joins it (`join_while_members_are_down.py`). A node gets the same answers
 when it rightly joins a one-node cluster, with a list of nodes that have yet to start. Only a setting that names the cluster tells the two apart, as its secret does.
 
+We built a prototype in which a new node also waits while a join address is silent and unknown to the only cluster that has answered. That case passed. But the second node of a one-node cluster,
+with a list of three, did not join in 45 s, and joined once the third had started. A mistyped entry, or a removed machine that only the new node lists, would block it for good.
+Those are plain uses with one cluster, so we did not keep it.
+
 **Tests.** Those in `BootstrapTest` that use `startTwoClusters`, and the scripts above and `join_reaches_other_cluster.py`, in `testing/faults/operator/`. The inputs on which
 the tests of the failed rules required a guess now require a wait, and then a join with a corrected list.
