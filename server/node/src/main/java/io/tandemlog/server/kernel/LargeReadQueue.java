@@ -19,6 +19,10 @@ public final class LargeReadQueue {
     reads = new BudgetQueue(limitBytes);
   }
 
+  public long getLimitBytes() {
+    return reads.getLimitBytes();
+  }
+
   public boolean isLarge(long bytes) {
     return bytes > reads.getLimitBytes() / 4;
   }

@@ -35,6 +35,9 @@ final class DiskFetchQueue {
   /** The most that the results of the running jobs can hold. */
   private long jobBytes;
 
+  /** The part of {@link #jobBytes} that holds, or waits for, the budget of large reads. */
+  private long largeJobBytes;
+
   private boolean isStartScheduled;
 
   DiskFetchQueue(LoopContext context, long budgetBytes, Consumer<DiskFetch> completionHandler) {
@@ -75,8 +78,14 @@ final class DiskFetchQueue {
     }
   }
 
+  /**
+   * Large reads start in order of arrival, so jobs beyond their budget wait here. Each read of a
+   * replica would otherwise wait for up to {@link #MAX_JOB_COUNT} of them.
+   */
   private boolean hasJobCapacity() {
-    return jobCount < MAX_JOB_COUNT && jobBytes < budgetBytes;
+    return jobCount < MAX_JOB_COUNT
+        && jobBytes < budgetBytes
+        && largeJobBytes < context.largeReads().getLimitBytes();
   }
 
   /** A batch of small fetches, of which the last may be large. */
@@ -102,6 +111,7 @@ final class DiskFetchQueue {
 
     void start() {
       jobBytes += maxBytes;
+      largeJobBytes += getLargeBytes();
       jobCount++;
       throttledJobCount += isThrottled ? 1 : 0;
       context
@@ -112,6 +122,10 @@ final class DiskFetchQueue {
                 releaseMemory = release;
                 context.loop().runBlocking(priority, this::readSerially, this::readInParallel);
               });
+    }
+
+    private int getLargeBytes() {
+      return context.largeReads().isLarge(maxBytes) ? maxBytes : 0;
     }
 
     /** Returns the parts that it left for other workers. Blocks. */
@@ -153,6 +167,7 @@ final class DiskFetchQueue {
         releaseMemory.run();
         fetches.forEach(completionHandler);
         jobBytes -= maxBytes;
+        largeJobBytes -= getLargeBytes();
         jobCount--;
         throttledJobCount -= isThrottled ? 1 : 0;
         scheduleJobs();
