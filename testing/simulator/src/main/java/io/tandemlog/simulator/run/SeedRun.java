@@ -103,6 +103,7 @@ public final class SeedRun {
     Workload workload = new Workload(cluster, workloadSettings);
     FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
     workload.start(workloadSettings.burstSize() * ((5 * MILLISECOND) << random.nextInt(3)));
+    new SaturationDetector().watchCluster(cluster, workload::stopIssuing);
     RetentionWorkload retention =
         workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION_CHANGES)
             ? RetentionWorkload.startWorkload(cluster, counts)

@@ -173,8 +173,13 @@ public final class Workload {
         + 2 * clusterSettings.syncDelayNanos();
   }
 
-  public void stop() {
+  /** Issues no further operations. Pending calls and open follows continue. */
+  public void stopIssuing() {
     isStopped = true;
+  }
+
+  public void stop() {
+    stopIssuing();
     // Their nodes may have left the cluster.
     pinnedFollowers.forEach(follower -> follower.end(true));
   }

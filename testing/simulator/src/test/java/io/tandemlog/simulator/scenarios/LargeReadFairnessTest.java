@@ -64,7 +64,9 @@ class LargeReadFairnessTest {
             throw error;
           }
         };
-    scenario.connectClient(gateway).follow("stream", FollowOptions.from(Position.offset(0)), handler);
+    scenario
+        .connectClient(gateway)
+        .follow("stream", FollowOptions.from(Position.offset(0)), handler);
   }
 
   private static ClusterSettings createSettings() {
