@@ -15,7 +15,8 @@
 **Fix.** Recovery tries the correction on every invalid batch. It writes and syncs each corrected block at once, so it needs one block of memory however many it corrects.
 
 **Tests.** `ReplayDamageTest.markedLastEntriesWithOneFlippedBitSurviveARollbackOfTheirOtherHolder`, and two tests of `LogDamageTest`.
-The script's `--marked` cuts A's log after the block that follows the record. It lost the record in 2 of 3 runs without the fix, and the partition waited in the third.
+The script's `--marked` cuts A's log after the batch that marks the record. Its first version lost the record in 2 of 3 runs without the fix, and the partition waited in the third.
+Damage beyond one bit has [its own entry](bug-skipped-damage-beside-old-disk.md).
 
 **Tests that needed stronger damage.** One bit no longer stages damage in a replay. These now flip two bits, with unchanged assertions: every flip of `MemoryStorage`, and so of the simulator;
 six tests of `LogDamageTest` and one each of `DataDirectoryTest` and `ScrubClusterTest`; and the scripts `recover_damaged_record`, `record_repair_slow_link`, `power_loss_with_damage`,

@@ -6,8 +6,8 @@ with --one-bit only one, which a recovery corrects.
   rollback   B's data directory is restored from a copy that lacks the record.
   two-flips  The record has the same damage on B.
 All three nodes start. The continuity files stay, unless --reboot is given. --control leaves B's
-disk intact. With --marked, A's log ends one block after the record's, as if the power had failed
-just after the empty batch that marks the record as synced.
+disk intact. With --marked, A knows that B's copy is old, and A's log ends as if the power had
+failed just after the empty batch that marks the record as synced.
 """
 
 import sys
@@ -20,8 +20,14 @@ A, B, C = 0, 1, 2
 BLOCK_BYTES = 4096
 
 
-def erase_after_next_block(segment, position):
-    end = (position // BLOCK_BYTES + 2) * BLOCK_BYTES
+def erase_after_mark(segment, position):
+    """Ends the log at the first seal whose mark covers `position` of the first segment."""
+    content = segment.read_bytes()
+    end = next(
+        end
+        for end in range(BLOCK_BYTES, len(content), BLOCK_BYTES)
+        if position < int.from_bytes(content[end - 20 : end - 12], "big") < end
+    )
     with segment.open("r+b") as file:
         file.seek(end)
         file.write(bytes(segment.stat().st_size - end))
@@ -33,6 +39,9 @@ def stage_vanished_tail():
     cluster.stop_nodes(C)
     time.sleep(2)
     cluster.copy_machine(B, "backup", includes_memory=False)
+    if "--marked" in sys.argv:
+        assert cluster.commit_records(B, "after-copy", 1, ["other"]), "no commit after the copy"
+        time.sleep(2)
     time.sleep(2)
     follow = ThreadPoolExecutor().submit(cluster.read_event_stream, B, "agent")
     time.sleep(1)
@@ -46,7 +55,7 @@ def stage_vanished_tail():
     mask = 0b1 if "--one-bit" in sys.argv else 0b11
     segment, position = cluster.flip_log_bit(A, "acknowledged-0.", mask)
     if "--marked" in sys.argv:
-        erase_after_next_block(segment, position)
+        erase_after_mark(segment, position)
     if "two-flips" in sys.argv and not IS_CONTROL:
         cluster.flip_log_bit(B, "acknowledged-0.", mask)
     elif not IS_CONTROL:

@@ -88,7 +88,7 @@ public record Configuration(
    * and losses. It does not if the members that may have lost an entry can have committed it.
    *
    * <p>A unanimous election assumes that old disks are a minority. Damage takes one more copy, so
-   * once a member reports it, every member without proof may have lost the entry too.
+   * once a member reports it, every member without proof may have lost the entry too. Skipped damage counts only beside an old disk, or unrelated damage on two disks would stop every idle group.
    *
    * @param forkedMemberIds see {@link VoterState#forkedMemberIds}. A learner among them prevents
    *     the election, because it would depose the winner.
@@ -109,11 +109,13 @@ public record Configuration(
         voters.stream().allMatch(isDiskOld::test)
             || voters.stream()
                 .noneMatch(id -> hasProof(id, proofs) || losses.get(id) == EntryLoss.LOST_WRITES);
+    boolean isRollbackReported = !isGroupRestored && voters.stream().anyMatch(isDiskOld::test);
     IntPredicate mayHaveLostEntry =
         id ->
             losses.get(id) == EntryLoss.DAMAGE
                 || losses.get(id) == EntryLoss.OLD_CONFIGURATION
                 || (isDiskOld.test(id) && !isGroupRestored)
+                || (losses.get(id) == EntryLoss.SKIPPED_DAMAGE && isRollbackReported)
                 || (losses.get(id) == EntryLoss.EMPTY_LOG && isVoter(id))
                 || (isDamageReported && !hasProof(id, proofs));
     return (hasQuorumWithProof(proofs) || proofs.keySet().containsAll(getElectorate()))

@@ -50,7 +50,7 @@ public interface RaftEnvironment {
 
   /**
    * Returns {@link EntryLoss#OLD_DISK}, {@link EntryLoss#LOST_WRITES} or {@link
-   * EntryLoss#OLD_CONFIGURATION} if the disk has lost synced data.
+   * EntryLoss#OLD_CONFIGURATION} if the disk has lost synced data, and otherwise {@link EntryLoss#SKIPPED_DAMAGE} if it may have.
    */
   EntryLoss getDiskLoss();
 

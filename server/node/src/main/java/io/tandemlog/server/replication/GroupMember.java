@@ -264,6 +264,9 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public EntryLoss getDiskLoss() {
+    if (!host.continuity.isDiskOld() && state.mayHaveHiddenEntries()) {
+      return EntryLoss.SKIPPED_DAMAGE;
+    }
     // An only voter elects itself, so no other replica would compare logs with it.
     boolean isConfigurationOld =
         host.continuity.isDiskOld()

@@ -48,6 +48,9 @@ final class GroupState {
   /** Whether the replay has passed damage that may hide records of this group. */
   boolean hasReplayedDamage;
 
+  /** The last known entry before that damage, unless the continuity file shows where the log ended. */
+  @Nullable EntryId lastEntryBeforeDamage;
+
   /** Whether the state differs from the last checkpoint. */
   boolean isDirty;
 
@@ -113,6 +116,16 @@ final class GroupState {
     }
     endPosition = position + length;
     isDirty = true;
+  }
+
+  void onDamageSkipped() {
+    hasReplayedDamage = true;
+    lastEntryBeforeDamage = getLastKnownEntry();
+  }
+
+  /** Returns whether the replay has skipped damage after which no newer entry is known. */
+  boolean mayHaveHiddenEntries() {
+    return getLastKnownEntry().equals(lastEntryBeforeDamage);
   }
 
   private void replayEntry(long position, int length, EntryRecord entry) {

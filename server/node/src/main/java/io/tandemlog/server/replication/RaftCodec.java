@@ -63,7 +63,8 @@ public final class RaftCodec {
           EntryLoss.EMPTY_LOG,
           EntryLoss.OLD_DISK,
           EntryLoss.LOST_WRITES,
-          EntryLoss.OLD_CONFIGURATION);
+          EntryLoss.OLD_CONFIGURATION,
+          EntryLoss.SKIPPED_DAMAGE);
 
   private RaftCodec() {}
 

@@ -136,6 +136,9 @@ public final class ReplicationNode {
             state -> {
               newContinuity.withdrawProof(state.groupId);
               EntryId durableEntry = newContinuity.getDurableEntry(state.groupId);
+              if (!durableEntry.equals(EntryId.NONE)) {
+                state.lastEntryBeforeDamage = null;
+              }
               if (!state.isRemoved && durableEntry.compareTo(state.getLastKnownEntry()) > 0) {
                 state.detached.raiseRequiredEntry(durableEntry, state.commitIndex);
               }
@@ -314,7 +317,8 @@ public final class ReplicationNode {
             LOGGER.warn("The replay skips damage between log positions {} and {}", start, end);
             hasReplayedDamage = true;
             streamRecoveredGroups()
-                .forEach(state -> state.hasReplayedDamage |= state.endPosition < end);
+                .filter(state -> state.endPosition < end)
+                .forEach(GroupState::onDamageSkipped);
           }
         };
     log.recover(

@@ -350,18 +350,30 @@ class ReplayDamageTest {
 
   @Test
   void markedLastEntriesWithOneFlippedBitSurviveARollbackOfTheirOtherHolder() {
-    appendRecords(2);
-    scenario.runFor(3 * SECOND);
+    damageLastEntryAndRollBackItsOtherHolder(0b1);
+
+    assertRepairedAfterStart();
+  }
+
+  @Test
+  void damageAfterTheLastKnownEntryBesideAnOldDiskIsGivenUpOnlyByTheOperator() {
+    damageLastEntryAndRollBackItsOtherHolder(0b11);
+
+    assertOnlyOperatorEndsWait(2);
+  }
+
+  /** Both holders reboot, so no continuity file names the entry. */
+  private void damageLastEntryAndRollBackItsOtherHolder(int mask) {
     third.kill();
     MemoryStorage backup = second.getDisk().getStorage().copy();
+    appendRecords(2);
+    scenario.runFor(5 * SECOND); // The leader stores a later position of the other holder's log.
     appendRecords(1);
     killAllNodes();
     leader.powerOff();
     second.powerOff();
-    leader.getDisk().getStorage().flipLogBits(findText(leader, 2).end() - 1, 0b1);
+    leader.getDisk().getStorage().flipLogBits(findText(leader, 2).end() - 1, mask);
     second.getDisk().getStorage().restore(backup);
-
-    assertRepairedAfterStart();
   }
 
   @Test
