@@ -88,7 +88,9 @@ public record Configuration(
    * and losses. It does not if the members that may have lost an entry can have committed it.
    *
    * <p>A unanimous election assumes that old disks are a minority. Damage takes one more copy, so
-   * once a member reports it, every member without proof may have lost the entry too. Skipped damage counts only beside an old disk, or unrelated damage on two disks would stop every idle group.
+   * once a member reports it, every member without proof may have lost the entry too. Skipped
+   * damage counts only beside an old disk, or unrelated damage on two disks would stop every idle
+   * group.
    *
    * @param forkedMemberIds see {@link VoterState#forkedMemberIds}. A learner among them prevents
    *     the election, because it would depose the winner.

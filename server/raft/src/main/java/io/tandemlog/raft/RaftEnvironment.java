@@ -50,7 +50,8 @@ public interface RaftEnvironment {
 
   /**
    * Returns {@link EntryLoss#OLD_DISK}, {@link EntryLoss#LOST_WRITES} or {@link
-   * EntryLoss#OLD_CONFIGURATION} if the disk has lost synced data, and otherwise {@link EntryLoss#SKIPPED_DAMAGE} if it may have.
+   * EntryLoss#OLD_CONFIGURATION} if the disk has lost synced data, and otherwise {@link
+   * EntryLoss#SKIPPED_DAMAGE} if it may have.
    */
   EntryLoss getDiskLoss();
 

@@ -48,7 +48,9 @@ final class GroupState {
   /** Whether the replay has passed damage that may hide records of this group. */
   boolean hasReplayedDamage;
 
-  /** The last known entry before that damage, unless the continuity file shows where the log ended. */
+  /**
+   * The last known entry before that damage, unless the continuity file shows where the log ended.
+   */
   @Nullable EntryId lastEntryBeforeDamage;
 
   /** Whether the state differs from the last checkpoint. */

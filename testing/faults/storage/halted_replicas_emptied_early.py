@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""Both followers halt at an inconsistent leader's entry, and `node trust-disk` replaces them. The
+leader's disk is lost while it sends the snapshots. An earlier record of another stream, which all
+three replicas had applied, must remain, if necessary after `partition recover`.
+
+Needs root, for a network namespace. --control loses the disk after the snapshots have arrived.
+"""
+
+import shutil
+
+from rig import (
+    IS_CONTROL,
+    Cluster,
+    append_records,
+    asyncio,
+    enter_network_namespace,
+    limit_bandwidth,
+    print_progress,
+    run_scenario,
+    tandemlog,
+    wait_until,
+)
+from stream_row import append_text, delete_stream_row, find_leader
+
+
+async def run():
+    cluster = Cluster(3, ["--checkpoint-interval", "1s"], max_ram="400m")
+    cluster.form_cluster("--partitions", "1")
+    await append_text(cluster, "first")
+    await append_text(cluster, "acknowledged", "other")
+    async with tandemlog.connect(cluster.get_addresses()) as client:
+        await append_records(client, ["filler"], 20)
+    await asyncio.sleep(3)
+    leader = find_leader(cluster)
+    followers = [(leader + 1) % 3, (leader + 2) % 3]
+    leader_id = cluster.get_status()["partitions"][0]["leader"]
+    cluster.stop_nodes(leader)
+    delete_stream_row(cluster, leader)
+    cluster.start_nodes(leader)
+    assert cluster.wait_healthy(), "the cluster is not healthy after the restart"
+    assert wait_until(lambda: find_leader(cluster) == leader, 90), "the leader has changed"
+    await append_text(cluster, "second")
+
+    def wait_for_output(text):
+        assert wait_until(lambda: all(text in cluster.read_output(node) for node in followers), 30)
+
+    wait_for_output("is halted")
+    limit_bandwidth("40mbit")
+    cluster.run_command("node", "trust-disk", "--all", "--accept-data-loss")
+    wait_for_output("The replica is discarded")
+    if IS_CONTROL:
+        assert cluster.wait_healthy(), "the followers were not rebuilt"
+    cluster.kill_nodes(leader)
+    shutil.rmtree(cluster.get_data_directory(leader))
+    await asyncio.sleep(8)
+    print_progress("status:", cluster.get_status(followers[0]).get("summary"))
+    for command in (
+        ["partition", "recover", "--lost", str(leader_id), "--accept-data-loss"],
+        ["read", "other"],
+    ):
+        result = cluster.run_command(*command, "--timeout", "15", nodes=followers)
+        output = (result.stdout + result.stderr).strip()
+        print_progress(*command, "->", output)
+    return "acknowledged" not in result.stdout, f"the read gives: {output.splitlines()}"
+
+
+enter_network_namespace()
+run_scenario(run)
