@@ -55,7 +55,10 @@ final class OldDiskFaults {
     repairCluster();
   }
 
-  /** Runs a copy of {@code original} on the other side of a cut, and then ends one of the two. */
+  /**
+   * Runs a copy of {@code original} on the other side of a cut, and then ends one of the two. The
+   * copy of a disk without a node id takes a new disk id, and remains as another member.
+   */
   void cloneNode(SimulatedNode original) {
     List<SimulatedNode> others = shuffleOtherNodes(original);
     SimulatedNode copy = cluster.addNode();
@@ -76,7 +79,9 @@ final class OldDiskFaults {
       copy.start();
       runUpToSeconds(10);
     }
-    cluster.retireNode(copy);
+    if (wasMember || readDiskId(copy) == readDiskId(original)) {
+      cluster.retireNode(copy);
+    }
     if (random.nextBoolean() && wasMember) {
       // The copy's disk survives instead. It moves, because other nodes join at the original's
       // address.
@@ -86,6 +91,12 @@ final class OldDiskFaults {
     }
     cluster.getNetwork().heal();
     repairCluster();
+  }
+
+  /** Returns 0 if the disk has no identity yet. */
+  private static long readDiskId(SimulatedNode node) {
+    byte[] identity = node.getDisk().getStorage().readMetadata();
+    return identity == null ? 0 : DiskIdentity.decode(identity).diskId();
   }
 
   private List<SimulatedNode> shuffleOtherNodes(SimulatedNode excluded) {
