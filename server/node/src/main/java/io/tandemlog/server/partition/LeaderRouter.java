@@ -51,7 +51,7 @@ final class LeaderRouter {
                     sourceNodeId,
                     partitionId,
                     request,
-                    leader.getCommits().getClock()::getMicros);
+                    leader.getCommits()::getDurableTimestamp);
             if (!leader.refuseIfLoadsAreFull(responder)) {
               handlerSelector.apply(leader).accept(responder, request.body());
             }

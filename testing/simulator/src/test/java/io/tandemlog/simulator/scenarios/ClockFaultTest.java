@@ -105,6 +105,52 @@ class ClockFaultTest {
     assertExpiryAfter("during", MAX_AGE_SECONDS - 5, 15);
   }
 
+  /** No entry after the step becomes durable, so the next start has an earlier cluster time. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 72})
+  void clientCommitsAfterPowerLossHasUndoneStepOfClusterTime(int stepHours) {
+    scenario = Scenario.startUnreplicated(3, 1);
+    nodes = scenario.cluster.getNodes();
+    SimulatedNode leader = scenario.findLeader("before");
+    List<SimulatedNode> others = scenario.listOtherNodes(leader);
+    nodes.forEach(SimulatedNode::kill);
+    setClocks(others, TimeUnit.HOURS.toMicros(stepHours));
+    leader.start();
+    others.getFirst().start();
+    long timestamp = commitKeyed("before").getTimestamp();
+    scenario.runFor(Scenario.STEP_NANOS);
+    leader.getDisk().setExtraSyncDelayNanos(SECOND);
+    // No later entry is written while this one is being synced.
+    var _ = scenario.connectClient(leader).commit(appendToAll("text", "syncing").build());
+    scenario.runFor(Scenario.STEP_NANOS);
+    // The second wrong clock makes a majority, and cluster time steps.
+    others.getLast().start();
+    scenario.runFor(4 * Scenario.STEP_NANOS);
+    TandemClient client = scenario.connectClient(leader);
+    String status = scenario.cluster.waitFor(client.admin("status", "{}"));
+    assertThat(JsonMapper.shared().readTree(status).path("cluster_time_micros").asLong())
+        .isCloseTo(getTrueMicros() + TimeUnit.HOURS.toMicros(stepHours), within(SECOND_MICROS));
+    var pending = client.commit(appendToAll("text", "pending").build());
+    scenario.runFor(Scenario.STEP_NANOS);
+    scenario.cluster.waitFor(client.stat("before"));
+    assertThat(pending).isNotDone();
+
+    nodes.forEach(SimulatedNode::powerOff);
+    leader.getDisk().setExtraSyncDelayNanos(0);
+    setClocks(nodes, 0);
+    restartCluster();
+
+    assertTimestampOffset(0);
+    if (stepHours > 24) {
+      // Its submit time is over a day ahead.
+      assertThat(scenario.awaitError(pending).isOutcomeKnown()).isFalse();
+    } else {
+      scenario.cluster.waitFor(pending);
+    }
+    assertThat(scenario.commit(client, appendToAll("text", "after")).getTimestamp())
+        .isGreaterThan(timestamp);
+  }
+
   @Test
   void clusterTimeThatIsAheadReturnsAtHalfSpeed() {
     startCluster(3);

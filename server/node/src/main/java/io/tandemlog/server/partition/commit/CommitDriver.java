@@ -229,6 +229,11 @@ public final class CommitDriver {
         .toArray();
   }
 
+  /** See {@link Overlay#getDurableTimestamp}. */
+  public long getDurableTimestamp() {
+    return overlay.getDurableTimestamp();
+  }
+
   public long getSubmitMicros(PendingWrite write) {
     return ((Attempt) write.transaction).submitMicros;
   }

@@ -190,7 +190,7 @@ final class CommitMessages {
   private void writeAbort(ByteBuf output, AbortReason reason) {
     reason.write(output);
     if (reason instanceof AbortReason.Refusal) {
-      output.writeLong(overlay.clock.getMicros());
+      output.writeLong(overlay.getDurableTimestamp());
     }
   }
 

@@ -70,6 +70,15 @@ final class Overlay {
     writeParser = new PendingWrite.Parser(state.getStreams());
   }
 
+  /**
+   * Returns the clock for an answer to a client, which covers every publication and committed row.
+   * A crash can undo a value above the committed ceiling, and all leaders would then refuse it as a
+   * seen timestamp.
+   */
+  long getDurableTimestamp() {
+    return Math.min(clock.getMicros(), state.getCeiling());
+  }
+
   long getNanos() {
     return context.loop().getNanos();
   }

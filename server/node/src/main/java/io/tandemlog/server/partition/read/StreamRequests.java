@@ -67,7 +67,7 @@ public final class StreamRequests {
             history.expectSnapshot();
           }
           StreamState current = stream.getState();
-          long clockMicros = commits.getClock().getMicros();
+          long clockMicros = commits.getDurableTimestamp();
           int epoch = stream.getEpoch();
           long timelineId = state.getTimelines().id();
           claimChecker.checkClaim(
