@@ -269,6 +269,24 @@ async def test_leaves_half_of_the_buffer_to_available_partitions(
     await asyncio.gather(client.commit(create_transaction("x", "b")), *futures[:4])
 
 
+async def test_retries_a_keyed_transaction_that_left_the_buffer(
+    cluster, create_client, monkeypatch
+):
+    monkeypatch.setattr(_retries, "_OUTAGE_SECONDS", 0.0)
+    client = await create_client(submission_buffer_bytes=5000)
+    refusal = encode_error(ErrorCode.UNAVAILABLE, 3)
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, refusal)
+    futures = commit_texts(client, "012345678")
+    keyed = Transaction(idempotency_key="key").append("a", "9")
+    first_attempt = client.commit(keyed)
+    await assert_error(client.commit(create_transaction("x", "b")), ErrorCode.OVERLOADED)
+    await assert_error(first_attempt, ErrorCode.UNAVAILABLE, False)
+
+    cluster.on_commit = lambda commit: commit.answer_offset()
+    await asyncio.gather(*futures, return_exceptions=True)
+    await client.commit(keyed)
+
+
 async def test_distinguishes_sent_from_unsent_transactions_on_close(cluster, client):
     (sent,) = commit_texts(client, "x")
     await cluster.take_commits(1)

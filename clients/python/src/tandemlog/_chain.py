@@ -99,6 +99,7 @@ class PendingCommit:
         return isinstance(self.outcome, TandemError) and (
             self.outcome.is_outcome_known
             or (self.content.is_keyed and self.outcome.code in _KEY_UNCHECKED_CODES)
+            or (self.content.is_keyed and self.outcome.is_retryable)
         )
 
     def is_failure_proven_by(self, code: ErrorCode) -> bool:

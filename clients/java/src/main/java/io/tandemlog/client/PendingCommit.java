@@ -97,7 +97,9 @@ final class PendingCommit {
   boolean canStartAgain() {
     TandemException finalError = error;
     return finalError != null
-        && (finalError.isOutcomeKnown() || isKeyUnchecked(finalError.getCode()));
+        && (finalError.isOutcomeKnown()
+            || isKeyUnchecked(finalError.getCode())
+            || (content.isKeyed && finalError.isRetryable()));
   }
 
   /** Returns whether a final error shows that no copy of the transaction was written. */

@@ -37,6 +37,24 @@ class PartitionOutageTest extends TwoPartitionFixture {
   }
 
   @Test
+  void keyedTransactionThatLeftTheSubmissionBufferCommitsOnARetry() {
+    TandemClient shared = connectWithBuffer(1 << 20);
+    participant.kill();
+    for (int index = 0; index < 80; index++) {
+      submitBlocked(shared, appendToAll(DATA, receiver));
+      scenario.runFor(50 * MILLISECOND);
+    }
+    Transaction keyed = appendToAll("keyed", receiver).idempotencyKey("key").build();
+    var firstAttempt = shared.commit(keyed);
+    scenario.commit(shared, appendToAll(DATA, thirdStream));
+    assertThat(scenario.awaitError(firstAttempt).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    participant.start();
+    cluster.waitFor(shared.commit(keyed));
+    assertThat(scenario.readTexts(receiver)).containsOnlyOnce("keyed");
+  }
+
+  @Test
   void producerThatOnlyWaitsForTheOutageGetsNoError() {
     TandemClient producer = connectWithBuffer(1 << 20);
     participant.kill();
