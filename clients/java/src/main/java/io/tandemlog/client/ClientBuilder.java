@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link TandemClient}. */
@@ -32,6 +33,7 @@ public final class ClientBuilder {
   @Nullable EventLoop eventLoop;
   @Nullable Executor handlerExecutor;
   @Nullable AtomicLong sharedTimestamp;
+  LongSupplier sharedSubmissionBytes = () -> 0;
 
   ClientBuilder() {}
 
@@ -162,6 +164,16 @@ public final class ClientBuilder {
    */
   public ClientBuilder sharedTimestamp(AtomicLong timestamp) {
     sharedTimestamp = timestamp;
+    return this;
+  }
+
+  /**
+   * For clients whose caller limits them to {@link #submissionBufferBytes} in total. While {@code
+   * usedBytes} exceeds half of that, the newest unsent transactions that wait for an unavailable
+   * partition fail with {@code UNAVAILABLE}. {@code usedBytes} is called on the event loop.
+   */
+  public ClientBuilder sharedSubmissionBytes(LongSupplier usedBytes) {
+    sharedSubmissionBytes = usedBytes;
     return this;
   }
 

@@ -417,7 +417,8 @@ final class CommitPipeline {
    * no other transaction needs the buffer, they may fill it and so slow their producer down.
    */
   private void limitOutageShare() {
-    if (!buffer.takeRefusal() && !hasAnswerInOutage) {
+    long sharedExcessBytes = buffer.getSharedExcessBytes();
+    if (!buffer.takeRefusal() && !hasAnswerInOutage && sharedExcessBytes <= 0) {
       return;
     }
     hasAnswerInOutage = false;
@@ -431,6 +432,7 @@ final class CommitPipeline {
         }
       }
     }
+    excessBytes = Math.max(excessBytes, sharedExcessBytes);
     unsent.sort(Comparator.comparingLong(commit -> commit.ordinal));
     while (excessBytes > 0 && unsent.size() > 1) {
       PendingCommit commit = unsent.remove(unsent.size() - 1);

@@ -49,7 +49,9 @@ final class DefaultClient implements TandemClient {
     byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
     (loop instanceof NettyEventLoop ? new SecureRandom() : loop.getRandom()).nextBytes(identity);
     context = new ClientContext(loop, settings.handlerExecutor, settings.sharedTimestamp);
-    buffer = new SubmissionBuffer(context, settings.submissionBufferBytes);
+    buffer =
+        new SubmissionBuffer(
+            context, settings.submissionBufferBytes, settings.sharedSubmissionBytes);
     core = new ClientCore(context, settings, identity, buffer, this::releaseLoop);
     commits =
         new CommitSubmitter(ClientIds.deriveClientId(identity), context, buffer, core.commits);

@@ -8,25 +8,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the bytes of unfinished transactions. Any thread reserves; the loop releases. */
 final class SubmissionBuffer {
   private final ClientContext context;
   private final long limitBytes;
+  private final LongSupplier sharedUsedBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicBoolean hasRefusal = new AtomicBoolean();
   private final AtomicReference<@Nullable CompletableFuture<Void>> writable =
       new AtomicReference<>();
 
-  SubmissionBuffer(ClientContext context, long limitBytes) {
+  SubmissionBuffer(ClientContext context, long limitBytes, LongSupplier sharedUsedBytes) {
     this.context = context;
     this.limitBytes = limitBytes;
+    this.sharedUsedBytes = sharedUsedBytes;
   }
 
   /** Returns the part for the transactions that wait for unavailable partitions. */
   long getOutageShareBytes() {
     return limitBytes / 2;
+  }
+
+  /** Returns by how much all the clients that share this limit exceed the part for outages. */
+  long getSharedExcessBytes() {
+    return sharedUsedBytes.getAsLong() - getOutageShareBytes();
   }
 
   boolean isWritable() {

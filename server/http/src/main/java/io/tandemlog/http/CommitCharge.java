@@ -17,10 +17,9 @@ final class CommitCharge {
 
   private final Quota quota;
   private final TandemClient client;
-  private long chargedBytes;
 
-  /** One for each pending transaction, and one that the creator releases. */
-  private int referenceCount = 1;
+  /** The part of the charge that belongs to no submitted transaction. */
+  private long unassignedBytes;
 
   CommitCharge(Quota quota, TandemClient client) {
     this.quota = quota;
@@ -32,11 +31,17 @@ final class CommitCharge {
     if (!quota.tryAcquire(byteCount)) {
       throw new HttpError(quota.createError());
     }
-    chargedBytes = byteCount;
+    unassignedBytes = byteCount;
   }
 
-  void holdWhilePending(Transaction transaction, CompletableFuture<?> commit) {
-    referenceCount++;
+  void holdWhilePending(Transaction transaction, CompletableFuture<?> commit, int lineBytes) {
+    long byteCount = (long) lineBytes + Limits.COMMIT_OVERHEAD_BYTES;
+    unassignedBytes -= byteCount;
+    releaseWhenFinished(transaction, commit, byteCount);
+  }
+
+  private void releaseWhenFinished(
+      Transaction transaction, CompletableFuture<?> commit, long byteCount) {
     var _ =
         commit.whenComplete(
             (_, _) -> {
@@ -44,16 +49,16 @@ final class CommitCharge {
                 // This only waits for the pending submission. A closed client fails it at once.
                 var nextWait = client.commit(transaction, WAIT_TIMEOUT);
                 if (!nextWait.isDone()) {
-                  holdWhilePending(transaction, nextWait);
+                  releaseWhenFinished(transaction, nextWait, byteCount);
+                  return;
                 }
               }
-              release();
+              quota.release(byteCount);
             });
   }
 
+  /** Called once, after the request's last submission. */
   void release() {
-    if (--referenceCount == 0) {
-      quota.release(chargedBytes);
-    }
+    quota.release(unassignedBytes);
   }
 }

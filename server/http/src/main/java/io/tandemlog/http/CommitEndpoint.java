@@ -205,7 +205,7 @@ final class CommitEndpoint {
                 json -> error.writeFields(json, FailureOutcome.UNKNOWN_WITH_KEY)));
       }
       CompletableFuture<CommitResult> commit = client.commit(transaction, timeout);
-      charge.holdWhilePending(transaction, commit);
+      charge.holdWhilePending(transaction, commit, endIndex - startIndex);
       return commit.handle((result, failure) -> Outcome.fromResult(result, failure, hasKey));
     } catch (MalformedLineException e) {
       return Outcome.fromRefusal(new HttpError(e.getCode(), e.getMessage()));

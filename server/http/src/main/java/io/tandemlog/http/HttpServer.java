@@ -196,7 +196,7 @@ public final class HttpServer implements AutoCloseable {
                       services.sharedClients(),
                       services.largeRecordBytes(),
                       services.seenTimestamp().micros,
-                      services.settings().getRequestBudgetBytes()));
+                      services.commitBytes()));
       TlsContexts tls = services.server().getTls();
       if (tls != null) {
         channel.pipeline().addLast(tls.getHttpsContext().newHandler(channel.alloc()));

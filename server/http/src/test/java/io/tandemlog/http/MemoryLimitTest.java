@@ -104,6 +104,23 @@ class MemoryLimitTest {
   }
 
   @Test
+  void finishedLinesAreNotChargedWhileAnotherLineIsPending() throws Exception {
+    String invalidLine = formatAppend("$", "x".repeat(1_000_000));
+    String body = invalidLine + "\n" + formatAppend("s", "");
+    String[] headers = {"Content-Type", "application/x-ndjson"};
+    var resumption = cluster.pauseLoops();
+    try {
+      for (int index = 0; index < 5; index++) {
+        assertThat(cluster.send("/v1/commit?timeout_ms=200", body, headers).body())
+            .contains("INVALID_REQUEST")
+            .doesNotContain("OVERLOADED");
+      }
+    } finally {
+      resumption.complete(null);
+    }
+  }
+
+  @Test
   void incompleteWebSocketMessagesShareABudget() throws Exception {
     sendFrame(openWebSocket(), 2_000_000, " ".repeat(1_900_000));
     waitUntil(() -> getUsedAmount("request_bytes") >= 1_900_000);

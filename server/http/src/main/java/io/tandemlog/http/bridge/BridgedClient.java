@@ -60,7 +60,7 @@ public final class BridgedClient {
       ScheduledExecutorService executor,
       String credential,
       AtomicLong seenTimestamp,
-      long submissionBufferBytes,
+      Quota commitQuota,
       Quota recordQuota,
       boolean isExclusive) {
     this.recordQuota = recordQuota;
@@ -77,7 +77,8 @@ public final class BridgedClient {
             .sharedTimestamp(seenTimestamp)
             .silenceTimeout(SILENCE_TIMEOUT)
             .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
-            .submissionBufferBytes(submissionBufferBytes)
+            .submissionBufferBytes(commitQuota.getLimit())
+            .sharedSubmissionBytes(commitQuota::getUsedAmount)
             .eventLoop(loop)
             .handlerExecutor(Runnable::run)
             .build();

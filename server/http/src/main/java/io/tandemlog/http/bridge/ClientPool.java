@@ -29,7 +29,7 @@ public final class ClientPool {
   private final Quota sharedQuota;
   private final Quota recordQuota;
   private final AtomicLong seenTimestamp;
-  private final long submissionBufferBytes;
+  private final Quota commitQuota;
   private final Map<String, BridgedClient> sharedClients = new HashMap<>();
   private final Set<BridgedClient> openClients = new HashSet<>();
 
@@ -45,14 +45,14 @@ public final class ClientPool {
       Quota sharedQuota,
       Quota recordQuota,
       AtomicLong seenTimestamp,
-      long submissionBufferBytes) {
+      Quota commitQuota) {
     this.server = server;
     this.executor = executor;
     this.exclusiveQuota = exclusiveQuota;
     this.sharedQuota = sharedQuota;
     this.recordQuota = recordQuota;
     this.seenTimestamp = seenTimestamp;
-    this.submissionBufferBytes = submissionBufferBytes;
+    this.commitQuota = commitQuota;
   }
 
   /** Returns a client for a later {@link #release} call, or null if the quota is used up. */
@@ -115,13 +115,7 @@ public final class ClientPool {
   private BridgedClient createClient(String credential, boolean isExclusive) {
     BridgedClient client =
         new BridgedClient(
-            server,
-            executor,
-            credential,
-            seenTimestamp,
-            submissionBufferBytes,
-            recordQuota,
-            isExclusive);
+            server, executor, credential, seenTimestamp, commitQuota, recordQuota, isExclusive);
     openClients.add(client);
     if (isExclusive) {
       preemptibleClients.add(client);

@@ -55,6 +55,30 @@ class PartitionOutageTest extends TwoPartitionFixture {
   }
 
   @Test
+  void transactionsForTheUnavailablePartitionLeaveHalfOfASharedLimit() {
+    TandemClient shared =
+        cluster
+            .addClient(
+                builder ->
+                    builder
+                        .servers(gateway.getAddress())
+                        .pinGateway(true)
+                        .sharedSubmissionBytes(() -> 40 << 20))
+            .client();
+    cluster.waitFor(shared.whenConnected());
+    participant.kill();
+    scenario.runFor(2 * SECOND);
+    submitBlocked(shared, appendToAll("first", receiver));
+    submitBlocked(shared, appendToAll("second", receiver));
+    scenario.runFor(15 * SECOND);
+
+    participant.start();
+    cluster.waitFor(blocked.getFirst());
+    assertThat(scenario.awaitError(blocked.getLast()).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(scenario.readTexts(receiver)).contains("first").doesNotContain("second");
+  }
+
+  @Test
   void producerThatOnlyWaitsForTheOutageGetsNoError() {
     TandemClient producer = connectWithBuffer(1 << 20);
     participant.kill();
