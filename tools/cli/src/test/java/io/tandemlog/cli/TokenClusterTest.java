@@ -267,7 +267,7 @@ class TokenClusterTest {
         assertThat(peer.takeConnectionError().message()).contains("needs a node's credential");
       }
       try (TandemClient client = createBuilder(credential).connect()) {
-        for (String step : List.of("register", "identify", "form", "invite")) {
+        for (String step : List.of("register", "register-v2", "identify", "form", "invite")) {
           assertFails(() -> client.admin("join." + step, "{}").join(), ErrorCode.PERMISSION_DENIED);
         }
       }

@@ -240,7 +240,7 @@ class BootstrapTest {
           init          | {"partitions":99999999999999999999999} | not valid JSON
           init          | [1]                                   | must be a JSON object
           init          | {"partitions":                        | not valid JSON
-          join.register | {"disk":1,"address":"x","zone":""}    | expected HOST:PORT
+          join.register-v2 | {"disk":1,"address":"x","zone":""} | expected HOST:PORT
           drain         | {"node":1}                            | needs a cluster
           """)
   void badCommandIsRefusedWithItsCause(String command, String arguments, String expectedMessage) {
@@ -366,6 +366,42 @@ class BootstrapTest {
     fixture.runFor(20 * SECOND);
 
     assertThat(getClusterId(node)).isEqualTo(getClusterId(findNode("foreign0")));
+  }
+
+  @Test
+  void memberOfAnOlderReleaseCountsAsACluster() {
+    startOlderMember();
+
+    SimulatedNode node = startEmptyNode("new", "host0 older");
+    fixture.runFor(30 * SECOND);
+
+    assertThat(node.getNode().getNodeId()).isZero();
+    assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
+        .contains("[host0:7400] and [older:7400]", "an older release");
+  }
+
+  /** An older release admits every node that registers, whichever cluster that has chosen. */
+  @Test
+  void nodeDoesNotRegisterAtAnOlderRelease() {
+    Set<String> receivedCommands = startOlderMember();
+
+    startEmptyNode("new", "older");
+    fixture.runFor(10 * SECOND);
+
+    assertThat(receivedCommands).isNotEmpty().doesNotContain("join.register");
+  }
+
+  /** Also starts the fixture's cluster. Returns the commands that the older member receives. */
+  private Set<String> startOlderMember() {
+    fixture = ControlFixture.startCluster(1, 3, 6);
+    Set<String> receivedCommands = new HashSet<>();
+    fixture
+        .cluster
+        .getNetwork()
+        .addHost("older")
+        .startProcess(1)
+        .listen(7400, loop -> new FakeOlderMember(loop, receivedCommands));
+    return receivedCommands;
   }
 
   /** Starts the fixture's cluster on host0 to host2, and another on {@link #FOREIGN_HOSTS}. */

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.bootstrap;
 
+import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.context.NodeServices;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterChoice {
   private static final int MAX_CALL_COUNT = 16;
+
+  /** Stands for the cluster of a member that sends no id. Real ids are positive. */
+  private static final long OLDER_RELEASE_CLUSTER_ID = -1;
 
   private final NodeServices services;
 
@@ -41,20 +45,27 @@ final class ClusterChoice {
     this.joinAddresses = joinAddresses;
   }
 
-  /** Records the {@code answer} to a request that contained this node's description. */
+  /**
+   * Records the {@code answer} to a request that contained this node's description. Then throws a
+   * {@link CommandException} if it is from a member of an older release, which cannot be joined.
+   */
   void recordAnswer(String address, JsonObject answer) {
     if (!answer.getBoolean(JoinProtocol.IS_MEMBER)) {
       answers.remove(address);
       return;
     }
+    boolean isOlderRelease = answer.get(JoinProtocol.CLUSTER_ID) == null;
     answers.put(
         address,
         new MemberAnswer(
-            answer.getLong(JoinProtocol.CLUSTER_ID),
+            isOlderRelease ? OLDER_RELEASE_CLUSTER_ID : answer.getLong(JoinProtocol.CLUSTER_ID),
             answer.get(JoinProtocol.JOIN_ADDRESSES) == null
                 ? Set.of()
                 : Set.copyOf(answer.getStrings(JoinProtocol.JOIN_ADDRESSES)),
             answer.getBoolean(JoinProtocol.HAS_MEMBER_AT_CALLER)));
+    if (isOlderRelease) {
+      throw CommandException.ofInvalid("that member runs an older release");
+    }
     if (!hasCalledJoinAddresses) {
       hasCalledJoinAddresses = true;
       joinAddresses.stream().limit(MAX_CALL_COUNT).forEach(this::identifyNode);
@@ -87,7 +98,11 @@ final class ClusterChoice {
             + addresses.values().stream().map(List::toString).collect(Collectors.joining(" and "))
             + ", with the ids "
             + addresses.keySet().stream()
-                .map(id -> HexFormat.of().toHexDigits(id))
+                .map(
+                    id ->
+                        id == OLDER_RELEASE_CLUSTER_ID
+                            ? "unknown (an older release)"
+                            : HexFormat.of().toHexDigits(id))
                 .collect(Collectors.joining(" and ")),
         "restart it with only running members of its own cluster in --join");
   }

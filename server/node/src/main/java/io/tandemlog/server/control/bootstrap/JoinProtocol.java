@@ -11,8 +11,11 @@ import java.util.regex.Pattern;
 
 /** The administrative commands through which nodes find each other, and their shared fields. */
 public final class JoinProtocol {
-  /** A node without an id announces itself. The answer is its id, or where to ask next. */
-  public static final String REGISTER = "join.register";
+  /**
+   * A node without an id announces itself. The answer is its id, or where to ask next. Older
+   * releases must not know this name, because they admit a node whatever its {@link #CLUSTER_ID}.
+   */
+  public static final String REGISTER = "join.register-v2";
 
   /** Asks which disk answers at an address, whether it is a member, and with which metadata. */
   public static final String IDENTIFY = "join.identify";
