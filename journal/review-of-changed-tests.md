@@ -122,3 +122,9 @@ It also confirmed the first reviewer's suspicion that a recovery [ends unrelated
 
 One of seeds 7,300,001 to 7,301,500 failed on a build between 41c2be9c and a6507cbc, and is unexplained. A clone's disk replaced that of its running original, and was then refused as another copy of the cluster
 until the run ended. The other nodes were healthy. That seed, 7,300,504, passes at bd3577b7, but we know of no change that fixes the cause.
+
+## A count of checkpoints that depended on the schedule
+
+`PartitionMemoryTest.limitCountsTheCopiesOfCursorsInACheckpointsBatch` counted 21 checkpoints, not 22, after a change to the join protocol had shifted the simulated schedule.
+Its arithmetic assumed that a requested checkpoint includes no later stream, which the product does not promise. It now lets each checkpoint start before
+the next commit, and requires the same count. It passes with seeds 1 to 3, and fails if one of the two copies is not counted.

@@ -83,7 +83,11 @@ class PartitionMemoryTest {
 
   @Test
   void limitCountsTheCopiesOfCursorsInACheckpointsBatch() {
-    writeStreamsWithCursors();
+    for (String stream : createNames("stream-", STREAM_COUNT)) {
+      writeStreamWithCursors(stream);
+      // Otherwise the schedule decides how many later streams a requested checkpoint includes.
+      scenario.runFor(SECOND);
+    }
 
     // A replica requests a checkpoint at 2 * UNSTORED_BYTES, and a stream takes 3 * STREAM_BYTES.
     assertThat(scenario.getCount("replication.checkpoint_written") / 3)
@@ -280,13 +284,15 @@ class PartitionMemoryTest {
   }
 
   private void writeStreamsWithCursors() {
-    for (String stream : createNames("stream-", STREAM_COUNT)) {
-      Transaction.Builder builder = appendToAll("first", stream);
-      for (int i = 0; i < CURSOR_COUNT; i++) {
-        builder.setCursor(stream, formatCursorName(i), i);
-      }
-      scenario.commit(client, builder);
+    createNames("stream-", STREAM_COUNT).forEach(this::writeStreamWithCursors);
+  }
+
+  private void writeStreamWithCursors(String stream) {
+    Transaction.Builder builder = appendToAll("first", stream);
+    for (int i = 0; i < CURSOR_COUNT; i++) {
+      builder.setCursor(stream, formatCursorName(i), i);
     }
+    scenario.commit(client, builder);
   }
 
   private static String formatCursorName(int index) {
