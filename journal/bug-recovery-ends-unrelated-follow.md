@@ -18,4 +18,4 @@ A first script used `partition recover`, which refuses to run while a node that 
 **Cost.** 8 bytes of heap per transaction with peers at each leader, and one byte per vote after a cluster's first recovery.
 
 **An open question.** A first version of the known issue's test restarted a participant, and its follow did not end. A participant's only peer is the coordinator, so
-`CommitDriver.recordVote` never takes a forgotten abort there for a mixed one. By reading, its follows could then miss a change of offsets that a third partition's recovery has caused. That was not staged.
+`CommitDriver.recordVote` never takes a forgotten abort there for a mixed one. By reading, its follows could then miss a change of offsets that a third partition's recovery has caused. That was [later staged and fixed](bug-forgotten-abort-skips-record.md).

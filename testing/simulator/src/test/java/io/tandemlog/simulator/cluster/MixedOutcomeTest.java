@@ -103,6 +103,55 @@ class MixedOutcomeTest {
     }
   }
 
+  /** The coordinator and the inbox's partition are intact, and a third partition loses its vote. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedVoteOfAThirdPartitionEndsAParticipantsFollow(boolean isAbortForgotten) {
+    SimulatedNode stale = cluster.getNode(0);
+    SimulatedNode rolledBack = cluster.getNode(1);
+    SimulatedNode absent = cluster.getNode(3);
+    SimulatedNode gateway = cluster.getNode(4);
+    String sender = findStream("sender", findPartitionOn(List.of(stale, absent, gateway)));
+    String inbox = findStream("inbox", findPartitionOn(cluster.getNodes().subList(2, 5)));
+    String lost = findStream("lost", findPartitionOn(cluster.getNodes().subList(0, 3)));
+    stale.kill();
+    fixture.runFor(3 * SECOND);
+    SimulatedClient reader = connectClient(gateway);
+    Follower follower = followStream(reader, inbox);
+    TandemClient writer = connectClient(gateway).client();
+    fixture.runFor(SECOND);
+
+    SimulatedNode.Snapshot oldDisk = rolledBack.takeSnapshot();
+    var builder = Transaction.builder();
+    List.of(sender, inbox, lost).forEach(stream -> builder.append(stream, "revoked"));
+    var revoked = writer.commit(builder.build());
+    assertThat(cluster.getScheduler().runUntil(() -> revoked.isDone() && !follower.texts.isEmpty(), SECOND)).isTrue();
+    if (!isAbortForgotten) {
+      // Without the writer's FINISHED, the coordinator keeps its result.
+      writer.abort();
+    }
+    // No leader has logged the outcome yet. The inbox's partition stays without a majority.
+    cluster.getNodes().subList(1, 4).forEach(SimulatedNode::kill);
+    rolledBack.revertToSnapshot(oldDisk);
+    rolledBack.powerOff();
+    List.of(stale, rolledBack).forEach(SimulatedNode::start);
+    fixture.runFor(10 * SECOND);
+    String arguments = "{\"node\":\"" + rolledBack.getAddress() + "\",\"accept_data_loss\":true}";
+    cluster.waitFor(reader.client().admin("trust-disk", arguments));
+    fixture.runFor(10 * SECOND);
+    absent.start();
+    for (String text : List.of("first", "second")) {
+      cluster.waitFor(reader.client().commit(Transaction.builder().append(inbox, text).build()));
+    }
+    fixture.runFor(5 * SECOND);
+
+    assertThat(cluster.waitFor(reader.client().readAll(List.of(inbox), Position.earliest())))
+        .extracting(StreamRecord::getText)
+        .containsExactly("first", "second");
+    assertThat(follower.texts).containsExactly("revoked");
+    assertThat(follower.errors).containsExactly(ErrorCode.HISTORY_CHANGED);
+  }
+
   @Test
   void commitThatWaitsAcrossTheRecoveryIsNotAcknowledgedWithALostOffset() {
     SimulatedNode stale = cluster.getNode(0);

@@ -414,7 +414,7 @@ public final class CommitDriver {
       return;
     }
     // Without a result, the peer may have forgotten that a third one's recovery made it abort.
-    boolean isCauseUnknown = message.lacksResult() && attempt.votes.getCount() > 1;
+    boolean isCauseUnknown = message.lacksResult() && attempt.mayHaveThirdPartition();
     attempt.votes.addVote(
         peerIndex, vote, isCauseUnknown ? message.recoveryNumber() : message.sourceEpoch());
     if (message.isDurable()) {
