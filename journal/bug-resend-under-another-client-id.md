@@ -21,7 +21,8 @@ Those transactions end with an unknown outcome, which a repeat of an unkeyed obj
 
 **Tests.** `RevocationTest.tokenCreatedAfterTheConnectDuplicatesNoCommit`, `missedTokenWithoutThePrefixDuplicatesNoCommit` and `prunedTokenDuplicatesNoCommit`,
 `CommitOutcomeTest.changedClientIdDuplicatesNoCommitAndRefusesNoLaterOne`, and Python's `test_closes_instead_of_resending_under_another_client_id`.
-The script is `edge/token_created_after_connect.py`. It used to expect every commit to succeed. It now allows `UNAUTHENTICATED`, and checks each stream's record count against the reported outcomes.
+The script is `edge/token_created_after_connect.py`. It used to expect every commit to succeed. It now allows `UNAUTHENTICATED` after the kill, and checks each stream's contents against the reported outcomes.
+An independent check found that record counts were too weak: an unknown outcome could hide one duplicate or loss per stream.
 
 **Cost.** In this case the application must create a new client, and its follows end too.
 

@@ -9,6 +9,7 @@ the Python client from OLD_RELEASE.
 """
 
 import asyncio
+import contextlib
 import hashlib
 import secrets
 import signal
@@ -45,13 +46,15 @@ async def commit_records(cluster, client, stream):
     """Returns the numbers of acknowledged commits and of those with an unknown outcome."""
     for index in range(COMMITS_PER_STREAM):
         transaction = tandemlog.Transaction().append(stream, str(index))
-        # The second call repeats the object, which must not store a second copy either.
-        await asyncio.gather(client.commit(transaction), return_exceptions=True)
         try:
             await client.commit(transaction)
         except tandemlog.TandemError as error:
-            if IS_CONTROL or error.code != tandemlog.ErrorCode.UNAUTHENTICATED:
+            may_close = not IS_CONTROL and cluster.processes[OPEN_NODE].poll() is not None
+            if not may_close or error.code != tandemlog.ErrorCode.UNAUTHENTICATED:
                 raise
+            # A repeat of the object must not store a second copy either.
+            with contextlib.suppress(tandemlog.TandemError):
+                await client.commit(transaction)
             return index, int(not error.is_outcome_known)
         if stream == STREAMS[0] and index == COMMITS_PER_STREAM // 2:
             loop = asyncio.get_running_loop()
@@ -67,15 +70,15 @@ async def check_stored_records(cluster):
             await create_token(cluster)
         counts = await asyncio.gather(*(commit_records(cluster, client, name) for name in STREAMS))
     async with connect_client(cluster, 0, TOKEN) as reader:
-        record_counts = [(await reader.stat(stream)).next_offset for stream in STREAMS]
+        contents = [[int(record.text) async for record in reader.read(name)] for name in STREAMS]
     has_bug = any(
-        not acknowledged <= stored <= acknowledged + unknown
-        for (acknowledged, unknown), stored in zip(counts, record_counts, strict=True)
+        stored not in (list(range(acknowledged)), list(range(acknowledged + unknown)))
+        for (acknowledged, unknown), stored in zip(counts, contents, strict=True)
     )
     acknowledged_count, unknown_count = map(sum, zip(*counts, strict=True))
     return has_bug, (
         f"{acknowledged_count} acknowledged commits and {unknown_count} with an unknown outcome"
-        f" stored {sum(record_counts)} records"
+        f" stored {sum(map(len, contents))} records"
     )
 
 

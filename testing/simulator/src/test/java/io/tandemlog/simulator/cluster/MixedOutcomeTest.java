@@ -125,7 +125,11 @@ class MixedOutcomeTest {
     var builder = Transaction.builder();
     List.of(sender, inbox, lost).forEach(stream -> builder.append(stream, "revoked"));
     var revoked = writer.commit(builder.build());
-    assertThat(cluster.getScheduler().runUntil(() -> revoked.isDone() && !follower.texts.isEmpty(), SECOND)).isTrue();
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(() -> revoked.isDone() && !follower.texts.isEmpty(), SECOND))
+        .isTrue();
     if (!isAbortForgotten) {
       // Without the writer's FINISHED, the coordinator keeps its result.
       writer.abort();
