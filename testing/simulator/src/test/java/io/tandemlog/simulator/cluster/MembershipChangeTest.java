@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class MembershipChangeTest {
@@ -99,6 +101,25 @@ class MembershipChangeTest {
         .contains("add a node first");
     assertThat(fixture.runCommand(node, "remove", "{\"node\":9}").path("message").asString())
         .contains("not the id or address");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"remove", "drain"})
+  void concurrentCommandsLeaveEnoughNodes(String command) {
+    ControlFixture fixture = startCluster(3, 4, 4);
+    // The commands are not repeated, and a new controller drops requests until its first commit.
+    fixture.runFor(SECOND);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+
+    for (SimulatedNode node : nodes) {
+      var _ = ControlFixture.startCommand(node, command, nameNode(node));
+    }
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.getStatus().path("nodes").valueStream())
+        .filteredOn(node -> node.path("state").asString().equals("up"))
+        .hasSize(3);
+    fixture.waitUntilHealthy();
   }
 
   @Test

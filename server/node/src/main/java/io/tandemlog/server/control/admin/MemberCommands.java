@@ -228,8 +228,10 @@ public final class MemberCommands implements CommandHandler {
     } else if (isProgressOnly) {
       throw CommandException.ofInvalid(
           "a later command has changed the state of node " + nodeId + " to " + node.state());
-    } else if (node.assignedState() != state && !node.state().isDiskLost()) {
-      checkCapacity(current, nodeId, state);
+    }
+    String capacityError = current.findCapacityError(node, state);
+    if (capacityError != null) {
+      throw CommandException.ofInvalid(capacityError);
     }
     if (node.version() != baseVersion) {
       String repeatedArguments =
@@ -271,26 +273,6 @@ public final class MemberCommands implements CommandHandler {
       }
       answer.run(reply);
     };
-  }
-
-  private static void checkCapacity(ClusterMetadata current, int nodeId, NodeState state) {
-    List<NodeRecord> others =
-        current.nodes().values().stream().filter(node -> node.id() != nodeId).toList();
-    long remainingNodeCount =
-        others.stream().filter(node -> !node.state().mustMoveReplicas()).count();
-    int requiredCount = current.getMinReplicaCount(0);
-    if (current.getPlacement(MessageTargets.CONTROLLER_GROUP).isHostedBy(nodeId)) {
-      requiredCount =
-          Math.max(requiredCount, current.getMinReplicaCount(MessageTargets.CONTROLLER_GROUP));
-    }
-    if (state.mustMoveReplicas() && remainingNodeCount < requiredCount) {
-      throw CommandException.ofInvalid(
-          "without node %d, %d nodes would remain for groups of %d replicas; add a node first"
-              .formatted(nodeId, remainingNodeCount, requiredCount));
-    } else if (state == NodeState.DRAINING_LEADERS
-        && others.stream().noneMatch(node -> node.state() == NodeState.ACTIVE)) {
-      throw CommandException.ofInvalid("no node other than " + nodeId + " accepts leaders");
-    }
   }
 
   private static JsonObject describeProgress(ClusterStatus status, int nodeId, NodeState state) {

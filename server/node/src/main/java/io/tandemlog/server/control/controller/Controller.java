@@ -90,14 +90,17 @@ public final class Controller implements StateMachine {
 
   /**
    * Sets the state if the node's record still has {@code recordVersion}, so that a delayed or
-   * repeated request cannot undo a later one.
+   * repeated request cannot undo a later one. The requester's capacity check has not seen
+   * concurrent requests, so it is repeated here.
    */
   public void setNodeState(int nodeId, long recordVersion, NodeState state) {
     addEdit(
         "state " + nodeId + " " + recordVersion,
         editor -> {
           NodeRecord current = editor.getResult().getNode(nodeId);
-          if (current != null && current.version() == recordVersion) {
+          if (current != null
+              && current.version() == recordVersion
+              && editor.getResult().findCapacityError(current, state) == null) {
             editor.setNodeState(nodeId, state);
           }
         });

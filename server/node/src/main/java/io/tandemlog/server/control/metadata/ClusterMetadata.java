@@ -86,6 +86,29 @@ public record ClusterMetadata(
     return size < replicationFactor ? 1 : size;
   }
 
+  /** Returns why the other members are too few for {@code node} to get {@code state}, or null. */
+  public @Nullable String findCapacityError(NodeRecord node, NodeState state) {
+    if (node.assignedState() == state || node.state().isDiskLost()) {
+      return null;
+    }
+    List<NodeRecord> others =
+        nodes.values().stream().filter(other -> other.id() != node.id()).toList();
+    long remainingNodeCount =
+        others.stream().filter(other -> !other.state().mustMoveReplicas()).count();
+    int requiredCount = getMinReplicaCount(0);
+    if (getPlacement(MessageTargets.CONTROLLER_GROUP).isHostedBy(node.id())) {
+      requiredCount = Math.max(requiredCount, getMinReplicaCount(MessageTargets.CONTROLLER_GROUP));
+    }
+    if (state.mustMoveReplicas() && remainingNodeCount < requiredCount) {
+      return "without node %d, %d nodes would remain for groups of %d replicas; add a node first"
+          .formatted(node.id(), remainingNodeCount, requiredCount);
+    } else if (state == NodeState.DRAINING_LEADERS
+        && others.stream().noneMatch(other -> other.state() == NodeState.ACTIVE)) {
+      return "no node other than " + node.id() + " accepts leaders";
+    }
+    return null;
+  }
+
   public @Nullable NodeRecord getNode(int nodeId) {
     return nodes.get(nodeId);
   }
