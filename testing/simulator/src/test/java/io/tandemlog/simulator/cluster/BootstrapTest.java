@@ -304,11 +304,17 @@ class BootstrapTest {
           new   | foreign0 foreign1 host0 | host0 host1 host2    | foreign0 foreign1
           new   | foreign0 host0 host1    | host0 host1 host2    | foreign0 foreign1
           new   | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1
+          new   | foreign0 host0          | host0 host1 host2    | foreign0 foreign1
           host2 | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1
           # Only the foreign members have an old entry, in a different list.
           new   | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1 host0
           host2 | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1 host0
           new   | foreign0 host0          | host0 host1 host2    | foreign0 foreign1 host0
+          # The members have the old entries too, but in a longer list.
+          new   | foreign0 host0 host1    | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
+          new   | foreign0 host0 host2    | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
+          new   | foreign0 foreign1 host0 | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
+          new   | foreign0 host0          | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
           # Each cluster lists the other.
           new   | foreign0 host0          | foreign0 host0       | foreign0 host0
           new   | foreign0 host0          | foreign0 host0 host1 | foreign0 host0
