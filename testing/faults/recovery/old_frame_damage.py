@@ -46,7 +46,7 @@ async def run():
     for node in damaged_nodes:
         log = LogFiles(cluster.get_data_directory(node))
         index = log.read_bytes().index(RECORDS[5000 + 20 * node])
-        log.write_block(log.start_position + index, b"=")
+        log.write_block(log.start_position + index, b"?")
 
     rig.TANDEM = current_launcher
     cluster.start_nodes(0, 1, 2)
