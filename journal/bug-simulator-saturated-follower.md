@@ -10,7 +10,7 @@ A learner stayed 250 to 1,200 entries behind its leader for 90 s, while both adv
 
 Some faults wait for full replication while the workload still runs. This seed had syncs of 6.4 ms, and 8 KiB each for unstored state and for unapplied operations, shared by six partitions.
 Its followers waited for a checkpoint about 30 times a second, and applied no faster than the workload wrote. The follower that had had no fault was also 238 entries behind in applying.
-The product promises no catch-up without [spare capacity](../docs/performance.md).
+The documentation sets no time limit for a catch-up under load.
 
 ## Correction
 
@@ -28,3 +28,9 @@ With this change alone, all three seeds of [the catch-up behind fetches](bug-cat
 ## Test
 
 `SaturationDetectorTest` has a follower with a constant lag, a stuck one, a starved one and one that catches up in between.
+
+## Review
+
+An independent tester (a model) found that the detector took every follower that is not "caught up" for a lagging one. That flag is also false while a follower lacks proof,
+so a follower that had every entry but was never accepted under load would have ended the workload and passed. The follower must now also lack an entry that its leader had a second earlier.
+`followerThatIsNotCaughtUpWithoutLagIsNotSaturated` fails without that condition. Seed 6023804 still passes with it at 8d72f59b.

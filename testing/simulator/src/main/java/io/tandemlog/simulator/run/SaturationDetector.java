@@ -17,6 +17,7 @@ final class SaturationDetector {
   private static final long MIN_LAG_NANOS = SimulatedCluster.TIMEOUT_NANOS / 2;
 
   private Map<FollowerKey, Sample> firstSamples = Map.of();
+  private Map<FollowerKey, Long> leaderIndexes = Map.of();
 
   private record FollowerKey(int groupId, long term, int nodeId) {}
 
@@ -38,6 +39,8 @@ final class SaturationDetector {
   boolean detectSaturation(List<ReplicaStatus> statuses, long nowNanos) {
     Map<FollowerKey, Sample> previousSamples = firstSamples;
     firstSamples = new HashMap<>();
+    Map<FollowerKey, Long> previousLeaderIndexes = leaderIndexes;
+    leaderIndexes = new HashMap<>();
     boolean isSaturated = false;
     for (ReplicaStatus leader : statuses) {
       for (ReplicaStatus.Follower follower : leader.followers()) {
@@ -46,6 +49,11 @@ final class SaturationDetector {
           continue;
         }
         FollowerKey key = new FollowerKey(leader.groupId(), leader.term(), follower.nodeId());
+        leaderIndexes.put(key, leader.lastIndex());
+        // isCaughtUp is also false without any lag, for example while the follower lacks proof.
+        if (follower.matchIndex() >= previousLeaderIndexes.getOrDefault(key, Long.MAX_VALUE)) {
+          continue;
+        }
         Sample current = new Sample(nowNanos, leader.lastIndex(), follower.matchIndex());
         Sample first = previousSamples.getOrDefault(key, current);
         firstSamples.put(key, first);

@@ -35,8 +35,14 @@ class SaturationDetectorTest {
   }
 
   @Test
+  void followerThatIsNotCaughtUpWithoutLagIsNotSaturated() {
+    assertThat(findDetectionSecond(second -> new Follower(2, 9999 + 100 * second, false)))
+        .isEqualTo(NOT_DETECTED);
+  }
+
+  @Test
   void catchingUpRestartsTheInterval() {
-    assertThat(findDetectionSecond(second -> new Follower(2, 9990 + 100 * second, second == 30)))
+    assertThat(findDetectionSecond(second -> new Follower(2, 9000 + 100 * second, second == 30)))
         .isEqualTo(76);
   }
 
