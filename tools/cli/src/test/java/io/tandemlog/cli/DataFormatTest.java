@@ -67,7 +67,8 @@ class DataFormatTest {
         "data-format-1.zip",
         "data-format-2.zip",
         "release-0.1.0.zip",
-        "data-format-4.zip"
+        "data-format-4.zip",
+        "data-format-5.zip"
       })
   void readsTheDataOfAnEarlierRelease(String archiveName) throws IOException {
     extractFixture(archiveName);
