@@ -103,6 +103,20 @@ class MembershipChangeTest {
         .contains("not the id or address");
   }
 
+  @Test
+  void leaderDrainOfAnOnlyReplicaIsRefused() {
+    ControlFixture fixture =
+        ControlFixture.startCluster(3, ClusterSettings.createDefault(4, 8).withReplicaCount(1));
+    SimulatedNode node = fixture.cluster.getNode(0);
+    fixture.commitRecords();
+
+    JsonNode result = fixture.runCommand(node, "drain", "{\"node\":2,\"leaders_only\":true}");
+    assertThat(result.path("message").asString("")).contains("only replica");
+
+    fixture.pollCommand(node, "drain", "{\"node\":2}", "done");
+    fixture.assertAllRecordsRemain();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"remove", "drain"})
   void concurrentCommandsLeaveEnoughNodes(String command) {

@@ -105,8 +105,17 @@ public record ClusterMetadata(
     } else if (state == NodeState.DRAINING_LEADERS
         && others.stream().noneMatch(other -> other.state() == NodeState.ACTIVE)) {
       return "no node other than " + node.id() + " accepts leaders";
+    } else if (state == NodeState.DRAINING_LEADERS && hasOnlyReplica(node.id())) {
+      return "node %d has the only replica of a group; drain it without --leaders-only"
+          .formatted(node.id());
     }
     return null;
+  }
+
+  private boolean hasOnlyReplica(int nodeId) {
+    return placements.stream()
+        .map(Placement::target)
+        .anyMatch(target -> target.size() == 1 && target.contains(nodeId));
   }
 
   public @Nullable NodeRecord getNode(int nodeId) {
