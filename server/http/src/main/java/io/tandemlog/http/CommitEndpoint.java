@@ -34,6 +34,12 @@ final class CommitEndpoint {
   private static final long MAX_TIMEOUT_MILLIS = 600_000;
   private static final int MAX_LINE_COUNT = 10_000;
 
+  /** The upper bound of an offset's size in a result and in the response together. */
+  private static final long BYTES_PER_OFFSET = 32;
+
+  /** The same bound for a character of an error, which JSON may escape. */
+  private static final long BYTES_PER_CHARACTER = 8;
+
   private final TandemClient client;
   private final Duration timeout;
   private final ByteBuf body;
@@ -41,16 +47,27 @@ final class CommitEndpoint {
   private final @Nullable String keyRequirement;
   private final boolean mayPrecedePause;
 
-  /** The response to one transaction. */
-  private record Outcome(HttpResponseStatus status, Consumer<JsonGenerator> fieldWriter) {
+  /** The response to one transaction. Its offsets and texts take at most {@code variableBytes}. */
+  private record Outcome(
+      HttpResponseStatus status, long variableBytes, Consumer<JsonGenerator> fieldWriter) {
     static CompletableFuture<Outcome> fromRefusal(HttpError error) {
-      return CompletableFuture.completedFuture(new Outcome(error.getStatus(), error::writeFields));
+      return fromRefusal(error, FailureOutcome.FAILED);
+    }
+
+    static CompletableFuture<Outcome> fromRefusal(HttpError error, FailureOutcome outcome) {
+      return CompletableFuture.completedFuture(
+          new Outcome(
+              error.getStatus(),
+              BYTES_PER_CHARACTER * String.valueOf(error.getMessage()).length(),
+              json -> error.writeFields(json, outcome)));
     }
 
     static Outcome fromResult(CommitResult result, @Nullable Throwable failure, boolean hasKey) {
       if (failure == null) {
         return new Outcome(
-            HttpResponseStatus.OK, json -> CommitResultFormat.writeCommitted(json, result));
+            HttpResponseStatus.OK,
+            estimateOffsetBytes(result),
+            json -> CommitResultFormat.writeCommitted(json, result));
       }
       TandemException error = TandemException.unwrap(failure);
       HttpError httpError = HttpError.fromClientFailure(error);
@@ -59,11 +76,18 @@ final class CommitEndpoint {
       boolean mustPreventRetry =
           outcome == FailureOutcome.UNKNOWN_WITHOUT_KEY
               && httpError.getStatus().codeClass() == HttpStatusClass.SERVER_ERROR;
+      int characterCount =
+          error.getMessage().length() + error.getStream().length() + error.getCondition().length();
       return new Outcome(
           mustPreventRetry ? HttpResponseStatus.FAILED_DEPENDENCY : httpError.getStatus(),
+          BYTES_PER_CHARACTER * characterCount + estimateOffsetBytes(error.getOriginalResult()),
           error.getCode() == ErrorCode.CLIENT_CLOSED
               ? json -> httpError.writeFields(json, outcome)
               : json -> CommitResultFormat.writeFailure(json, error, hasKey));
+    }
+
+    private static long estimateOffsetBytes(@Nullable CommitResult result) {
+      return result == null ? 0 : BYTES_PER_OFFSET * result.getOffsets().length;
     }
   }
 
@@ -134,6 +158,10 @@ final class CommitEndpoint {
     charge.acquire(body.readableBytes(), lines.size());
     List<CompletableFuture<Outcome>> outcomes =
         lines.stream().map(line -> submit(line.startIndex, line.endIndex, null)).toList();
+    call.discardBody();
+    for (int index = 0; index < lines.size(); index++) {
+      releaseLineWhenDone(call, lines.get(index), outcomes.get(index));
+    }
     call.respondWhenDone(
         CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)),
         _ -> {
@@ -151,6 +179,19 @@ final class CommitEndpoint {
           }
           call.sendBody(HttpResponseStatus.OK, HttpCall.JSON_LINES, results);
         });
+  }
+
+  /**
+   * Reduces the charge for the text of {@code line} to the size of its outcome, because another
+   * line may wait long. No callback of a batch may capture the endpoint, which references the body.
+   */
+  private static void releaseLineWhenDone(
+      HttpCall call, Line line, CompletableFuture<Outcome> outcome) {
+    int lineBytes = line.endIndex - line.startIndex;
+    var _ =
+        outcome.thenAcceptAsync(
+            result -> call.releaseMemory(Math.max(0, lineBytes - result.variableBytes)),
+            call.channel.eventLoop());
   }
 
   /** Returns the lines that are not blank. */
@@ -199,10 +240,7 @@ final class CommitEndpoint {
             new HttpError(
                 ErrorCode.UNAVAILABLE,
                 "the node was paused, so this request may be older than its idempotency key's window");
-        return CompletableFuture.completedFuture(
-            new Outcome(
-                error.getStatus(),
-                json -> error.writeFields(json, FailureOutcome.UNKNOWN_WITH_KEY)));
+        return Outcome.fromRefusal(error, FailureOutcome.UNKNOWN_WITH_KEY);
       }
       CompletableFuture<CommitResult> commit = client.commit(transaction, timeout);
       charge.holdWhilePending(transaction, commit, endIndex - startIndex);

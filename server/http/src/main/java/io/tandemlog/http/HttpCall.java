@@ -212,6 +212,11 @@ final class HttpCall {
     return body;
   }
 
+  /** Drops the reference to the body. Its charge remains until {@link #releaseMemory}. */
+  void discardBody() {
+    body = Unpooled.EMPTY_BUFFER;
+  }
+
   BridgedClient getBridgedClient() {
     return requireNonNull(client);
   }
@@ -237,6 +242,13 @@ final class HttpCall {
       throw new HttpError(quota.createError());
     }
     reservedBytes += byteCount;
+  }
+
+  /** Releases {@code byteCount} of this call's charge, unless the call has released all of it. */
+  void releaseMemory(long byteCount) {
+    long releasedBytes = Math.min(byteCount, reservedBytes);
+    reservedBytes -= releasedBytes;
+    services.requestBytes().release(releasedBytes);
   }
 
   /** Keeps a later call from taking this call's client, because the response has started. */
@@ -356,11 +368,10 @@ final class HttpCall {
       endListener.run();
       endListener = null;
     }
-    body = Unpooled.EMPTY_BUFFER;
+    discardBody();
     // An operation holds its memory until it ends, also if the caller has left.
     if (pendingOperationCount == 0) {
-      services.requestBytes().release(reservedBytes);
-      reservedBytes = 0;
+      releaseMemory(reservedBytes);
     }
     BridgedClient released = client;
     client = null;

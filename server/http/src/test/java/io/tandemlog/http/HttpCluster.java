@@ -189,6 +189,10 @@ final class HttpCluster implements AutoCloseable {
     httpServers.getFirst().services.pauses().recordClocks(System.nanoTime(), earlierMillis);
   }
 
+  HttpServices getServices() {
+    return httpServers.getFirst().services;
+  }
+
   long getExclusiveClientCount() {
     return httpServers.getFirst().services.clients().getUsedAmount();
   }

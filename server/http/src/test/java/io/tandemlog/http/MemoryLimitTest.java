@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.Limits;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
@@ -117,6 +118,31 @@ class MemoryLimitTest {
       }
     } finally {
       resumption.complete(null);
+    }
+  }
+
+  @Test
+  void waitingBatchReleasesItsBodyAndTheChargeOfFinishedLines() throws Exception {
+    String pendingLine = formatAppend("s", "");
+    String body = formatAppend("$", "x".repeat(1_000_000)) + "\n" + pendingLine;
+    String request =
+        "POST /v1/commit?timeout_ms=600000 HTTP/1.1\r\nContent-Type: application/x-ndjson\r\n"
+            + ("Content-Length: " + body.length() + "\r\n\r\n" + body);
+    long startBytes = measureLiveHeapBytes();
+    var resumption = cluster.pauseLoops();
+    try {
+      for (int index = 0; index < 30; index++) {
+        sockets.add(cluster.sendRaw(request));
+        int pendingBytes = sockets.size() * (pendingLine.length() + Limits.COMMIT_OVERHEAD_BYTES);
+        waitUntil(() -> cluster.getServices().commitBytes().getUsedAmount() == pendingBytes);
+        waitUntil(() -> cluster.getServices().requestBytes().getUsedAmount() < 500_000);
+      }
+      assertThat(measureLiveHeapBytes() - startBytes).isLessThan(15 << 20);
+    } finally {
+      resumption.complete(null);
+    }
+    for (Socket socket : sockets) {
+      assertThat(readUntil(socket, "committed")).contains("INVALID_REQUEST");
     }
   }
 
