@@ -287,6 +287,30 @@ async def test_retries_a_keyed_transaction_that_left_the_buffer(
     await client.commit(keyed)
 
 
+async def test_keeps_the_position_of_a_timed_out_transaction_in_an_outage(
+    cluster, create_client, monkeypatch
+):
+    monkeypatch.setattr(_retries, "_OUTAGE_SECONDS", 0.0)
+    client = await create_client(submission_buffer_bytes=5000)
+    refusal = encode_error(ErrorCode.UNAVAILABLE, 3)
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, refusal)
+    predecessors = commit_texts(client, "0123456")
+    keyed = Transaction(idempotency_key="key").append("a", "7")
+    await assert_error(client.commit(keyed, timeout=0.01), ErrorCode.TIMEOUT, False)
+    client.commit(keyed).cancel()
+    successor, newest = commit_texts(client, "89")
+    await assert_error(client.commit(create_transaction("x", "b")), ErrorCode.OVERLOADED)
+    await assert_error(newest, ErrorCode.UNAVAILABLE)
+
+    retry = client.commit(keyed)
+    completed = []
+    for future in (successor, retry):
+        future.add_done_callback(completed.append)
+    cluster.on_commit = lambda commit: commit.answer_offset()
+    await asyncio.gather(*predecessors, retry, successor)
+    assert completed == [retry, successor]
+
+
 async def test_distinguishes_sent_from_unsent_transactions_on_close(cluster, client):
     (sent,) = commit_texts(client, "x")
     await cluster.take_commits(1)

@@ -94,6 +94,15 @@ class PendingCommit:
     def may_commit(self) -> bool:
         return self.state in (IN_FLIGHT, UNRESOLVED)
 
+    def must_keep_position(self) -> bool:
+        """Returns whether dropping it would let successors commit with no error to any caller."""
+        if self.content.series or not self.content.is_ordered:
+            return False
+        if self.content.is_keyed:
+            return all(waiter.future.cancelled() for waiter in self.waiters)
+        # Without a key, the deadline of a cancelled call drops an unsent transaction anyway.
+        return not self.waiters
+
     def can_start_again(self) -> bool:
         """Returns whether it failed so that a new submission cannot write a second copy."""
         return isinstance(self.outcome, TandemError) and (

@@ -325,10 +325,17 @@ class CommitPipeline:
         if not self._has_other_demand:
             return
         self._has_other_demand = False
-        commits = [commit for chain in self._retries.list_outage_chains() for commit in chain]
-        excess_bytes = sum(_get_buffer_bytes(commit.content) for commit in commits)
-        excess_bytes -= self._buffer_limit_bytes // 2
-        unsent = [commit for commit in commits if commit.state == UNSENT]
+        excess_bytes = -(self._buffer_limit_bytes // 2)
+        unsent: list[PendingCommit] = []
+        for chain in self._retries.list_outage_chains():
+            chain_start_index = len(unsent)
+            for commit in chain:
+                excess_bytes += _get_buffer_bytes(commit.content)
+                if commit.must_keep_position():
+                    # Its predecessors stay too, because it would overtake their retries.
+                    del unsent[chain_start_index:]
+                elif commit.state == UNSENT:
+                    unsent.append(commit)
         unsent.sort(key=lambda commit: commit.ordinal)
         while excess_bytes > 0 and len(unsent) > 1:
             commit = unsent.pop()

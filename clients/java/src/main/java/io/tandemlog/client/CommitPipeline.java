@@ -425,9 +425,13 @@ final class CommitPipeline {
     long excessBytes = -buffer.getOutageShareBytes();
     List<PendingCommit> unsent = new ArrayList<>();
     for (SenderChain chain : retries.listOutageChains()) {
+      int chainStartIndex = unsent.size();
       for (PendingCommit commit = chain.getHead(); commit != null; commit = commit.next) {
         excessBytes += commit.content.getBufferBytes();
-        if (commit.state == State.UNSENT) {
+        if (commit.mustKeepPosition()) {
+          // Its predecessors stay too, because it would overtake their retries.
+          unsent.subList(chainStartIndex, unsent.size()).clear();
+        } else if (commit.state == State.UNSENT) {
           unsent.add(commit);
         }
       }

@@ -93,6 +93,11 @@ final class PendingCommit {
     return state == State.IN_FLIGHT || state == State.UNRESOLVED;
   }
 
+  /** Returns whether dropping it would let its successors commit with no error to any caller. */
+  boolean mustKeepPosition() {
+    return waiters == null && content.isOrdered && content.series == null;
+  }
+
   /** Returns whether it failed so that a new submission cannot write a second copy. */
   boolean canStartAgain() {
     TandemException finalError = error;

@@ -55,6 +55,29 @@ class PartitionOutageTest extends TwoPartitionFixture {
   }
 
   @Test
+  void timedOutTransactionAndItsPredecessorsKeepTheirPositions() {
+    TandemClient shared = connectWithBuffer(1 << 20);
+    participant.kill();
+    for (int index = 0; index < 80; index++) {
+      submitBlocked(shared, appendToAll(DATA, receiver));
+      scenario.runFor(50 * MILLISECOND);
+    }
+    Transaction keyed = appendToAll("keyed", receiver).idempotencyKey("key").build();
+    var firstAttempt = shared.commit(keyed, Duration.ofSeconds(1));
+    assertThat(scenario.awaitError(firstAttempt).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    submitBlocked(shared, appendToAll("next", receiver));
+    var newest = shared.commit(appendToAll("newest", receiver).build(), Duration.ofMinutes(2));
+    scenario.commit(shared, appendToAll(DATA, thirdStream));
+    assertThat(scenario.awaitError(newest)).hasMessageContaining("half of the submission buffer");
+
+    participant.start();
+    scenario.commit(shared, appendToAll("last", receiver));
+    cluster.waitFor(shared.commit(keyed));
+    assertThat(scenario.readTexts(receiver)).endsWith("keyed", "next", "last");
+    blocked.forEach(cluster::waitFor);
+  }
+
+  @Test
   void transactionsForTheUnavailablePartitionLeaveHalfOfASharedLimit() {
     TandemClient shared =
         cluster
