@@ -71,11 +71,14 @@ public final class TandemDriver implements Driver {
             .pinGateway(endpoints.isPinned())
             .connectTimeout(CONNECT_TIMEOUT)
             .commitTimeout(COMMIT_TIMEOUT)
-            .requestTimeout(REQUEST_TIMEOUT)
-            .submissionBufferBytes(submissionBufferBytes);
+            .requestTimeout(REQUEST_TIMEOUT);
     TandemDriverClient client =
         new TandemDriverClient(
-            builder, loops.get(clientNumber % loops.size()), hasSlowListeners, openClients::remove);
+            builder,
+            loops.get(clientNumber % loops.size()),
+            submissionBufferBytes,
+            hasSlowListeners,
+            openClients::remove);
     openClients.add(client);
     statistics.add(client.getStatistics());
     return client;

@@ -12,6 +12,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +29,17 @@ public final class TandemDriverClient implements DriverClient {
 
   private final @Nullable ExecutorService listenerExecutor;
   private final TandemClient client;
+  private final long maxPendingBytes;
+  private final AtomicLong pendingBytes = new AtomicLong();
   private final Consumer<TandemDriverClient> closeListener;
 
   TandemDriverClient(
       ClientBuilder builder,
       EventLoop loop,
+      long maxPendingBytes,
       boolean hasSlowListeners,
       Consumer<TandemDriverClient> closeListener) {
+    this.maxPendingBytes = maxPendingBytes;
     this.closeListener = closeListener;
 
     // The client's delivery budget bounds the queue.
@@ -51,6 +57,8 @@ public final class TandemDriverClient implements DriverClient {
     client =
         builder
             .eventLoop(loop)
+            // An outage fails transactions above half of this. Those within maxPendingBytes wait.
+            .submissionBufferBytes(Long.MAX_VALUE)
             .handlerExecutor(listenerExecutor == null ? Runnable::run : listenerExecutor)
             .build();
   }
@@ -71,27 +79,31 @@ public final class TandemDriverClient implements DriverClient {
 
   @Override
   public boolean isWritable() {
-    return client.isWritable();
+    return pendingBytes.get() < maxPendingBytes;
   }
 
   @Override
   public boolean trySubmit(
       List<Append> appends, @Nullable String idempotencyKey, CommitListener listener) {
+    if (!isWritable()) {
+      return false;
+    }
     Transaction.Builder builder = Transaction.builder();
+    long appendBytes = 0;
     for (Append append : appends) {
+      appendBytes += append.stream().length() + append.data().length;
       builder.append(append.stream(), append.data());
     }
     if (idempotencyKey != null) {
       builder.idempotencyKey(idempotencyKey);
     }
+    long byteCount = appendBytes + Limits.COMMIT_OVERHEAD_BYTES;
     CompletableFuture<CommitResult> future = client.commit(builder.build());
-    if (future.isCompletedExceptionally()
-        && TandemException.unwrap(future.exceptionNow()).getCode() == ErrorCode.OVERLOADED) {
-      return false;
-    }
+    pendingBytes.addAndGet(byteCount);
     var _ =
         future.whenComplete(
             (result, error) -> {
+              pendingBytes.addAndGet(-byteCount);
               if (error == null) {
                 listener.onCommitted(
                     new Acknowledgement(
