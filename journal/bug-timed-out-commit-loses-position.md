@@ -6,7 +6,7 @@
 [A retry](bug-keyed-retry-after-outage.md) then started again at the end of the sender's order.
 
 **Fix.** The Java and Python clients keep an ordered transaction for which no call waits. They also keep its predecessors, whose retries it would overtake.
-In Python, a cancelled call of a keyed transaction does not count as waiting. Unordered transactions have no position, and a series stops, so both are dropped as before.
+A cancelled call of a keyed transaction does not count as waiting; the first fix missed that in Java, as a second tester showed with `clients/cancelled_retry_loses_position.py`. Unordered transactions have no position, and a series stops, so both are dropped as before.
 
 **Rejected.** Reporting the stored error to the first retry comes too late, because the later transactions have committed by then.
 Failing the sender's later commits instead needs state for each sender that outlives its transactions.
@@ -18,4 +18,4 @@ and `clients/timed_out_commit_loses_position.py`.
 `clients/timed_out_commits_fill_buffer.py` shows it and is expected to fail.
 
 **Not changed.** The HTTP server itself waits for its timed-out commits, so it still drops the newest of them in an outage, and the caller has seen only the 504.
-By the code, a repeated request can then be stored after later ones. Keeping them would let one caller stop all HTTP commits of the node.
+A repeated request can then be stored after later ones: 30 of 75 in `clients/http_timed_out_commit_loses_position.py`. Keeping them would let one caller stop all HTTP commits of the node.

@@ -95,7 +95,13 @@ final class PendingCommit {
 
   /** Returns whether dropping it would let its successors commit with no error to any caller. */
   boolean mustKeepPosition() {
-    return waiters == null && content.isOrdered && content.series == null;
+    for (Waiter waiter = waiters; waiter != null; waiter = waiter.next) {
+      // Without a key, the deadline of a cancelled call drops an unsent transaction anyway.
+      if (!content.isKeyed || !waiter.future.isDone()) {
+        return false;
+      }
+    }
+    return content.isOrdered && content.series == null;
   }
 
   /** Returns whether it failed so that a new submission cannot write a second copy. */

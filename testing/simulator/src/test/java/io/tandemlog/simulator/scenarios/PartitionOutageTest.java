@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One client commits to healthy streams, and to streams that the participant's outage blocks. */
 class PartitionOutageTest extends TwoPartitionFixture {
@@ -54,8 +56,9 @@ class PartitionOutageTest extends TwoPartitionFixture {
     assertThat(scenario.readTexts(receiver)).containsOnlyOnce("keyed");
   }
 
-  @Test
-  void timedOutTransactionAndItsPredecessorsKeepTheirPositions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timedOutTransactionAndItsPredecessorsKeepTheirPositions(boolean hasCancelledRetry) {
     TandemClient shared = connectWithBuffer(1 << 20);
     participant.kill();
     for (int index = 0; index < 80; index++) {
@@ -65,6 +68,9 @@ class PartitionOutageTest extends TwoPartitionFixture {
     Transaction keyed = appendToAll("keyed", receiver).idempotencyKey("key").build();
     var firstAttempt = shared.commit(keyed, Duration.ofSeconds(1));
     assertThat(scenario.awaitError(firstAttempt).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+    if (hasCancelledRetry) {
+      shared.commit(keyed, Duration.ofMinutes(2)).cancel(false);
+    }
     submitBlocked(shared, appendToAll("next", receiver));
     var newest = shared.commit(appendToAll("newest", receiver).build(), Duration.ofMinutes(2));
     scenario.commit(shared, appendToAll(DATA, thirdStream));
