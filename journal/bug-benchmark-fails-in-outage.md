@@ -14,9 +14,11 @@ sets a timeout of one day, and relied on getting no error before it. Any program
 | Let the benchmark retry | A retry follows its sender's later transactions, so the check of the sender's order would have to exempt it. |
 | Let the benchmark bound its own unfinished exchanges | Chosen. The limit is the size that its buffer had, and no check changes. |
 
-**Fix.** `TandemDriverClient` counts its unfinished bytes, so the client's limit never applies. The changelog gives other programs the same step.
+**Fix.** `TandemDriverClient` counts its unfinished bytes, and keeps them to a third of its client's buffer. The changelog gives other programs the same step.
 This replaces a part of the test, and does not change the product.
 
 **Test.** `testing/faults/fleet/benchmark_fails_in_outage.py` had 19,371 unfinished exchanges before the change, and none after it. There is no unit test.
 
-**Cost.** The benchmark and the soak no longer reach the client's own buffer limit. `PartitionOutageTest` and the cases of the limit for outages cover it.
+**Review.** The first version left the client's buffer unlimited. An independent tester (a model) objected that this would hide a leak in its accounting, and accepted the change with the factor of three.
+
+**Cost.** The benchmark and the soak no longer reach the limit for outages, unless one exchange exceeds half of their own limit. `PartitionOutageTest` and its fault cases cover it.

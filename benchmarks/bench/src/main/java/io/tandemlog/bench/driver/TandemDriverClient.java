@@ -58,7 +58,7 @@ public final class TandemDriverClient implements DriverClient {
         builder
             .eventLoop(loop)
             // An outage fails transactions above half of this. Those within maxPendingBytes wait.
-            .submissionBufferBytes(Long.MAX_VALUE)
+            .submissionBufferBytes(3 * maxPendingBytes)
             .handlerExecutor(listenerExecutor == null ? Runnable::run : listenerExecutor)
             .build();
   }
