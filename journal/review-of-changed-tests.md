@@ -128,3 +128,8 @@ until the run ended. The other nodes were healthy. That seed, 7,300,504, passes 
 `PartitionMemoryTest.limitCountsTheCopiesOfCursorsInACheckpointsBatch` counted 21 checkpoints, not 22, after a change to the join protocol had shifted the simulated schedule.
 Its arithmetic assumed that a requested checkpoint includes no later stream, which the product does not promise. It now lets each checkpoint start before
 the next commit, and requires the same count. It passes with seeds 1 to 3, and fails if one of the two copies is not counted.
+
+## An unsynced position that depended on a race
+
+`DataDirectoryTest.partsAreConcatenatedWithoutChangingTheirIndexes` failed once in CI, because its record was already synced. The real writer also writes records
+that nobody asked to sync, 20 ms after its start or its last batch. The assertion moved to `MemoryStorageTest`, which runs the same log without that thread.

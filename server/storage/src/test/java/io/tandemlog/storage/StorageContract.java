@@ -71,7 +71,6 @@ public abstract class StorageContract {
     assertThat(log.readCached(position + 3, 5, output)).isTrue();
     assertThat(output.toString(UTF_8)).isEqualTo(">lo wo");
     assertThat(heapPart.readableBytes() + directPart.readableBytes()).isEqualTo(11);
-    assertThat(log.getSyncedPosition()).isLessThanOrEqualTo(position);
     directPart.release();
   }
 

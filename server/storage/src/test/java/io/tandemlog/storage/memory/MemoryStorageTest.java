@@ -33,6 +33,15 @@ class MemoryStorageTest extends StorageContract {
   }
 
   @Test
+  void recordIsReadableBeforeItIsSynced() {
+    SharedLog log = disk.getLog();
+    long position = log.append(Unpooled.wrappedBuffer(new byte[11]));
+
+    assertThat(log.readCached(position, 11, Unpooled.buffer())).isTrue();
+    assertThat(log.getSyncedPosition()).isLessThanOrEqualTo(position);
+  }
+
+  @Test
   void restoreRollsBackTheLogTheStoreAndTheMetadata() {
     long keptPosition = appendSynced(100);
     putKeys(1);
