@@ -288,6 +288,21 @@ public final class SimulatedCluster {
     return servedEpochs.getOrDefault(partitionId, 0);
   }
 
+  /**
+   * Returns whether an operator has recovered the partition since {@link #getServedEpoch} returned
+   * {@code initialEpoch}. A leader may serve and step down between two calls of that method, so the
+   * epoch of each log's last entry counts while the partition has no active leader.
+   */
+  public boolean isRecoveredSince(int partitionId, int initialEpoch) {
+    return getServedEpoch(partitionId) > initialEpoch
+        || (changedHistoryGroupIds.contains(partitionId)
+            && findLeader(partitionId) == null
+            && nodes.stream()
+                .flatMap(node -> node.getReplicaStatuses().stream())
+                .filter(status -> status.groupId() == partitionId)
+                .anyMatch(status -> HistoryEpochs.getEpoch(status.lastTerm()) > initialEpoch));
+  }
+
   /** Returns the sum of every node's counters, over all its restarts. */
   public Map<String, Long> getCounts() {
     Map<String, Long> totals = new TreeMap<>();

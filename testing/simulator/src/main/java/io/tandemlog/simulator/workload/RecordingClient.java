@@ -271,10 +271,11 @@ public final class RecordingClient {
     if (error.getCode() != ErrorCode.HISTORY_CHANGED) {
       return false;
     } else if (call instanceof Content content) {
-      Map<Integer, Integer> epochs = getServedEpochs(content);
+      Map<Integer, Integer> epochs = requireNonNull(initialEpochs.get(content));
       return !error.isOutcomeKnown()
           && (epochs.size() > 1 || !epochs.containsKey(cluster.getPartitionId(content.sender())))
-          && !epochs.equals(initialEpochs.get(content));
+          && epochs.entrySet().stream()
+              .anyMatch(entry -> cluster.isRecoveredSince(entry.getKey(), entry.getValue()));
     }
     return !error.getStream().isEmpty() && cluster.isHistoryChangeAllowed(error.getStream());
   }
