@@ -12,6 +12,7 @@ The verdicts are model-labelled. No run below showed a lost, duplicated or misor
 | The audit, seed 7101 on 3 nodes | b4d3e31a | Passed |
 | The audit, seed 7102 on 5 nodes | b4d3e31a | One `availability` violation. The backlog of a kill of all nodes was still draining 5.1 s into the next fault. |
 | Both audits again, at a load of 130 to 260 | 0358562a | Two `availability` violations each, not traced |
+| A record of all clients under faults, checked by an independent tester (a model) | a2322a78 | No violation in 41,195 commit calls and 43 faults. The load was light, and it covered about half of the promises. With one of five nodes cut off and all disks stalling, one commit waited 10.2 s; eight repeats stayed below 3.6 s. |
 | `bin/test` on 2 cores without root | 0358562a | Passed in 20 minutes. An earlier run had failed without a locale, and without a network interface, where Netty prints a warning. |
 
 ## Fault cases that failed under that load
