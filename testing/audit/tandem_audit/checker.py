@@ -1,4 +1,4 @@
-"""Checks a History against docs/guarantees.md. A rule's name starts with its promise."""
+"""Checks a History against docs/guide/guarantees.md. A rule's name starts with its promise."""
 
 import bisect
 import itertools

@@ -1,4 +1,4 @@
-"""Records the HTTP API, with the retries that docs/http.md asks of a caller."""
+"""Records the HTTP API, with the retries that docs/guide/http.md asks of a caller."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""The JSON formats of docs/commands.md, which the command line and HTTP share."""
+"""The JSON formats of docs/reference/commands.md, which the command line and HTTP share."""
 
 import json
 import time

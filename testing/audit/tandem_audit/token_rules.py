@@ -1,4 +1,4 @@
-"""Checks the section on revocation in docs/security.md."""
+"""Checks the section on revocation in docs/operations/security.md."""
 
 from collections.abc import Iterator
 

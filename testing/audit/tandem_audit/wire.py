@@ -1,4 +1,4 @@
-"""The encoding of docs/protocol.md."""
+"""The encoding of docs/reference/protocol.md."""
 
 import asyncio
 import enum

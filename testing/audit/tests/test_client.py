@@ -1,4 +1,4 @@
-"""Checks that the recorder follows the rules of docs/protocol.md."""
+"""Checks that the recorder follows the rules of docs/reference/protocol.md."""
 
 import asyncio
 import struct

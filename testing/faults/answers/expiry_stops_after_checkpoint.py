@@ -1,5 +1,5 @@
 """Without any fault, a partition whose trim overlaps a checkpoint expires nothing until the next
-checkpoint (docs/time.md promises 2 s).
+checkpoint (docs/internals/time.md promises 2 s).
 
 20,000 streams get records under a rule of 40 s, and `stat` shows when the records of 200 of them
 are trimmed. --control sets `checkpoint-interval` to 2 s.

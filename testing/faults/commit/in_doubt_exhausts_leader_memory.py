@@ -1,4 +1,4 @@
-"""Transactions in doubt must not stop the commits on other streams (docs/guarantees.md).
+"""Transactions in doubt must not stop the commits on other streams (docs/guide/guarantees.md).
 
 Two of five nodes fail while clients commit, so transactions with one partition stay in doubt. The
 script then commits to new streams of the partitions that have a majority. --control has no

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A running Python client keeps its first copy of the CA file, so the CA rotation of
-docs/security.md cuts it off.
+docs/operations/security.md cuts it off.
 
 Run from the project's root. Exits 1 while the fault shows, 0 once it is gone, and 2 if it cannot be
 staged.

@@ -43,7 +43,9 @@ def read_record_total(index):
 
 
 def check(cluster):
-    blackbox.require(QUERY in Path("docs/metrics.md").read_text(), "the documented query differs")
+    blackbox.require(
+        QUERY in Path("docs/reference/metrics.md").read_text(), "the documented query differs"
+    )
     nodes = [start_node(cluster, index) for index in range(3)]
     blackbox.wait_until(
         lambda: (

@@ -1,4 +1,4 @@
-"""For KEY_MISMATCH, `original` must be the key's result (docs/commands.md, commit).
+"""For KEY_MISMATCH, `original` must be the key's result (docs/reference/commands.md, commit).
 
 The first transaction appends twice to one stream and once to another. --control appends once to
 each.

@@ -1,5 +1,5 @@
-"""A read that is cut short must not look complete (docs/guarantees.md, Trims and deletes;
-docs/http.md, Errors).
+"""A read that is cut short must not look complete (docs/guide/guarantees.md, Trims and deletes;
+docs/guide/http.md, Errors).
 
 curl reads two streams through nginx with its default proxy settings, and the node gets SIGKILL
 meanwhile. --control leaves the node running.

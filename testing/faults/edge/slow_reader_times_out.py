@@ -1,4 +1,4 @@
-"""Only a read without progress may get TIMEOUT (docs/http.md, Settings and limits).
+"""Only a read without progress may get TIMEOUT (docs/guide/http.md, Settings and limits).
 
 A caller reads 8,000 records of 2 KiB over HTTP. It takes 3 records a second for 70 s, and then the
 rest at once. --control takes 50 records a second.

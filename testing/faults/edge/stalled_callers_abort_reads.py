@@ -1,5 +1,5 @@
 """A caller that stops reading must cost at most two records, and stop only its own follows
-(docs/http.md, Follows).
+(docs/guide/http.md, Follows).
 
 A node of 2 GB has a stream of 4,000,000-byte records. At most 20 event streams that are not read
 are open at a time, and a closed one reconnects. At two records each they fit the node's limit.

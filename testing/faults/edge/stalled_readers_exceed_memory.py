@@ -1,5 +1,5 @@
 """A node of 200 MB must stay below that with 200 stalled readers of 4 MiB records
-(docs/operations.md, Memory).
+(docs/operations/operations.md, Memory).
 
 The readers are event streams that connect one after another. --control connects one caller, which
 reads every record.

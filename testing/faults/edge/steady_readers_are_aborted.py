@@ -1,5 +1,5 @@
 """Only a caller that "takes nothing for 1 s" may be closed for the memory of large records
-(docs/http.md, Settings and limits).
+(docs/guide/http.md, Settings and limits).
 
 Ten callers read a stream of 4,000,000-byte records from a node of 200 MB. Each takes 25,000 bytes
 every 50 ms. The kernel wakes the node only after about a megabyte has left the socket's buffer, so

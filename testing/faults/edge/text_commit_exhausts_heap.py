@@ -1,4 +1,4 @@
-"""A valid HTTP commit must not exhaust a node's heap (docs/http.md, Settings and limits).
+"""A valid HTTP commit must not exhaust a node's heap (docs/guide/http.md, Settings and limits).
 
 Three nodes of 200 MB each serve 6,000 idle follows. One caller commits a text record of 4,000,000
 bytes that has one typographic apostrophe (U+2019), and repeats the keyed request at the next node

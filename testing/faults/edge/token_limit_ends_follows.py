@@ -1,5 +1,5 @@
-"""Follows within a token's --max-follows must continue after a reconnect (docs/java-client.md,
-Connecting; docs/commands.md, Reading).
+"""Follows within a token's --max-follows must continue after a reconnect (docs/guide/java-client.md,
+Connecting; docs/reference/commands.md, Reading).
 
 `tandem follow` has 800 follows, and its token allows 1,000. It reaches the node through a TCP
 proxy. The proxy silently drops that one connection, as a NAT or firewall does when it loses its

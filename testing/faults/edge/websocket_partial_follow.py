@@ -1,5 +1,5 @@
-"""A WebSocket `follow` must open all its streams or none (docs/http.md, WebSocket;
-docs/security.md, Tokens).
+"""A WebSocket `follow` must open all its streams or none (docs/guide/http.md, WebSocket;
+docs/operations/security.md, Tokens).
 
 Each message has one part that must fail: a stream outside the token's prefix, an invalid name, or a
 follow over the token's limit. --control leaves those parts out.

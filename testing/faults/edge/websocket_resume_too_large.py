@@ -1,7 +1,7 @@
 """A WebSocket message over 2 MiB must get an `error` event, and a follow must be resumable
-(docs/http.md, WebSocket).
+(docs/guide/http.md, WebSocket).
 
-The example of docs/http.md runs in Node.js, with 40,000 streams that are named by UUIDs. The node
+The example of docs/guide/http.md runs in Node.js, with 40,000 streams that are named by UUIDs. The node
 restarts once. --control uses 20,000 streams.
 """
 
@@ -42,7 +42,7 @@ def run():
         )
         assert cluster.run_cli("commit", stdin=lines).returncode == 0
 
-    example = re.search(r"```js\n(.*?)```", Path("docs/http.md").read_text(), re.DOTALL)[1]
+    example = re.search(r"```js\n(.*?)```", Path("docs/guide/http.md").read_text(), re.DOTALL)[1]
     example = example.replace(
         '{ "agent-1": 0, "agent-2": 0 }', json.dumps(dict.fromkeys(streams, 0))
     )

@@ -1,4 +1,4 @@
-"""The asyncio client of Tandem. See docs/python-client.md."""
+"""The asyncio client of Tandem. See docs/guide/python-client.md."""
 
 from .client import Client, connect
 from .errors import ErrorCode, TandemError

@@ -131,7 +131,7 @@ class SenderChain:
     """Transactions in submission order; those with a sequence come first.
 
     An aborted one keeps its sequence until no other can still commit: a successor that is sent
-    again must name it, or the successor could overtake it. See journal/client-retries.md.
+    again must name it, or the successor could overtake it. See journal/decisions/client-retries.md.
     """
 
     __slots__ = (

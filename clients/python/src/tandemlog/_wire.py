@@ -1,4 +1,4 @@
-"""The frame types and primitive encodings of docs/protocol.md."""
+"""The frame types and primitive encodings of docs/reference/protocol.md."""
 
 import struct
 from collections.abc import Iterator

@@ -28,12 +28,12 @@ class SettingsArguments(TypedDict, total=False):
 
 @dataclass(frozen=True, kw_only=True)
 class Settings:
-    """Timeouts are in seconds. docs/python-client.md describes each field."""
+    """Timeouts are in seconds. docs/guide/python-client.md describes each field."""
 
     credential: str = field(default="", repr=False)
     tls: TlsOption = None
     # Reaches a remote cluster that has no TLS. It is off because the network can then read the
-    # credential; turn it on in a private network (journal/python-client.md).
+    # credential; turn it on in a private network (journal/decisions/python-client.md).
     allow_plaintext_credential: bool = False
     connect_timeout: float = 10
     commit_timeout: float = 60
@@ -42,7 +42,7 @@ class Settings:
     submission_buffer_bytes: int = 64 << 20
     delivery_budget_bytes: int = 32 << 20
     # Avoids advertised addresses that the client cannot reach. It is off because it limits
-    # failover; turn it on behind a proxy, or to address one node (journal/client-connection.md).
+    # failover; turn it on behind a proxy, or to address one node (journal/decisions/client-connection.md).
     pin_gateway: bool = False
 
     def __post_init__(self) -> None:

@@ -1,4 +1,7 @@
-/** The client wire protocol, specified in {@code docs/protocol.md}: frames, errors and limits. */
+/**
+ * The client wire protocol, specified in {@code docs/reference/protocol.md}: frames, errors and
+ * limits.
+ */
 @NullMarked
 package io.tandemlog.protocol;
 

@@ -74,7 +74,7 @@ public final class ClientBuilder {
   /**
    * Allows a credential without TLS for servers other than loopback. It is off by default because
    * the network can then read the credential; turn it on if a tunnel encrypts the traffic (see
-   * journal/security.md).
+   * journal/decisions/security.md).
    */
   public ClientBuilder allowPlaintextCredential(boolean isAllowed) {
     isPlaintextCredentialAllowed = isAllowed;
@@ -122,7 +122,7 @@ public final class ClientBuilder {
   /**
    * Makes the client use only the given servers, and not the other nodes that they name. It is off
    * by default because it limits failover; turn it on to address one node, or behind a proxy (see
-   * journal/client-connection.md).
+   * journal/decisions/client-connection.md).
    */
   public ClientBuilder pinGateway(boolean isGatewayPinned) {
     this.isGatewayPinned = isGatewayPinned;
@@ -132,7 +132,7 @@ public final class ClientBuilder {
   /**
    * With true, a commit's timeout restarts whenever another transaction of its sender gets its
    * result. It is off by default because a call can then outlast its timeout; turn it on for a long
-   * batch (see journal/bug-batch-times-out-during-progress.md).
+   * batch (see journal/bugs/http/batch-times-out-during-progress.md).
    */
   public ClientBuilder restartCommitTimeoutOnProgress(boolean restartsTimeoutOnProgress) {
     this.restartsTimeoutOnProgress = restartsTimeoutOnProgress;

@@ -50,7 +50,7 @@ final class GatewayConnection {
   private static final int FAILURES_WITHOUT_BACKOFF = 2;
   private static final int OUTPUT_CHUNK_BYTES = 60 << 10;
 
-  /** A packet costs both ends more than a transaction does. See journal/coalescing.md. */
+  /** A packet costs both ends more than a transaction does. See journal/decisions/coalescing.md. */
   private static final long PIPELINED_FLUSH_INTERVAL_NANOS = 2_000_000;
 
   /** Receives the events of the connection that is in use, on the loop. */

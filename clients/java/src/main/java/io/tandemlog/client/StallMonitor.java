@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Rewinds slow follows while the delivery budget is under pressure, until together they hold a
- * quarter of it. Runs on the loop. See {@code journal/bug-rewinds-starve-consumers.md}.
+ * quarter of it. Runs on the loop. See {@code journal/bugs/clients/rewinds-starve-consumers.md}.
  */
 final class StallMonitor {
   private static final long CHECK_INTERVAL_NANOS = 10_000_000;

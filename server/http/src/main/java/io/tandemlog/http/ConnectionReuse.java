@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpUtil;
  * Keeps commits without an idempotency key off reused connections. libcurl, browsers and OkHttp
  * resend any request whose reused connection breaks, which would commit it twice. A connection's
  * next request is unknown, so it stays open only for a caller that promises a key for every commit.
- * See {@code journal/http-resends.md}.
+ * See {@code journal/decisions/http-resends.md}.
  */
 final class ConnectionReuse {
   static final String HEADER = "Tandem-Keep-Alive";

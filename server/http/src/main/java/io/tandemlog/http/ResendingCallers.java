@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the callers that can resend a request by themselves although its connection to the
- * node is new. See {@code journal/bug-http-callers-resend-commits.md}.
+ * node is new. See {@code journal/bugs/http/http-callers-resend-commits.md}.
  */
 final class ResendingCallers {
   /** {@code Java} and {@code Dalvik} are the product names of {@code HttpURLConnection}. */

@@ -15,7 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
  * Makes an incomplete HTTP/1.0 response of JSON lines fail visibly, although only the close of its
  * connection ends it. Until the response is complete, every close sends a TCP reset, even the one
  * at the death of the process. For relays that hide a reset, the last line so far also lacks its
- * end. See {@code journal/bug-truncated-read-looks-complete.md}.
+ * end. See {@code journal/bugs/http/truncated-read-looks-complete.md}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class TruncationGuard extends ChannelOutboundHandlerAdapter {

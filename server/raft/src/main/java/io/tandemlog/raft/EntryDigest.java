@@ -3,7 +3,7 @@ package io.tandemlog.raft;
 /**
  * Identifies a log up to and including one entry. An {@link EntryId} does so only while no member
  * is rolled back, because a leader that has forgotten its entries uses their ids again. See {@code
- * journal/log-forks.md}.
+ * journal/decisions/log-forks.md}.
  *
  * @param hash 32 bits that cover the entry and all earlier ones, {@link #NO_HASH} or {@link
  *     #UNKNOWN_HASH}

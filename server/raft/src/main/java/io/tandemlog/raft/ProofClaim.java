@@ -2,7 +2,7 @@ package io.tandemlog.raft;
 
 /**
  * What a member states about itself in each response. A member has proof if it certainly remembers
- * every vote and entry that it has acknowledged. See {@code journal/old-disks.md}.
+ * every vote and entry that it has acknowledged. See {@code journal/decisions/old-disks.md}.
  *
  * @param startId a random number that changes whenever the member may have lost state
  * @param proof the entry whose commit gave the member its proof, or {@link EntryId#NONE}

@@ -43,7 +43,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description = {
       "Run a workload, check every record, and print a JSON report.",
-      "Exits 1 if the check finds a violation. docs/benchmark.md describes the fields."
+      "Exits 1 if the check finds a violation. docs/reference/benchmark.md describes the fields."
     },
     subcommands = {
       FollowsCommand.class,

@@ -20,7 +20,10 @@ import org.HdrHistogram.Histogram;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Merges partial reports and server logs into the report that docs/benchmark.md describes. */
+/**
+ * Merges partial reports and server logs into the report that docs/reference/benchmark.md
+ * describes.
+ */
 public final class Report {
   private final List<PartialReport> parts;
   private final PartialReport first;

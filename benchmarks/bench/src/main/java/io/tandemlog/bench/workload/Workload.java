@@ -4,7 +4,10 @@ import io.tandemlog.checker.digest.Payloads;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** A validated workload file; docs/benchmark.md describes the fields. Times are microseconds. */
+/**
+ * A validated workload file; docs/reference/benchmark.md describes the fields. Times are
+ * microseconds.
+ */
 public record Workload(
     String name,
     long seed,

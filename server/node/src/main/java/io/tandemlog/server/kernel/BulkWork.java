@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Runs one loop's long jobs, such as opening 40,000 follows, in slices between its other work. An
  * election or a commit passes through about ten loop iterations, so it would pay for a long one ten
- * times. See {@code journal/failover.md}.
+ * times. See {@code journal/decisions/failover.md}.
  */
 public final class BulkWork {
   /** The number of items that a step should handle, for about 0.1 ms of work. */

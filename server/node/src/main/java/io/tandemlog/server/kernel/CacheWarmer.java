@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads the objects that a batch of work is about to use, breadth first. The processor overlaps the
  * cache misses of one level, but waits for each in turn while it does the work itself. It is only a
- * hint, and changes no state. See {@code journal/cpu-per-exchange.md}.
+ * hint, and changes no state. See {@code journal/measurements/cpu-per-exchange.md}.
  */
 public final class CacheWarmer {
   /** More objects than this would not stay in the cache. Further ones are ignored. */

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * A node's cluster time, in microseconds since 1970. It advances with the monotonic clock and never
- * decreases. All loops share one instance. See {@code docs/time.md}.
+ * decreases. All loops share one instance. See {@code docs/internals/time.md}.
  */
 public final class ClusterTime {
   /** The time until {@link #raiseTo} has set one. */

@@ -3,7 +3,7 @@ package io.tandemlog.server.kernel;
 /**
  * Numbers a group's histories. A recovery with data loss starts a new <em>epoch</em>, which is the
  * upper half of the Raft term. So it outranks every leader of the lost history, and every node
- * learns it with the route. See {@code journal/recovery.md}.
+ * learns it with the route. See {@code journal/decisions/recovery.md}.
  */
 public final class HistoryEpochs {
   private HistoryEpochs() {}

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when catch-up reads from disk and bursts of new follows yield: while the loop is busy and
  * the node logs commits. A replay that has the node to itself is not slowed. See {@code
- * journal/cold-reads.md}.
+ * journal/decisions/cold-reads.md}.
  */
 public final class ReplayThrottle {
   private static final double MIN_BUSY_UTILIZATION = 0.25;

@@ -42,7 +42,7 @@ public record DataSettings(
 
   /**
    * Returns how long after its commit call a keyed transaction can still commit. Keys are stored
-   * for that long beyond {@code keyWindow}. See {@code journal/key-grace-period.md}.
+   * for that long beyond {@code keyWindow}. See {@code journal/decisions/key-grace-period.md}.
    */
   public Duration getKeyGracePeriod() {
     Duration period = retryWindow.toHours() >= 1 ? retryWindow : Duration.ofHours(1);

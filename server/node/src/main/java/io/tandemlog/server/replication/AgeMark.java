@@ -4,7 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 
 /**
- * The body of an entry that relates a group's timestamps to its age. See {@code docs/time.md}.
+ * The body of an entry that relates a group's timestamps to its age. See {@code
+ * docs/internals/time.md}.
  *
  * @param ageMicros the group's age, which advances with monotonic clocks only
  * @param timestamp every record and idempotency key at or below it was complete at that age

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * those of {@link LostReplicas} that did not fit into the heap, and those that an earlier start
  * could not read. It adds them in parts, and has each part applied and checkpointed. A replica that
  * has a leader gets its entries from there instead. See {@code
- * journal/bug-rebuild-stops-at-entry-limit.md}.
+ * journal/bugs/storage/rebuild-stops-at-entry-limit.md}.
  */
 final class BackgroundReplay {
   private static final long LEADER_POLL_NANOS = 1_000_000_000;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Decides which groups to checkpoint, and when to flush the store. Groups are divided into slices
  * that take turns, so the work is spread evenly instead of coming in one burst per interval. See
- * {@code journal/checkpoints.md}.
+ * {@code journal/decisions/checkpoints.md}.
  */
 final class CheckpointSchedule {
   static final int SLICE_COUNT = 48;

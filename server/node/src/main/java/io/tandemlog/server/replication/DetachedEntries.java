@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries that a replica has on disk but not in its Raft log, because damage has taken an
  * earlier one. Each names its predecessor, so they form a chain from {@link #getRequiredEntry} down
- * to a missing entry. See {@code journal/log-damage.md}.
+ * to a missing entry. See {@code journal/decisions/log-damage.md}.
  */
 final class DetachedEntries {
   private final NavigableMap<EntryId, Entry> entries = new TreeMap<>();

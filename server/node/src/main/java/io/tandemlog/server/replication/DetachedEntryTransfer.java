@@ -16,7 +16,7 @@ import java.util.ArrayDeque;
  * Copies {@link DetachedEntries} to a replica whose log they continue, while the group has no
  * leader. That replica has applied the missing entry but cannot supply it, because it has released
  * or lost its record. With the copies it can get the sender's vote, and then sends it a snapshot.
- * See {@code journal/bug-detached-entries-behind-released-entry.md}.
+ * See {@code journal/bugs/storage/detached-entries-behind-released-entry.md}.
  */
 final class DetachedEntryTransfer {
   private DetachedEntryTransfer() {}

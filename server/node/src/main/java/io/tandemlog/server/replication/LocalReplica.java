@@ -310,7 +310,7 @@ final class LocalReplica implements Replica {
 
   /**
    * A follower applies in bursts. A transaction's operations then meet its state in the processor's
-   * cache, instead of milliseconds apart. See {@code journal/speed.md}.
+   * cache, instead of milliseconds apart. See {@code journal/measurements/speed.md}.
    */
   private boolean isApplyDue() {
     if (raft.isLeader() || state.appliedIndex < burstEndIndex) {

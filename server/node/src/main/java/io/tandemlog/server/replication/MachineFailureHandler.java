@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * checkpoint and applies its entries again. If that fails too, it halts: it keeps its data and
  * votes, but neither applies, stores nor leads. It is rebuilt from a snapshot once a majority of
  * the voters has applied all its committed entries. See {@code
- * journal/bug-inconsistent-replica-stops-node.md}.
+ * journal/bugs/recovery/inconsistent-replica-stops-node.md}.
  */
 final class MachineFailureHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineFailureHandler.class);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the bytes of entries that a node has read for catch-up and repair, and not yet sent. All
- * loops share it. See {@code journal/transfer-memory.md}.
+ * loops share it. See {@code journal/decisions/transfer-memory.md}.
  *
  * <p>A peer is admitted below a quarter of the limit, and a read counts as at most half of it. So
  * an entry of any size can pass, and no single peer can exhaust the budget.

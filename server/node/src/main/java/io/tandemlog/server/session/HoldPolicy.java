@@ -7,7 +7,7 @@ import java.util.function.IntSupplier;
 /**
  * Decides when the links of one loop write. Within the loop's packet budget they write at once.
  * Above it each link keeps an interval between its writes, which grows with the number of links, so
- * a quiet link still writes at once. See {@code journal/coalescing.md}.
+ * a quiet link still writes at once. See {@code journal/decisions/coalescing.md}.
  */
 final class HoldPolicy {
   /** The writes that may be sent back to back after a quiet period. */

@@ -12,7 +12,10 @@ import io.tandemlog.server.kernel.MessageTargets;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The frames of a node-pair session, and the messages in them. See {@code docs/sessions.md}. */
+/**
+ * The frames of a node-pair session, and the messages in them. See {@code
+ * docs/internals/sessions.md}.
+ */
 public final class PeerFrames {
   /** Plus a lane's index: whole messages. */
   static final int MESSAGES = 128;

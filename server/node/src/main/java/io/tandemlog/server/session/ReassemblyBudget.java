@@ -5,7 +5,8 @@ import java.util.ArrayDeque;
 
 /**
  * Limits the messages above the lane window that a node receives at once. It grants their memory in
- * order of arrival, and always to one. Loop 0 owns it. See {@code journal/bug-large-messages.md}.
+ * order of arrival, and always to one. Loop 0 owns it. See {@code
+ * journal/bugs/memory/large-messages.md}.
  */
 final class ReassemblyBudget {
   private final SessionLayer layer;

@@ -9,7 +9,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 
-/** RocksDB's configuration for a memory budget. See journal/store-tuning.md. */
+/** RocksDB's configuration for a memory budget. See journal/decisions/store-tuning.md. */
 final class RocksOptions implements AutoCloseable {
   private static final int WRITE_BUFFER_COUNT = 3;
   private static final int BLOOM_BITS_PER_KEY = 14;

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a {@link ParityFile} for each of RocksDB's tables and for its MANIFEST, and repairs them.
  * RocksDB's own checksums decide whether a repair has worked, so no method reports a failure. All
- * methods block. See {@code journal/store-damage.md}.
+ * methods block. See {@code journal/decisions/store-damage.md}.
  */
 final class StoreParity {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreParity.class);

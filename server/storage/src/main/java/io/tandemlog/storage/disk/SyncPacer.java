@@ -4,7 +4,7 @@ package io.tandemlog.storage.disk;
  * Decides when the next group commit may start: a token bucket whose unit is time. A sync costs far
  * more CPU than its bytes do, so a busy log syncs once per interval, or twice if its batches are
  * large. A small batch is charged less, which keeps a sequential client fast, and an idle log has
- * credit for the consecutive syncs of one transaction. See journal/group-commit.md. Not
+ * credit for the consecutive syncs of one transaction. See journal/decisions/group-commit.md. Not
  * thread-safe.
  */
 final class SyncPacer {

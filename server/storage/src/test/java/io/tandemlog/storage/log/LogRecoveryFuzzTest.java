@@ -15,8 +15,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /**
- * A Jazzer target for recovery (see docs/storage.md). The input is a script of damage to a valid
- * log, because random bytes would never get past the first checksum.
+ * A Jazzer target for recovery (see docs/internals/storage.md). The input is a script of damage to
+ * a valid log, because random bytes would never get past the first checksum.
  */
 public final class LogRecoveryFuzzTest {
   private static final int STEP_BYTES = 6;

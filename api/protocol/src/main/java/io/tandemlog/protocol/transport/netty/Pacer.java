@@ -2,7 +2,7 @@ package io.tandemlog.protocol.transport.netty;
 
 /**
  * Limits the iteration rate of a busy loop. A paused loop is not waiting on its sockets, so input
- * and tasks accumulate without waking it. See {@code journal/loop-pacing.md}.
+ * and tasks accumulate without waking it. See {@code journal/decisions/loop-pacing.md}.
  */
 final class Pacer {
   /** The iterations that a loop may run back to back after a quiet period. */

@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * the partitions whose {@link TimelineStatus timelines} cannot be verified.
  *
  * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
- * repeats it: retire the lost nodes, and then restart the groups. See {@code journal/recovery.md}.
+ * repeats it: retire the lost nodes, and then restart the groups. See {@code
+ * journal/decisions/recovery.md}.
  */
 public final class GroupRecovery {
   private final ControlContext context;

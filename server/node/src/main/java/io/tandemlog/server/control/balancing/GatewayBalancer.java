@@ -26,7 +26,7 @@ import java.util.function.LongSupplier;
  *
  * <p>A node offers clients to one random node at a time. That node takes a few if it has less load
  * and has taken none for an interval, so many nodes cannot flood it. See {@code
- * journal/gateway-balance.md}.
+ * journal/decisions/gateway-balance.md}.
  */
 public final class GatewayBalancer {
   /** Offers clients, and states the sender's load. */

@@ -10,7 +10,8 @@ import java.util.function.IntPredicate;
 
 /**
  * What a leader does next to bring its group's committed configuration to the placement. It depends
- * on no earlier step, so a new leader continues any move. See {@code journal/replica-moves.md}.
+ * on no earlier step, so a new leader continues any move. See {@code
+ * journal/decisions/replica-moves.md}.
  *
  * @param nodeId the member that the action changes, or no node
  */

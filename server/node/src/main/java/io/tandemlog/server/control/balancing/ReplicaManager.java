@@ -40,7 +40,7 @@ public final class ReplicaManager {
   /**
    * Under load a restarted node gets its leaders later, and a few at a time. Until its code is
    * compiled and its streams are loaded it is slow, and a slow leader delays every client. See
-   * {@code journal/failover.md}.
+   * {@code journal/decisions/failover.md}.
    */
   private static final long BUSY_STABLE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -48,7 +48,7 @@ public final class ReplicaManager {
 
   /**
    * Under load, the mean time between a node's transfers for moves and drains. Each delays its
-   * partition's transactions by about 100 ms. See {@code journal/placement.md}.
+   * partition's transactions by about 100 ms. See {@code journal/decisions/placement.md}.
    */
   private static final long BUSY_DRAIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 

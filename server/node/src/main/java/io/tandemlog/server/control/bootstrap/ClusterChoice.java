@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the cluster that may admit an empty node. An old join address can lead to another. See
- * {@code journal/bug-new-node-joins-other-cluster.md}.
+ * {@code journal/bugs/membership/new-node-joins-other-cluster.md}.
  */
 final class ClusterChoice {
   private static final int MAX_CALL_COUNT = 16;

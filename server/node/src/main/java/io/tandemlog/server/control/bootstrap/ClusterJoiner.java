@@ -41,7 +41,8 @@ import org.slf4j.LoggerFactory;
  * <p>Each node points to the lowest of its join addresses. Following the pointers from any node
  * ends at one <em>root</em>: a node that points nowhere, or the lowest disk id of a cycle. Nodes
  * register along that path, and only the root forms a cluster, by one durable write. So concurrent
- * or repeated {@code init} commands need no agreement protocol. See {@code journal/bootstrap.md}.
+ * or repeated {@code init} commands need no agreement protocol. See {@code
+ * journal/decisions/bootstrap.md}.
  */
 public final class ClusterJoiner implements CommandHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * address histories conflict with its own, or it is not {@link Announcement#isDirectedTo} them. If
  * there are none, a waiting node that a majority of waiting nodes has called creates an
  * incarnation. Several may do so at once; those incarnations merge by the same rule. See {@code
- * journal/copies-and-addresses.md}.
+ * journal/decisions/copies-and-addresses.md}.
  */
 public final class MemberSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberSearch.class);

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Delays the opening of a node's replicas until other nodes could tell it that its disk or its
- * metadata is outdated. See {@code journal/bug-old-disk-of-only-voter.md}.
+ * metadata is outdated. See {@code journal/bugs/recovery/old-disk-of-only-voter.md}.
  */
 public final class StartBarrier {
   /** How long the start waits for a node that neither answers nor refuses the connection. */

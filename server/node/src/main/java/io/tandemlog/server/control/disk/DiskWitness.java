@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Proof does not depend on it. It finds a rollback that included the machine's memory. A disk
  * that is known to be old reports that in elections, and no operator can vouch for it. See {@code
- * journal/old-disks.md}.
+ * journal/decisions/old-disks.md}.
  */
 public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);

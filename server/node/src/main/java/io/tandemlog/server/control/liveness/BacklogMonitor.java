@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
  * Counts this node's links on which commit messages wait, in their lane or in the socket. A link
  * counts at both ends, because neither can tell whose side is slow; the slow node is the one with
  * the most such links. Nothing is sent while no link has a queue. See {@code
- * journal/bug-slow-node-link.md}.
+ * journal/bugs/sessions/slow-node-link.md}.
  */
 public final class BacklogMonitor {
   private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

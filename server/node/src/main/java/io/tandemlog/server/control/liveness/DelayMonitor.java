@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
 /**
  * Measures how slow this node is, and exchanges that with its replica peers. The measure is the
  * mean round trip of its probes to random nodes, which rises with whatever delays it: a busy loop,
- * a full link, or a host that withholds the CPU. See {@code journal/slow-nodes.md}.
+ * a full link, or a host that withholds the CPU. See {@code journal/decisions/slow-nodes.md}.
  */
 public final class DelayMonitor {
   /** The sender's mean round trip in nanoseconds. */

@@ -13,7 +13,8 @@ import java.util.function.IntConsumer;
  * start together all dial each other at once, and the handshakes time out and are repeated.
  *
  * <p>The limit grows with each quick handshake and shrinks with each slow or failed one, so it
- * stays small while most nodes are absent or overloaded. See {@code journal/bootstrap.md}.
+ * stays small while most nodes are absent or overloaded. See {@code
+ * journal/decisions/bootstrap.md}.
  */
 final class DialWindow {
   private static final int MIN_LIMIT = 4;

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Derives one peer's timeouts from how late its heartbeats have recently been. A punctual peer is
  * given up sooner; one on a machine that is short of CPU keeps the configured timeout. See {@code
- * journal/failure-detection.md}.
+ * journal/decisions/failure-detection.md}.
  */
 final class HeartbeatJitter {
   /** The lateness that a new peer is assumed to have. It gives the default timeout. */

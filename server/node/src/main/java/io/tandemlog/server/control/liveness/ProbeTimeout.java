@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * <p>Timeouts make a node probe all others. In a large cluster that is short of CPU, those probes
  * delay the answers further, and the overload sustains itself. So the timeout rises while more than
  * one answer in six takes over half of it. A cut produces no answers, so it leaves the timeout as
- * it is. See {@code journal/bootstrap.md}.
+ * it is. See {@code journal/decisions/bootstrap.md}.
  */
 final class ProbeTimeout {
   static final long MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(650);

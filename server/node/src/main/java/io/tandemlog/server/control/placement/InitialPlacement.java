@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  *
  * <p>The nodes form a ring in which zones alternate. A node's copyset is the node and its nearest
  * successors in other zones, so there are as many copysets as nodes, and with 3 replicas a node has
- * 4 replica peers at any cluster size. See {@code journal/placement.md}.
+ * 4 replica peers at any cluster size. See {@code journal/decisions/placement.md}.
  */
 public final class InitialPlacement {
   private InitialPlacement() {}

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The budget shrinks while most commits are slow, or some stay very slow, to what the cluster
  * completes within the target latency. A backlog then waits in the clients, where it costs nothing,
- * and not in the partitions, where it would trip recovery timers. See {@code journal/overload.md}.
+ * and not in the partitions, where it would trip recovery timers. See {@code
+ * journal/decisions/overload.md}.
  */
 public final class CommitBudget {
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);

@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Admits one loop's partly received client frames. See {@code journal/client-buffers.md}.
+ * Admits one loop's partly received client frames. See {@code journal/decisions/client-buffers.md}.
  *
  * <p>A large frame reserves its whole length, so that the admitted frames can all complete. Its
  * connection is not read while it waits for that. The bytes without a reservation have a second

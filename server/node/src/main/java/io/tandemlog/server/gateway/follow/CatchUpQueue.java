@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection's follows that wait for a fetch. Their partitions take turns. Urgent follows go
  * first, but get only half of the bytes while others wait. See {@code
- * journal/catch-up-convergence.md}.
+ * journal/decisions/catch-up-convergence.md}.
  */
 final class CatchUpQueue {
   private static final int MAX_URGENT_SURPLUS_BYTES = FetchBudgets.CONNECTION_LIMIT_BYTES;

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
  * One loop's budgets for the requested bytes of outstanding fetches. A fetch counts in its
  * partition's share of the loop's budget, and in its partition's share of its connection's budget.
  * Partitions that do not answer cannot take the minimum shares of the others. See {@code
- * journal/budgets.md}.
+ * journal/decisions/budgets.md}.
  */
 final class FetchBudgets {
   static final int CONNECTION_LIMIT_BYTES = 3 << 20;

@@ -11,7 +11,7 @@ import io.tandemlog.server.messages.StreamName;
  *
  * <p>A gateway also pays for the stream at its leader, because on average a node leads as many
  * followed streams as its clients follow. Its leaders may use that half of the limit, and an eighth
- * more. See {@code journal/budgets.md}.
+ * more. See {@code journal/decisions/budgets.md}.
  */
 public final class FollowMemory {
   /** The memory of a follow, its subscription and the leader's stream, without their names. */

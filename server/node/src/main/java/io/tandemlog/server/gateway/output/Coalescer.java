@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when one loop's client connections write. While they stay within a packet rate they write
- * at once; above it they wait together, for a bounded time. See {@code journal/coalescing.md}.
+ * at once; above it they wait together, for a bounded time. See {@code
+ * journal/decisions/coalescing.md}.
  */
 public final class Coalescer {
   /** The writes that may be sent back to back after a quiet period. */

@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Enforces one loop's budget for unsent client output. See {@code journal/client-buffers.md}.
+ * Enforces one loop's budget for unsent client output. See {@code
+ * journal/decisions/client-buffers.md}.
  *
  * <p>Above half of the limit, stalled connections are closed. Above the limit, a connection gets
  * records only within its minimum share. Above the hard limit, a request closes a connection that

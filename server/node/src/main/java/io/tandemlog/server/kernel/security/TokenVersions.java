@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The metadata version of a node's tokens, and that of the latest revocation that it has heard of.
  * Sessions carry the second ahead of every message, so whatever follows from a revocation reaches a
- * node only after its version. Thread-safe. See {@code docs/security.md}.
+ * node only after its version. Thread-safe. See {@code docs/operations/security.md}.
  */
 public final class TokenVersions {
   /** The token version of a request whose credential is no token, and cannot be revoked. */

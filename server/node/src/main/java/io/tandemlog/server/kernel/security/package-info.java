@@ -1,4 +1,4 @@
-/** Credentials and the rights that they give. See {@code docs/security.md}. */
+/** Credentials and the rights that they give. See {@code docs/operations/security.md}. */
 @NullMarked
 package io.tandemlog.server.kernel.security;
 

@@ -9,7 +9,7 @@ import java.util.Arrays;
  *
  * <p>The stored offsets are in canonical order, which does not depend on whether the cursors or the
  * appends came first in the frame. Unless the layout is {@link #IDENTITY}, a separator and {@code
- * appendRanks} follow them. See {@code journal/bug-key-depends-on-member-order.md}.
+ * appendRanks} follow them. See {@code journal/bugs/commits/key-depends-on-member-order.md}.
  *
  * @param streamRanks for each stream of the frame, its index in canonical order
  * @param appendRanks for each append, its stream's index in canonical order

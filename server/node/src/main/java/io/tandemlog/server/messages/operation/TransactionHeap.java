@@ -2,7 +2,7 @@ package io.tandemlog.server.messages.operation;
 
 /**
  * Estimates the heap that a transaction occupies at its leaders, which can be a hundred times its
- * frame. Gateways and leaders both charge it. See {@code journal/bug-commit-memory.md}.
+ * frame. Gateways and leaders both charge it. See {@code journal/bugs/memory/commit-memory.md}.
  */
 public final class TransactionHeap {
   /** An attempt with its votes and its slot, and the live transaction that a checkpoint decodes. */

@@ -23,7 +23,7 @@ public final class ThreadNiceness {
    * Makes the optimizing compiler's threads yield to the loops, if there are more cores than loops.
    * A failover deoptimizes hundreds of methods, and compiling them would take half of the
    * processors. The first tier keeps its priority, because it ends interpretation. See {@code
-   * journal/failover.md}.
+   * journal/decisions/failover.md}.
    */
   public static void raiseForCompiler(int loopCount) {
     if (loopCount >= Runtime.getRuntime().availableProcessors()) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pass branches only on what the earlier ones have loaded, so that its misses overlap. Each
  * batch gets a new instance, whose stores need no memory fence. See {@code
- * journal/partition-hot-path.md}.
+ * journal/decisions/partition-hot-path.md}.
  */
 public final class AttemptPrefetcher {
   /** The number of attempts whose state fits into the first-level cache. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the memory for idle clients, by moving their histories to the store and back. Both moves
  * are rows, so followers read nothing. It also reads the results that are in the archive. See
- * {@code journal/departed-clients.md}.
+ * {@code journal/decisions/departed-clients.md}.
  */
 final class ClientArchiver {
   private static final long IDLE_MICROS = TimeUnit.SECONDS.toMicros(3);

@@ -23,9 +23,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commit protocol of one partition for one term of leadership, as {@code docs/architecture.md}
- * describes it. This class matches each message with what the partition knows of its id. Everything
- * that is sent follows from committed rows and votes, so a deposed leader can only repeat facts.
+ * The commit protocol of one partition for one term of leadership, as {@code
+ * docs/internals/architecture.md} describes it. This class matches each message with what the
+ * partition knows of its id. Everything that is sent follows from committed rows and votes, so a
+ * deposed leader can only repeat facts.
  */
 public final class CommitDriver {
   private static final AbortReason REUSED_ID =

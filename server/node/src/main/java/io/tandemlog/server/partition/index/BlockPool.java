@@ -10,7 +10,7 @@ import java.util.List;
  * One loop's recycled memory for data that lives from its write until the next checkpoint.
  *
  * <p>Blocks are slices of large arrays, which the collector allocates outside the young generation
- * and never copies. See {@code journal/checkpoints.md}.
+ * and never copies. See {@code journal/decisions/checkpoints.md}.
  */
 public final class BlockPool {
   public static final int BLOCK_BYTES = 16 << 10;

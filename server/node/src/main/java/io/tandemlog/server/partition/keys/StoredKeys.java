@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's keys in the store, as a list of generations with a filter each. Only the store
- * worker changes it, and any thread reads it. See {@code journal/idempotency-keys.md}.
+ * worker changes it, and any thread reads it. See {@code journal/decisions/idempotency-keys.md}.
  */
 public final class StoredKeys {
   private static final int MIN_CAPACITY = 2048;

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Verifies the store and then the log, after each start and then periodically. Damage in the log
  * costs single records, which are repaired. The store repairs small damage itself, and otherwise
- * throws, so that the host repairs it. It runs on loop 0. See {@code journal/scrub.md}.
+ * throws, so that the host repairs it. It runs on loop 0. See {@code journal/decisions/scrub.md}.
  */
 public final class Scrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Runs one loop's disk fetches as a bounded number of jobs, in order of arrival. Urgent fetches go
- * first, and only the others are throttled. See {@code journal/catch-up-convergence.md}.
+ * first, and only the others are throttled. See {@code journal/decisions/catch-up-convergence.md}.
  */
 final class DiskFetchQueue {
   private static final int MAX_JOB_COUNT = 32;

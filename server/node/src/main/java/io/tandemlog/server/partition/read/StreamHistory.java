@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's recent trims, deletes and cursor changes, by which a read sees a stream as it was at
- * the read's timestamp. See {@code journal/snapshot-reads.md}.
+ * the read's timestamp. See {@code journal/decisions/snapshot-reads.md}.
  */
 public final class StreamHistory {
   /** A gateway ends a request after this long without progress. */

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's current <em>timeline</em>, and those that led to it. A new one starts after each
  * election without proof, because a restore cannot be told from a reboot. Whoever knows more of a
- * timeline than its recorded end has seen data that is lost. See {@code journal/timelines.md}.
+ * timeline than its recorded end has seen data that is lost. See {@code
+ * journal/decisions/timelines.md}.
  *
  * @param id 0 at first. Then the timeline's number, above random bits that differ between copies.
  * @param unprovenTerm the value of {@code Replica.getUnprovenTerm} when it started

@@ -1,0 +1,46 @@
+# A transaction gets the result of another one with the same id
+
+An independent tester (a model) found this in 8fe76806, with a Python client in a virtual machine that was cloned or resumed from a snapshot.
+The same happens to a client whose id the holder of another token has matched.
+
+**How it showed.** 20 of 20 exchanges succeeded with the other machine's offsets, and were in no stream. In the simulator, a token
+also got the offsets of a transaction on streams outside its grants.
+
+**Cause.** Leaders and gateways matched a result to a transaction by client id and sequence alone.
+
+**Fix.** Every path that hands a result to a transaction now compares more.
+
+| Path | Check |
+|---|---|
+| A repeated `PREPARE` | With another submit time or digest it gets `EXPIRED`. Released clients then take a new sequence, or report an unknown outcome if they had sent it twice. |
+| Its successors | They abort (`ReusedIds`), because they would take the other transaction for their predecessor. |
+| `RESULT` at the gateway | It carries the digest, because a new connection can have the old one's sequence in flight. |
+| A no vote | It carries the submit time. Otherwise a participant passed on the other transaction's `DUPLICATE`, which is a success. |
+
+A leader sends no vote when it refuses a reused id. That would be quicker than the peers' query, but could abort the original.
+
+**Test.** All cases of `ReusedIdTest` fail without the fix. In 1,000 seeds of a build that stopped at any refusal, no honest
+retransmission was taken for a reused id. The tester's script, `answers/resumed_client_loses_commits.py`, passes in both of its cases.
+
+**Cost.** `RESULT` grows by 4 bytes, and a no vote by 8. No stored format changes.
+
+## Aborts in the same microsecond
+
+The first fix left a stored abort without a digest, which its author noted. A clone with the same sequence and submit time got the other's
+failed condition, or its `DUPLICATE`, which is a success for records that were never written. An abort with a final reason now has the digest,
+in the stored result and in the no vote, for 4 bytes. A retryable abort needs none, because it is true for every content of its id. Aborts of
+data format 4 are still matched by time, for one retry window. `otherContentOfTheSameMicrosecondDoesNotGetADuplicate` and
+`otherContentDoesNotGetADuplicateFromAParticipant` fail without it.
+
+## What remains
+
+- `ReusedIds` is in memory. If leadership moves between a refusal and its successor, the successor can commit first.
+- Clones still share their promises. The one with lower sequences is refused until it has caught up, which can take longer than its timeout.
+
+Three ways to stop the search for an id were rejected. A [fourth](../clients/matched-client-id.md) was built later.
+
+| Option | Objection |
+|---|---|
+| Key the hash with a secret of the cluster | Released Java clients compute `getClientId()` themselves. A client that lives through the upgrade would change its id, and store its pending commits twice. |
+| Use a hidden id inside the servers, and show the old one in records | The same duplicates, and streams would no longer be sorted by the visible ids. |
+| Store each id's owner in the partitions | The other client can claim the id first in any partition that has not seen the owner lately. |
