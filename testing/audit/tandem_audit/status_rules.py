@@ -1,4 +1,5 @@
-"""Compares `status` and `safe-to-stop`, as docs/internals/cluster.md defines them, with what commits did."""
+"""Compares `status` and `safe-to-stop`, as docs/internals/cluster.md defines them, with what
+commits did."""
 
 import collections
 import itertools

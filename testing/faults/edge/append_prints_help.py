@@ -1,4 +1,5 @@
-"""`tandem append` must exit with 0 only if it has committed (docs/reference/commands.md, exit codes).
+"""`tandem append` must exit with 0 only if it has committed (docs/reference/commands.md, exit
+codes).
 
 The data starts with -h or -V, and is given without `--`. --control uses data that starts with other
 letters after the dash.

@@ -1,4 +1,5 @@
-"""`tandem commit` must fail only the bad line, and go on with the others (docs/reference/commands.md,
+"""`tandem commit` must fail only the bad line, and go on with the others
+(docs/reference/commands.md,
 commit).
 
 The command runs as on a machine with 1 GB. Line 2,001 of 4,001 has a record of 50 MB. --control

@@ -1,4 +1,5 @@
-"""A node's only caller, which reads all the time, must be able to read valid records (docs/guide/http.md,
+"""A node's only caller, which reads all the time, must be able to read valid records
+(docs/guide/http.md,
 Follows and Errors).
 
 A node of 200 MB has a stream of 30 records of 4,000,000 bytes. curl reads it 20 times over HTTPS,

@@ -1,4 +1,5 @@
-"""A late administrative command must never undo a later one (docs/guide/guarantees.md, Under faults).
+"""A late administrative command must never undo a later one (docs/guide/guarantees.md, Under
+faults).
 
 A node is paused just as `tandem token create` reaches it. The command moves to another node, and
 succeeds there. The token is revoked. A second token is created under the same name, and revoked

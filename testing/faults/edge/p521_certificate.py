@@ -1,4 +1,5 @@
-"""A node must either use a renewed EC certificate or keep the previous one (docs/operations/security.md, Set
+"""A node must either use a renewed EC certificate or keep the previous one
+(docs/operations/security.md, Set
 up a cluster and Rotation).
 
 The certificate of three running nodes is replaced by one of the same CA with a P-521 key, and one

@@ -1,4 +1,5 @@
-"""A node that missed a revocation must refuse the token's writes (docs/operations/security.md, Threat model).
+"""A node that missed a revocation must refuse the token's writes (docs/operations/security.md,
+Threat model).
 
 A Python client is connected to a node that is then paused. `token revoke` succeeds, and only then
 the client deletes a stream. The node resumes. --control revokes the token while all nodes run.

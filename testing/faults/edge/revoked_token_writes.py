@@ -1,4 +1,5 @@
-"""A node that missed a revocation must refuse the token's writes (docs/operations/security.md, Threat model).
+"""A node that missed a revocation must refuse the token's writes (docs/operations/security.md,
+Threat model).
 
 One node is paused (or killed, with --restart), `token revoke` succeeds, and only then commits are
 sent with the token. --control revokes the token while all nodes run.

@@ -1,4 +1,5 @@
-"""Follows within a token's --max-follows must continue after a reconnect (docs/guide/java-client.md,
+"""Follows within a token's --max-follows must continue after a reconnect
+(docs/guide/java-client.md,
 Connecting; docs/reference/commands.md, Reading).
 
 `tandem follow` has 800 follows, and its token allows 1,000. It reaches the node through a TCP

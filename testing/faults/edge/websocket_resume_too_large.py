@@ -1,7 +1,8 @@
 """A WebSocket message over 2 MiB must get an `error` event, and a follow must be resumable
 (docs/guide/http.md, WebSocket).
 
-The example of docs/guide/http.md runs in Node.js, with 40,000 streams that are named by UUIDs. The node
+The example of docs/guide/http.md runs in Node.js, with 40,000 streams that are named by UUIDs. The
+node
 restarts once. --control uses 20,000 streams.
 """
 

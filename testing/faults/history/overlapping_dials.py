@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Counts the connection attempts of each node while one of three idle nodes is cut off for 20 s.
 
-P6 promises one attempt at a time per node and peer, and docs/internals/sessions.md that a cut link ends it
+P6 promises one attempt at a time per node and peer, and docs/internals/sessions.md that a cut link
+ends it
 within 2 s. --control leaves the cut out. Exit codes: 0 the promise held, 1 it was broken, 2 the
 set-up failed.
 """

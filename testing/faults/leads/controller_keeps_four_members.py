@@ -1,4 +1,5 @@
-"""The controller must have 3 members in a cluster of 4 nodes (docs/internals/cluster.md, Metadata and the
+"""The controller must have 3 members in a cluster of 4 nodes (docs/internals/cluster.md, Metadata
+and the
 controller).
 
 One of 5 nodes is removed. --control forms the cluster with 4 nodes.

@@ -1,4 +1,5 @@
-"""A node must keep its id after large damage to its store (docs/internals/storage.md, Repair of the store).
+"""A node must keep its id after large damage to its store (docs/internals/storage.md, Repair of the
+store).
 
 Nodes 2 and 3 are stopped. Node 2 starts at a new address, and then node 3 starts. This is repeated
 up to 8 times, until node 3 has no `store.backup`. The files of node 3's store are then overwritten

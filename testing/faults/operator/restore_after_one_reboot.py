@@ -1,4 +1,5 @@
-"""The restore of docs/operations/operations.md must succeed although one machine has rebooted before it.
+"""The restore of docs/operations/operations.md must succeed although one machine has rebooted
+before it.
 
 All three nodes are restored from the copies of one stop. The machine of node 3 reboots while they
 are stopped, as a repaired or replaced machine does. --control reboots no machine.

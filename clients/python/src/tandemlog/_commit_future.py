@@ -2,7 +2,8 @@
 
 `asyncio.create_task` raises TypeError for a plain future, and `asyncio.wait` for a coroutine.
 Either would do so after the transaction was submitted. Both ask `asyncio.iscoroutine`, which caches
-its answer by type, so the future changes its type. See journal/bugs/clients/python-task-of-hashed-future.md.
+its answer by type, so the future changes its type. See
+journal/bugs/clients/python-task-of-hashed-future.md.
 """
 
 import asyncio

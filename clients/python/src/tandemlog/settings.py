@@ -42,7 +42,8 @@ class Settings:
     submission_buffer_bytes: int = 64 << 20
     delivery_budget_bytes: int = 32 << 20
     # Avoids advertised addresses that the client cannot reach. It is off because it limits
-    # failover; turn it on behind a proxy, or to address one node (journal/decisions/client-connection.md).
+    # failover; turn it on behind a proxy, or to address one node
+    # (journal/decisions/client-connection.md).
     pin_gateway: bool = False
 
     def __post_init__(self) -> None:

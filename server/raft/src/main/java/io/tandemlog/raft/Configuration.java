@@ -134,7 +134,7 @@ public record Configuration(
   }
 
   public boolean acceptsProof(int memberId, EntryId proof) {
-    return proof.compareTo(proofFloors.getOrDefault(memberId, ProofClaim.INITIAL_PROOF)) >= 0;
+    return proof.compareTo(proofFloors.getOrDefault(memberId, ReplicaProof.INITIAL_PROOF)) >= 0;
   }
 
   /**

@@ -198,7 +198,7 @@ final class Election {
   }
 
   void onVoteGranted(int senderId, VoteResponse response) {
-    if (response.candidateStartId() != environment.getProofClaim().startId()) {
+    if (response.candidateStartId() != environment.getReplicaProof().startId()) {
       return;
     }
     state.forks.checkVoter(senderId, response);
@@ -242,7 +242,7 @@ final class Election {
         isGranted,
         state.getVoterState().getLossBeyond(request.lastEntry()),
         request.startId(),
-        environment.getProofClaim(),
+        environment.getReplicaProof(),
         state.log.getDigest(state.commitIndex),
         state.log.getDigest(state.log.getLastIndex()));
   }
@@ -259,10 +259,10 @@ final class Election {
     preVotes.clear();
     startTimeout(Timing.computeBackoffNanos(Timing.PRE_VOTE_TIMEOUT_NANOS, attemptCount++));
     requestVotes(state.getTerm() + 1, true);
-    countPreVote(state.id, environment.getProofClaim(), getOwnLoss());
+    countPreVote(state.id, environment.getReplicaProof(), getOwnLoss());
   }
 
-  private void countPreVote(int memberId, ProofClaim claim, EntryLoss loss) {
+  private void countPreVote(int memberId, ReplicaProof claim, EntryLoss loss) {
     if (preVotes.addGrant(memberId, claim, loss)) {
       startVote();
     }
@@ -273,7 +273,7 @@ final class Election {
     enterTerm(state.getTerm() + 1, state.id);
     role = Role.CANDIDATE;
     deadlineNanos = Raft.NO_DEADLINE;
-    ProofClaim claim = environment.getProofClaim();
+    ReplicaProof claim = environment.getReplicaProof();
     // The request describes the log, so the log as well as the vote must be durable first.
     state.runWhenDurableInTerm(
         () -> {
@@ -292,10 +292,10 @@ final class Election {
 
   private VoteRequest createVoteRequest(long term, boolean isPreVote) {
     return new VoteRequest(
-        term, isPreVote, state.log.getLastEntry(), environment.getProofClaim().startId());
+        term, isPreVote, state.log.getLastEntry(), environment.getReplicaProof().startId());
   }
 
-  private void countVote(int memberId, ProofClaim claim, EntryLoss loss) {
+  private void countVote(int memberId, ReplicaProof claim, EntryLoss loss) {
     if (votes.addGrant(memberId, claim, loss)) {
       role = Role.LEADER;
       leaderId = state.id;

@@ -15,9 +15,9 @@ final class LogFollower {
   private long matchIndex;
 
   private long leaderCommitIndex;
-  private long latestEpoch;
+  private long latestProbeSequence;
 
-  private long durableEpoch;
+  private long durableProbeSequence;
   private @Nullable EntryDigest durableEntry;
   private boolean isAcknowledgementDue;
   private boolean isStorageFull;
@@ -37,7 +37,7 @@ final class LogFollower {
   }
 
   void onAppend(Append append, @Nullable EntryBatch entries) {
-    latestEpoch = Math.max(latestEpoch, append.epoch());
+    latestProbeSequence = Math.max(latestProbeSequence, append.probeSequence());
     if (isStorageFull) {
       return;
     }
@@ -53,7 +53,7 @@ final class LogFollower {
       state.environment.countEvent("raft.append_rejected");
       // Terms do not show where two logs with different hashes have forked.
       reject(
-          append.epoch(),
+          append.probeSequence(),
           log.containsEntry(previous.index(), previous.term())
               ? fixedEntry.index()
               : log.findPossibleMatch(previous.index(), previous.term()));
@@ -68,7 +68,7 @@ final class LogFollower {
         }
         last = entry;
       }
-      onEntriesStored(append.epoch(), last, fixedEntry.index());
+      onEntriesStored(append.probeSequence(), last, fixedEntry.index());
     }
     advanceCommit(append.commitIndex());
   }
@@ -95,7 +95,7 @@ final class LogFollower {
   void onStorageReady() {
     if (isStorageFull) {
       isStorageFull = false;
-      reject(latestEpoch, log.getLastIndex());
+      reject(latestProbeSequence, log.getLastIndex());
     }
   }
 
@@ -106,7 +106,10 @@ final class LogFollower {
       state.environment.send(
           leaderId,
           new AppendAccepted(
-              state.getTerm(), durableEpoch, durableEntry, state.environment.getProofClaim()));
+              state.getTerm(),
+              durableProbeSequence,
+              durableEntry,
+              state.environment.getReplicaProof()));
     }
   }
 
@@ -119,7 +122,7 @@ final class LogFollower {
     return true;
   }
 
-  private void onEntriesStored(long epoch, EntryDigest last, long fixedIndex) {
+  private void onEntriesStored(long probeSequence, EntryDigest last, long fixedIndex) {
     if (last.index() >= fixedIndex && last.isHashKnown()) {
       matchIndex = Math.max(matchIndex, last.index());
       state.forks.removeResolvedForks();
@@ -127,9 +130,9 @@ final class LogFollower {
     // A leader forgets only the hashes of committed entries, so an unverified index commits none.
     long index = Math.max(matchIndex, last.index());
     if (index >= fixedIndex) {
-      acknowledgeWhenDurable(epoch, log.getDigest(index));
+      acknowledgeWhenDurable(probeSequence, log.getDigest(index));
     } else {
-      reject(epoch, fixedIndex); // Nothing has been compared yet.
+      reject(probeSequence, fixedIndex); // Nothing has been compared yet.
     }
   }
 
@@ -148,18 +151,18 @@ final class LogFollower {
     return true;
   }
 
-  private void acknowledgeWhenDurable(long epoch, EntryDigest entry) {
+  private void acknowledgeWhenDurable(long probeSequence, EntryDigest entry) {
     state.runWhenDurableInTerm(
         () -> {
-          durableEpoch = Math.max(durableEpoch, epoch);
+          durableProbeSequence = Math.max(durableProbeSequence, probeSequence);
           durableEntry = entry;
           isAcknowledgementDue = true;
         });
   }
 
-  private void reject(long epoch, long hintIndex) {
+  private void reject(long probeSequence, long hintIndex) {
     EntryId hint = new EntryId(log.getTerm(hintIndex), hintIndex);
     state.environment.send(
-        leaderId, new AppendRejected(state.getTerm(), epoch, hint, state.getFixedEntry()));
+        leaderId, new AppendRejected(state.getTerm(), probeSequence, hint, state.getFixedEntry()));
   }
 }

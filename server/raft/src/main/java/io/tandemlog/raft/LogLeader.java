@@ -20,7 +20,7 @@ final class LogLeader {
   private final long firstIndex;
   private long durableIndex;
   private long countedIndex;
-  private long lastEpoch;
+  private long lastProbeSequence;
   private long commitDeadlineNanos = Raft.NO_DEADLINE;
 
   /** The index whose commit is being checked. A field, so that no check allocates a closure. */
@@ -81,7 +81,7 @@ final class LogLeader {
     }
   }
 
-  boolean isCounted(int memberId, ProofClaim claim) {
+  boolean isCounted(int memberId, ReplicaProof claim) {
     return proofs.isCounted(memberId, claim);
   }
 
@@ -92,7 +92,7 @@ final class LogLeader {
           Progress follower = findFollower(memberId);
           return predicate.test(memberId)
               && (follower == null
-                  ? isCounted(memberId, environment.getProofClaim())
+                  ? isCounted(memberId, environment.getReplicaProof())
                   : follower.isCounted);
         });
   }
@@ -131,11 +131,14 @@ final class LogLeader {
   Append createAppend(Progress follower) {
 
     return new Append(
-        state.getTerm(), follower.epoch, log.getDigest(follower.nextIndex - 1), state.commitIndex);
+        state.getTerm(),
+        follower.probeSequence,
+        log.getDigest(follower.nextIndex - 1),
+        state.commitIndex);
   }
 
   void onAccepted(Progress follower, AppendAccepted accepted) {
-    if (accepted.epoch() != follower.epoch || follower.mode == Mode.SNAPSHOT) {
+    if (accepted.probeSequence() != follower.probeSequence || follower.mode == Mode.SNAPSHOT) {
       return;
     }
     long nowNanos = environment.getNanos();
@@ -158,7 +161,7 @@ final class LogLeader {
   }
 
   void onRejected(Progress follower, AppendRejected rejected) {
-    if (rejected.epoch() != follower.epoch || follower.mode == Mode.SNAPSHOT) {
+    if (rejected.probeSequence() != follower.probeSequence || follower.mode == Mode.SNAPSHOT) {
       return;
     }
     EntryId hint = rejected.hint();
@@ -166,7 +169,7 @@ final class LogLeader {
     // A follower that discarded its log holds less than it once acknowledged.
     follower.matchIndex = Math.min(follower.matchIndex, Math.max(index, 0));
     boolean isMatch = log.containsEntry(index, hint.term());
-    startEpoch(follower, isMatch ? Mode.REPLICATE : Mode.PROBE, index + 1);
+    startProbeSequence(follower, isMatch ? Mode.REPLICATE : Mode.PROBE, index + 1);
     follower.probeCount = 0;
     // The probe also fetches the acknowledgement when there is no entry left to send.
     sendProbe(follower);
@@ -175,7 +178,7 @@ final class LogLeader {
   /** Abandons the entries in flight, and asks the follower where its log ends. */
   void probe(Progress follower) {
     if (follower.mode != Mode.PROBE) {
-      startEpoch(follower, Mode.PROBE, log.getLastIndex() + 1);
+      startProbeSequence(follower, Mode.PROBE, log.getLastIndex() + 1);
     }
     sendProbe(follower);
   }
@@ -183,7 +186,7 @@ final class LogLeader {
   /** Probes after a delay, because a message to an unreachable node causes another reset. */
   void onPeerReset(Progress follower) {
     if (follower.mode == Mode.REPLICATE) {
-      startEpoch(follower, Mode.PROBE, log.getLastIndex() + 1);
+      startProbeSequence(follower, Mode.PROBE, log.getLastIndex() + 1);
       scheduleProbe(follower);
     }
   }
@@ -199,7 +202,7 @@ final class LogLeader {
   }
 
   void requireSnapshot(Progress follower) {
-    startEpoch(follower, Mode.SNAPSHOT, follower.nextIndex);
+    startProbeSequence(follower, Mode.SNAPSHOT, follower.nextIndex);
   }
 
   void sendHeartbeat(Progress follower, long round) {
@@ -244,7 +247,7 @@ final class LogLeader {
   }
 
   private void acknowledgeOwnLog() {
-    ProofClaim claim = environment.getProofClaim();
+    ReplicaProof claim = environment.getReplicaProof();
     if (state.acceptsProof(state.id, claim) || proofs.requestProof(state.id, claim, durableIndex)) {
       countedIndex = durableIndex;
     }
@@ -290,7 +293,7 @@ final class LogLeader {
       if (memberId != state.id && findFollower(memberId) == null) {
         Progress follower = new Progress(memberId);
         followers.add(follower);
-        startEpoch(follower, Mode.PROBE, log.getLastIndex() + 1);
+        startProbeSequence(follower, Mode.PROBE, log.getLastIndex() + 1);
         follower.retryDeadlineNanos =
             environment.getNanos()
                 + (log.getLastIndex() < firstIndex ? Timing.VOTE_TIMEOUT_NANOS : 0);
@@ -298,9 +301,9 @@ final class LogLeader {
     }
   }
 
-  private void startEpoch(Progress follower, Mode mode, long nextIndex) {
+  private void startProbeSequence(Progress follower, Mode mode, long nextIndex) {
     follower.mode = mode;
-    follower.epoch = ++lastEpoch;
+    follower.probeSequence = ++lastProbeSequence;
     follower.nextIndex = nextIndex;
     follower.retryDeadlineNanos = Raft.NO_DEADLINE;
   }

@@ -56,7 +56,7 @@ final class MemberState {
   }
 
   VoterState getVoterState() {
-    ProofClaim claim = environment.getProofClaim();
+    ReplicaProof claim = environment.getReplicaProof();
     return new VoterState(
         log.getLastEntry(),
         hardState.getLastKnownEntry(log, requiredEntry),
@@ -67,13 +67,13 @@ final class MemberState {
         forks.listMemberIds());
   }
 
-  boolean acceptsProof(int memberId, ProofClaim claim) {
+  boolean acceptsProof(int memberId, ReplicaProof claim) {
     return log.getConfiguration().acceptsProof(memberId, claim.proof());
   }
 
   /** Saves the proof if it is new and for this start, and returns whether it is. */
   boolean acceptGrant(RaftMessage.ProofGrant grant) {
-    ProofClaim claim = environment.getProofClaim();
+    ReplicaProof claim = environment.getReplicaProof();
     EntryId proof = new EntryId(grant.term(), grant.index());
     if (grant.startId() != claim.startId() || proof.compareTo(claim.proof()) <= 0) {
       return false;

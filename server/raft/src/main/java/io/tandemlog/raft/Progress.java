@@ -14,7 +14,7 @@ public final class Progress {
 
   final int memberId;
   Mode mode = Mode.PROBE;
-  long epoch;
+  long probeSequence;
   long matchIndex;
   long nextIndex;
   long sentCommitIndex;
@@ -51,8 +51,8 @@ public final class Progress {
   }
 
   /** Returns a number that changes whenever the entries in flight are abandoned. */
-  public long getEpoch() {
-    return epoch;
+  public long getProbeSequence() {
+    return probeSequence;
   }
 
   public long getMatchIndex() {

@@ -68,12 +68,12 @@ final class ProofIssuer {
   }
 
   /** Returns whether a response with {@code claim} counts towards a majority in this term. */
-  boolean isCounted(int memberId, ProofClaim claim) {
+  boolean isCounted(int memberId, ReplicaProof claim) {
     return state.acceptsProof(memberId, claim) || isUnanimousVoter(memberId, claim);
   }
 
   /** Returns whether this start counts without proof, because it has elected this leader. */
-  private boolean isUnanimousVoter(int memberId, ProofClaim claim) {
+  private boolean isUnanimousVoter(int memberId, ReplicaProof claim) {
     Request request = findRequest(memberId, claim);
     return request != null && request.isUnanimousVoter;
   }
@@ -82,7 +82,7 @@ final class ProofIssuer {
    * Notes that the log of a member without proof is durable up to {@code index}, and returns
    * whether that acknowledgement counts.
    */
-  boolean requestProof(int memberId, ProofClaim claim, long index) {
+  boolean requestProof(int memberId, ReplicaProof claim, long index) {
     Request request = findRequest(memberId, claim);
     if (request == null) {
       request = new Request(claim.startId(), false);
@@ -149,7 +149,7 @@ final class ProofIssuer {
     return isOwnProofGranted;
   }
 
-  private @Nullable Request findRequest(int memberId, ProofClaim claim) {
+  private @Nullable Request findRequest(int memberId, ReplicaProof claim) {
     Request request = requests.get(memberId);
     return request != null && request.startId == claim.startId() ? request : null;
   }

@@ -51,7 +51,7 @@ public final class Raft {
 
   /** Returns whether this member has proof that its own log does not void. */
   public boolean hasProof() {
-    return state.acceptsProof(state.id, environment.getProofClaim());
+    return state.acceptsProof(state.id, environment.getReplicaProof());
   }
 
   /** The member's claim has a new start id and no proof. What the earlier start has begun ends. */
@@ -68,10 +68,10 @@ public final class Raft {
    */
   public void trustDisk(long term) {
     enterHigherTerm(term);
-    long startId = environment.getProofClaim().startId();
+    long startId = environment.getReplicaProof().startId();
     environment.runWhenDurable(
         () -> {
-          if (startId == environment.getProofClaim().startId() && !hasProof()) {
+          if (startId == environment.getReplicaProof().startId() && !hasProof()) {
             environment.countEvent("raft.disk_trusted");
             // It must pass the floor of every leader that this member has answered.
             environment.saveProof(new EntryId(term, TRUSTED_PROOF_INDEX));
@@ -486,7 +486,7 @@ public final class Raft {
     environment.send(
         leaderId,
         new HeartbeatResponse(
-            getTerm(), round, environment.getProofClaim(), state.getFixedEntry()));
+            getTerm(), round, environment.getReplicaProof(), state.getFixedEntry()));
   }
 
   private void onHeartbeat(int senderId, Heartbeat heartbeat) {

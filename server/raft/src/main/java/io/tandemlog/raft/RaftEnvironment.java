@@ -40,7 +40,7 @@ public interface RaftEnvironment {
   void runWhenDurable(Runnable task);
 
   /** Returns this member's claim. The loss of its proof is followed by {@link Raft#onProofLost}. */
-  ProofClaim getProofClaim();
+  ReplicaProof getReplicaProof();
 
   /** Sets the proof in the claim. A restart may keep it only if no durable state was lost. */
   void saveProof(EntryId proof);

@@ -21,7 +21,7 @@ public sealed interface RaftMessage {
       boolean isGranted,
       EntryLoss loss,
       long candidateStartId,
-      ProofClaim claim,
+      ReplicaProof claim,
       EntryDigest committedEntry,
       EntryDigest lastEntry)
       implements RaftMessage {}
@@ -29,14 +29,14 @@ public sealed interface RaftMessage {
   /**
    * Precedes the entries of an {@link EntryBatch}. With no entries it is a probe.
    *
-   * @param epoch numbers the leader's attempts to find the follower's last matching entry. The
-   *     responses repeat it, so that the leader can ignore those to an abandoned pipeline.
+   * @param probeSequence numbers the leader's attempts to find the follower's last matching entry.
+   *     The responses repeat it, so that the leader can ignore those to an abandoned pipeline.
    */
-  record Append(long term, long epoch, EntryDigest previousEntry, long commitIndex)
+  record Append(long term, long probeSequence, EntryDigest previousEntry, long commitIndex)
       implements RaftMessage {}
 
   /** The sender's log is durable up to {@code matchEntry}, which it takes to be the leader's. */
-  record AppendAccepted(long term, long epoch, EntryDigest matchEntry, ProofClaim claim)
+  record AppendAccepted(long term, long probeSequence, EntryDigest matchEntry, ReplicaProof claim)
       implements RaftMessage {}
 
   /**
@@ -44,7 +44,7 @@ public sealed interface RaftMessage {
    *
    * @param fixedEntry see {@link MemberState#getFixedEntry}
    */
-  record AppendRejected(long term, long epoch, EntryId hint, EntryDigest fixedEntry)
+  record AppendRejected(long term, long probeSequence, EntryId hint, EntryDigest fixedEntry)
       implements RaftMessage {}
 
   /** The leader has sent another entry for the index of the follower's {@code fixedEntry}. */
@@ -61,7 +61,7 @@ public sealed interface RaftMessage {
   /** Carries the commit index and a read round. It is sent on demand, never periodically. */
   record Heartbeat(long term, long round, long commitIndex) implements RaftMessage {}
 
-  record HeartbeatResponse(long term, long round, ProofClaim claim, EntryDigest fixedEntry)
+  record HeartbeatResponse(long term, long round, ReplicaProof claim, EntryDigest fixedEntry)
       implements RaftMessage {}
 
   /** Gives proof to one start of the receiver, which holds the committed entry at {@code index}. */

@@ -76,7 +76,7 @@ final class ReadRounds {
   private boolean hasConfirmed(int voterId) {
     Progress follower = leader.findFollower(voterId);
     return follower == null
-        ? leader.isCounted(voterId, state.environment.getProofClaim())
+        ? leader.isCounted(voterId, state.environment.getReplicaProof())
         : follower.confirmedRound >= sentRound;
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 /** The grants that a candidate has received in one pre-vote or one election. */
 final class Tally {
   private final MemberState state;
-  private final Map<Integer, ProofClaim> grants = new TreeMap<>();
+  private final Map<Integer, ReplicaProof> grants = new TreeMap<>();
   private final Map<Integer, EntryLoss> losses = new TreeMap<>();
 
   Tally(MemberState state) {
@@ -15,7 +15,7 @@ final class Tally {
   }
 
   /** Adds a grant, and returns whether the candidate has won. */
-  boolean addGrant(int memberId, ProofClaim claim, EntryLoss loss) {
+  boolean addGrant(int memberId, ReplicaProof claim, EntryLoss loss) {
     grants.put(memberId, claim);
     losses.put(memberId, loss);
     return state
@@ -47,7 +47,7 @@ final class Tally {
     return proofs;
   }
 
-  void forEachGrant(BiConsumer<Integer, ProofClaim> action) {
+  void forEachGrant(BiConsumer<Integer, ReplicaProof> action) {
     grants.forEach(action);
   }
 

@@ -55,7 +55,7 @@ class ElectionTest {
 
   @Test
   void voteForAnEarlierStartOfTheCandidateDoesNotCount() {
-    long earlierStartId = third.getProofClaim().startId();
+    long earlierStartId = third.getReplicaProof().startId();
     third.restart();
     third.raft.onMessage(1, new RaftMessage.TimeoutNow(third.raft.getTerm()));
     third.sync();
@@ -68,7 +68,7 @@ class ElectionTest {
             true,
             EntryLoss.NONE,
             earlierStartId,
-            second.getProofClaim(),
+            second.getReplicaProof(),
             EntryDigest.NONE,
             EntryDigest.NONE));
     assertThat(third.raft.isLeader()).isFalse();
@@ -79,8 +79,8 @@ class ElectionTest {
             false,
             true,
             EntryLoss.NONE,
-            third.getProofClaim().startId(),
-            second.getProofClaim(),
+            third.getReplicaProof().startId(),
+            second.getReplicaProof(),
             EntryDigest.NONE,
             EntryDigest.NONE));
     assertThat(third.raft.isLeader()).isTrue();

@@ -31,7 +31,7 @@ final class TestMember implements RaftEnvironment {
   /** The disk before its last change. */
   Disk previousDisk;
 
-  private ProofClaim claim = new ProofClaim(0, EntryId.NONE);
+  private ReplicaProof claim = new ReplicaProof(0, EntryId.NONE);
 
   /** The synced state. */
   record Disk(HardState hardState, List<Entry> entries) {}
@@ -42,7 +42,7 @@ final class TestMember implements RaftEnvironment {
     if (configuration.isMember(id)) {
       entries.add(new Entry(1, 0, configuration, EntryDigest.NO_HASH));
       hardState = new HardState(1, Raft.NO_MEMBER, EntryId.NONE);
-      saveProof(ProofClaim.INITIAL_PROOF);
+      saveProof(ReplicaProof.INITIAL_PROOF);
     }
     sync();
     restart();
@@ -67,7 +67,7 @@ final class TestMember implements RaftEnvironment {
   }
 
   void restart() {
-    claim = new ProofClaim(++group.startCount, claim.proof());
+    claim = new ReplicaProof(++group.startCount, claim.proof());
     hardState = disk.hardState();
     entries.clear();
     entries.addAll(disk.entries());
@@ -174,13 +174,13 @@ final class TestMember implements RaftEnvironment {
   }
 
   @Override
-  public ProofClaim getProofClaim() {
+  public ReplicaProof getReplicaProof() {
     return claim;
   }
 
   @Override
   public void saveProof(EntryId proof) {
-    claim = new ProofClaim(claim.startId(), proof);
+    claim = new ReplicaProof(claim.startId(), proof);
     hasLostEntries &= !claim.hasProof();
   }
 
@@ -200,7 +200,7 @@ final class TestMember implements RaftEnvironment {
       throw new AssertionError(
           "leader " + id + " lacks " + missingEntry + " of member " + memberId);
     }
-    claim = new ProofClaim(++group.startCount, EntryId.NONE);
+    claim = new ReplicaProof(++group.startCount, EntryId.NONE);
     raft.onProofLost();
   }
 

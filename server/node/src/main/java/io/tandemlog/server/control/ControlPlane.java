@@ -29,7 +29,7 @@ import io.tandemlog.server.control.controller.MetadataFreshness;
 import io.tandemlog.server.control.controller.MovePermit;
 import io.tandemlog.server.control.controller.RetentionService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
-import io.tandemlog.server.control.disk.DiskWitness;
+import io.tandemlog.server.control.disk.DiskRollbackDetector;
 import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.liveness.BacklogMonitor;
 import io.tandemlog.server.control.liveness.DelayMonitor;
@@ -83,7 +83,7 @@ public final class ControlPlane {
   private final ControlContext context;
   private final LoopViews views;
   private final MetadataService metadata;
-  private final DiskWitness witness;
+  private final DiskRollbackDetector rollbackDetector;
   private final PeerAdmission admission;
   private final IncarnationService incarnation;
   private final MemberSearch search;
@@ -147,11 +147,17 @@ public final class ControlPlane {
             services.storage().getStore(),
             services.authenticator(),
             membership.metadata());
-    witness = new DiskWitness(context, services.storage(), membership);
+    rollbackDetector = new DiskRollbackDetector(context, services.storage(), membership);
     admission = new PeerAdmission(context, services, sessions, metadata);
     incarnation =
         new IncarnationService(
-            context, services, membership, storedIncarnation, metadata, witness, admission);
+            context,
+            services,
+            membership,
+            storedIncarnation,
+            metadata,
+            rollbackDetector,
+            admission);
     sessions.addLinkListener(incarnation);
     search =
         new MemberSearch(context, services, sessions, metadata, admission, incarnation, membership);
@@ -165,11 +171,12 @@ public final class ControlPlane {
             context,
             routes,
             metadata,
-            witness,
+            rollbackDetector,
             clock,
             sessions::isConnected,
             this::onReachabilityChanged);
-    peers = new PeerMonitor(context, settings, views, metadata, witness, this::onPeerSilent);
+    peers =
+        new PeerMonitor(context, settings, views, metadata, rollbackDetector, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
     delays = new DelayMonitor(context, views);
     backlogs = new BacklogMonitor(context, views);
@@ -226,7 +233,7 @@ public final class ControlPlane {
               .forEach(probes::probeWithoutDialLimit);
           search.pollJoinList();
           new StartBarrier(context, search, this::areWitnessesResolved)
-              .runWhenPassed(() -> witness.countStart(onDiskChecked));
+              .runWhenPassed(() -> rollbackDetector.countStart(onDiskChecked));
         });
     search.start();
   }
@@ -359,7 +366,7 @@ public final class ControlPlane {
     memberIds.stream()
         .filter(id -> id != context.nodeId() && !current.isRetired(id))
         .forEach(peerIds::set);
-    witness.setPeers(current, peerIds);
+    rollbackDetector.setPeers(current, peerIds);
     peers.setRequiredPeers(peerIds);
   }
 
@@ -490,7 +497,7 @@ public final class ControlPlane {
                     loops,
                     settings.maxFormatLevel(),
                     wasServing,
-                    witness.createReport(),
+                    rollbackDetector.createReport(),
                     clock.createReport(),
                     services.scrubStatus().get(),
                     LinkReport.create(

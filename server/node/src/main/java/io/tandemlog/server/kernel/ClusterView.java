@@ -46,16 +46,16 @@ public interface ClusterView {
   }
 
   /**
-   * Returns the {@link HistoryEpochs epoch} of the partition's last known leader. A change comes
+   * Returns the {@link RecoveryNumbers epoch} of the partition's last known leader. A change comes
    * with {@link Listener#onRouteReset}.
    */
-  default int getHistoryEpoch(int partitionId) {
+  default int getRecoveryNumber(int partitionId) {
     return 0;
   }
 
   /** Returns the highest epoch of all partitions. A recovery with data loss must exceed it. */
-  default int getHighestHistoryEpoch() {
-    return IntStream.range(0, getPartitionCount()).map(this::getHistoryEpoch).max().orElse(0);
+  default int getHighestRecoveryNumber() {
+    return IntStream.range(0, getPartitionCount()).map(this::getRecoveryNumber).max().orElse(0);
   }
 
   /** Returns whether the node was removed, replaced or declared lost. */

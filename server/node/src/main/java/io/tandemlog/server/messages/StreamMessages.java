@@ -28,17 +28,17 @@ public final class StreamMessages {
   private StreamMessages() {}
 
   /** Reads a stream linearizably. If {@code isSnapshot}, a {@link StatAt} follows. */
-  public record Stat(StreamName name, boolean isSnapshot, HistoryClaim claim) {
+  public record Stat(StreamName name, boolean isSnapshot, ResumePosition claim) {
     public static final RequestType<Stat, StatResult> TYPE =
         RequestType.of(
             MessageId.STAT, Stat::read, Stat::write, StatResult::read, StatResult::write);
 
     public Stat(StreamName name, boolean isSnapshot) {
-      this(name, isSnapshot, HistoryClaim.NONE);
+      this(name, isSnapshot, ResumePosition.NONE);
     }
 
     private static Stat read(ByteBuf input) {
-      return new Stat(StreamName.read(input), input.readBoolean(), HistoryClaim.read(input, 0));
+      return new Stat(StreamName.read(input), input.readBoolean(), ResumePosition.read(input, 0));
     }
 
     private void write(ByteBuf output) {
@@ -50,10 +50,10 @@ public final class StreamMessages {
   /**
    * A stream's state and epoch, and its partition's clock and timeline.
    *
-   * @param isClaimValid whether the stream still has the records that the request's claim covers
+   * @param isPositionValid whether the stream still has the records that the request's claim covers
    */
   public record StatResult(
-      long clockMicros, StreamState state, int epoch, long timelineId, boolean isClaimValid) {
+      long clockMicros, StreamState state, int epoch, long timelineId, boolean isPositionValid) {
     private static StatResult read(ByteBuf input) {
       return new StatResult(
           input.readLong(),
@@ -67,7 +67,7 @@ public final class StreamMessages {
       state.write(output.writeLong(clockMicros));
       Wire.writeVarint(output, epoch);
       Wire.writeVarint(output, timelineId);
-      output.writeBoolean(isClaimValid);
+      output.writeBoolean(isPositionValid);
     }
   }
 

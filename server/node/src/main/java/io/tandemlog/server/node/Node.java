@@ -410,8 +410,8 @@ public final class Node {
     }
 
     @Override
-    public long getLowestExportEpoch() {
-      return replication.getLowestExportEpoch();
+    public long getLowestExportGeneration() {
+      return replication.getLowestExportGeneration();
     }
 
     @Override
@@ -420,8 +420,8 @@ public final class Node {
     }
 
     @Override
-    public long startViewEpoch() {
-      return replication.startViewEpoch();
+    public long startViewGeneration() {
+      return replication.startViewGeneration();
     }
 
     @Override

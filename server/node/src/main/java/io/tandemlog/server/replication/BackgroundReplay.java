@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
@@ -45,7 +45,7 @@ final class BackgroundReplay {
     final long checkpointIndex;
     final List<FoundEntry> entries = new ArrayList<>();
 
-    /** The lowest index of each history epoch, which replaces even committed entries. */
+    /** The lowest index of each recovery number, which replaces even committed entries. */
     final NavigableMap<Integer, Long> firstIndexes = new TreeMap<>();
 
     /**
@@ -72,10 +72,10 @@ final class BackgroundReplay {
         firstIndexes.clear();
       } else if (RecordType.isEntry(type)) {
         EntryRecord entry = EntryRecord.parse(record);
-        firstIndexes.merge(HistoryEpochs.getEpoch(entry.term()), entry.index(), Math::min);
-        // An uncommitted start of an epoch can be overwritten too.
+        firstIndexes.merge(RecoveryNumbers.getNumber(entry.term()), entry.index(), Math::min);
+        // An uncommitted start of a recovery can be overwritten too.
         firstIndexes
-            .tailMap(HistoryEpochs.getEpoch(entry.term()), false)
+            .tailMap(RecoveryNumbers.getNumber(entry.term()), false)
             .values()
             .removeIf(index -> index <= entry.index());
       }
@@ -85,7 +85,7 @@ final class BackgroundReplay {
       if (position > resetPosition
           && RecordType.isEntry(record.getUnsignedByte(record.readerIndex()))) {
         EntryRecord entry = EntryRecord.parse(record);
-        if (firstIndexes.tailMap(HistoryEpochs.getEpoch(entry.term()), false).values().stream()
+        if (firstIndexes.tailMap(RecoveryNumbers.getNumber(entry.term()), false).values().stream()
             .allMatch(index -> entry.index() < index)) {
           entries.add(
               new FoundEntry(

@@ -3,8 +3,8 @@ package io.tandemlog.server.replication;
 import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
-import io.tandemlog.raft.ProofClaim;
 import io.tandemlog.raft.RaftLog;
+import io.tandemlog.raft.ReplicaProof;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.lang.invoke.VarHandle;
@@ -65,7 +65,7 @@ public final class Continuity {
   private static final int SLOT_LENGTH = 9;
 
   private final LongBuffer memory;
-  private final AtomicReferenceArray<ProofClaim> claims;
+  private final AtomicReferenceArray<ReplicaProof> claims;
   private final List<Runnable> withdrawalListeners = new CopyOnWriteArrayList<>();
   private final Set<Integer> openSlots = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastStartId;
@@ -96,7 +96,7 @@ public final class Continuity {
       IntStream.range(0, claims.length()).forEach(this::forgetEntries);
     }
     for (int slot = 0; slot < claims.length(); slot++) {
-      claims.set(slot, new ProofClaim(startId, loadEntryId(slot, PROOF)));
+      claims.set(slot, new ReplicaProof(startId, loadEntryId(slot, PROOF)));
     }
     storeValue(START_ID, disk.startId());
     storeValue(NEXT_START_ID, startId);
@@ -143,7 +143,7 @@ public final class Continuity {
   public void withdrawAllProofs() {
     storeValue(IS_UNBROKEN, 0);
     for (int slot = 0; slot < claims.length(); slot++) {
-      setClaim(slot, new ProofClaim(lastStartId.incrementAndGet(), EntryId.NONE));
+      setReplicaProof(slot, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
     }
     withdrawalListeners.forEach(Runnable::run);
   }
@@ -203,23 +203,24 @@ public final class Continuity {
     return memory.get(getIndex(getSlot(groupId), HAS_PEERS)) == 1;
   }
 
-  ProofClaim getClaim(int groupId) {
+  ReplicaProof getReplicaProof(int groupId) {
     return claims.get(getSlot(groupId));
   }
 
   void saveProof(int groupId, EntryId proof) {
-    setClaim(getSlot(groupId), new ProofClaim(getClaim(groupId).startId(), proof));
+    setReplicaProof(getSlot(groupId), new ReplicaProof(getReplicaProof(groupId).startId(), proof));
   }
 
   void withdrawProof(int groupId) {
-    setClaim(getSlot(groupId), new ProofClaim(lastStartId.incrementAndGet(), EntryId.NONE));
+    setReplicaProof(
+        getSlot(groupId), new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
   }
 
   /** A new group's replica has proof if this node cannot have had an earlier one. */
   void onGroupCreated(int groupId) {
     boolean isFirst =
         memory.get(IS_UNBROKEN) == 1 && memory.get(getIndex(getSlot(groupId), IS_USED)) == 0;
-    saveProof(groupId, isFirst ? ProofClaim.INITIAL_PROOF : EntryId.NONE);
+    saveProof(groupId, isFirst ? ReplicaProof.INITIAL_PROOF : EntryId.NONE);
   }
 
   /**
@@ -247,7 +248,7 @@ public final class Continuity {
     storeValue(getIndex(slot, COMMIT_INDEX), 0);
   }
 
-  private void setClaim(int slot, ProofClaim claim) {
+  private void setReplicaProof(int slot, ReplicaProof claim) {
     storeEntryId(slot, PROOF, claim.proof());
     claims.set(slot, claim);
   }

@@ -30,7 +30,7 @@ final class EntrySender {
   private final LongArrayFIFOQueue inFlight = new LongArrayFIFOQueue();
 
   private long inFlightBytes;
-  private long epoch;
+  private long probeSequence;
   private Lane lane = Lane.COMMIT;
   private @Nullable CatchUpReader reader;
   private @Nullable Runnable unpin;
@@ -57,8 +57,8 @@ final class EntrySender {
   }
 
   void sendEntries() {
-    if (epoch != follower.getEpoch()) {
-      epoch = follower.getEpoch();
+    if (probeSequence != follower.getProbeSequence()) {
+      probeSequence = follower.getProbeSequence();
       inFlight.clear();
       inFlightBytes = 0;
       closeSources();
@@ -77,7 +77,7 @@ final class EntrySender {
     if (reader != null && reader.hasBatches() && (!canSend() || isWaitingForCommitLane())) {
       closeReader();
     }
-    if (follower.getMode() == Mode.SNAPSHOT && epoch == follower.getEpoch()) {
+    if (follower.getMode() == Mode.SNAPSHOT && probeSequence == follower.getProbeSequence()) {
       if (snapshotSender == null) {
         snapshotSender = new SnapshotSender(host, member, follower);
       }
@@ -245,7 +245,7 @@ final class EntrySender {
   }
 
   private boolean sendFromLog() {
-    // They differ after a partial read, or when the follower acknowledges an earlier epoch's
+    // They differ after a partial read, or when the follower acknowledges an earlier probe's
     // entries.
     if (reader != null && reader.getFirstPendingIndex() != follower.getNextIndex()) {
       closeReader();

@@ -7,12 +7,12 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.Progress;
-import io.tandemlog.raft.ProofClaim;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftEnvironment;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.Append;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.raft.ReplicaProof;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -38,7 +38,7 @@ final class GroupMember implements RaftEnvironment {
 
   private final HostServices host;
   private final GroupState state;
-  private final Runnable updateTask = this::update;
+  private final Runnable updateTask = this::processRaftOutput;
   private final List<EntrySender> senders = new ArrayList<>();
   private Configuration reportedConfiguration = Configuration.EMPTY;
   private boolean isReportedAsCommitted = true;
@@ -111,11 +111,14 @@ final class GroupMember implements RaftEnvironment {
     scheduleUpdate();
   }
 
-  /** Returns the first term of a new history epoch. A leader in that epoch ends all follows. */
+  /**
+   * Returns the first term of a new recovery number. A leader with that number ends all follows.
+   */
   long getNextHistoryTerm() {
-    int epoch =
-        Math.max(HistoryEpochs.getEpoch(raft.getTerm()), host.cluster.getHighestHistoryEpoch());
-    return HistoryEpochs.getFirstTerm(epoch + 1);
+    int recoveryNumber =
+        Math.max(
+            RecoveryNumbers.getNumber(raft.getTerm()), host.cluster.getHighestRecoveryNumber());
+    return RecoveryNumbers.getFirstTerm(recoveryNumber + 1);
   }
 
   void onProposalStored(int length, long hash) {
@@ -248,8 +251,8 @@ final class GroupMember implements RaftEnvironment {
   }
 
   @Override
-  public ProofClaim getProofClaim() {
-    return host.continuity.getClaim(state.groupId);
+  public ReplicaProof getReplicaProof() {
+    return host.continuity.getReplicaProof(state.groupId);
   }
 
   @Override
@@ -317,10 +320,10 @@ final class GroupMember implements RaftEnvironment {
   /** Returns whether the log ends with the entry by which a command has started a new history. */
   private boolean isRestartedByOperator() {
     long term = state.raftLog.getLastEntry().term();
-    return term == HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(term));
+    return term == RecoveryNumbers.getFirstTerm(RecoveryNumbers.getNumber(term));
   }
 
-  private void update() {
+  private void processRaftOutput() {
     isUpdateScheduled = false;
     if (isClosed) {
       return;

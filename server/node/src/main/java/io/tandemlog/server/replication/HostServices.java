@@ -38,7 +38,7 @@ final class HostServices {
   /** Like {@link #importPins}, but only up to the end that the log had at this start. */
   final LogPins recoveredLogPins = new LogPins();
 
-  /** The view epochs of the running exports, in place of positions. */
+  /** The view generations of the running exports, in place of positions. */
   final LogPins exportPins = new LogPins();
 
   /** Imported records that the index may not refer to yet. */

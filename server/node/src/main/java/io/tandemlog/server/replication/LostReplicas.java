@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
@@ -50,16 +50,16 @@ final class LostReplicas {
 
   /**
    * Where the search for a lost replica's entries starts. The log had no gap from {@code position}
-   * on while the replica's term was in {@code historyEpoch}. Until that epoch ends, no later gap
+   * on while the replica's term had {@code recoveryNumber}. Until that number rises, no later gap
    * can hide a record that has replaced a committed entry.
    */
-  record ScanStart(long position, int historyEpoch) {
+  record ScanStart(long position, int recoveryNumber) {
     /** Returns the replica's stored value if that still holds, or else the end of the last gap. */
     static ScanStart findCurrent(SharedLog log, GroupState state) {
-      int epoch = HistoryEpochs.getEpoch(state.hardState.term());
-      return state.scanStart != null && state.scanStart.historyEpoch == epoch
+      int recoveryNumber = RecoveryNumbers.getNumber(state.hardState.term());
+      return state.scanStart != null && state.scanStart.recoveryNumber == recoveryNumber
           ? state.scanStart
-          : new ScanStart(log.hasReleasedRecords() ? log.getStartPosition() : 0, epoch);
+          : new ScanStart(log.hasReleasedRecords() ? log.getStartPosition() : 0, recoveryNumber);
     }
   }
 
@@ -211,7 +211,8 @@ final class LostReplicas {
   private void pollRestoration(HostServices host, ReplicaGroup group, Runnable unpin) {
     int groupId = group.state.groupId;
     boolean isReplaced = group.state.isRemoved || group.getGeneration() > 0;
-    boolean hasProof = !group.state.isRemoved && host.continuity.getClaim(groupId).hasProof();
+    boolean hasProof =
+        !group.state.isRemoved && host.continuity.getReplicaProof(groupId).hasProof();
     group.state.hasLostTables = !isReplaced && !hasProof;
     // A replica that has lost its checkpoint counts as removed, although it may have been needed.
     if (hasProof || (isReplaced && host.cluster.getLeader(groupId) != ClusterView.NO_NODE)) {

@@ -11,7 +11,6 @@ import io.tandemlog.raft.EntryHashes;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.HardState;
-import io.tandemlog.raft.ProofClaim;
 import io.tandemlog.raft.RaftLog;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
 import io.tandemlog.raft.RaftMessage;
@@ -25,6 +24,7 @@ import io.tandemlog.raft.RaftMessage.Resignation;
 import io.tandemlog.raft.RaftMessage.TimeoutNow;
 import io.tandemlog.raft.RaftMessage.VoteRequest;
 import io.tandemlog.raft.RaftMessage.VoteResponse;
+import io.tandemlog.raft.ReplicaProof;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,20 +72,20 @@ public final class RaftCodec {
     Wire.writeVarint(output, message.term());
     switch (message) {
       case Append append -> {
-        writeFields(output, APPEND, append.epoch());
+        writeFields(output, APPEND, append.probeSequence());
         writeDigest(output, append.previousEntry());
         Wire.writeVarint(output, append.commitIndex());
       }
       case AppendAccepted accepted -> {
-        writeFields(output, APPEND_ACCEPTED, accepted.epoch());
+        writeFields(output, APPEND_ACCEPTED, accepted.probeSequence());
         writeDigest(output, accepted.matchEntry());
-        writeClaim(output, accepted.claim());
+        writeReplicaProof(output, accepted.claim());
       }
       case AppendRejected rejected -> {
         writeFields(
             output,
             APPEND_REJECTED,
-            rejected.epoch(),
+            rejected.probeSequence(),
             rejected.hint().term(),
             rejected.hint().index());
         writeDigest(output, rejected.fixedEntry());
@@ -100,7 +100,7 @@ public final class RaftCodec {
           writeFields(output, HEARTBEAT, heartbeat.round(), heartbeat.commitIndex());
       case HeartbeatResponse response -> {
         writeFields(output, HEARTBEAT_RESPONSE, response.round());
-        writeClaim(output, response.claim());
+        writeReplicaProof(output, response.claim());
         writeDigest(output, response.fixedEntry());
       }
       case RaftMessage.ProofGrant grant ->
@@ -111,7 +111,7 @@ public final class RaftCodec {
         output.writeLong(request.startId());
       }
       case VoteResponse response -> {
-        writeClaim(
+        writeReplicaProof(
             output
                 .writeByte(VOTE_RESPONSE)
                 .writeBoolean(response.isPreVote())
@@ -135,7 +135,7 @@ public final class RaftCodec {
     return switch (kind) {
       case APPEND -> new Append(term, readVarint(input), readDigest(input), readVarint(input));
       case APPEND_ACCEPTED ->
-          new AppendAccepted(term, readVarint(input), readDigest(input), readClaim(input));
+          new AppendAccepted(term, readVarint(input), readDigest(input), readReplicaProof(input));
       case APPEND_REJECTED ->
           new AppendRejected(term, readVarint(input), readEntryId(input), readDigest(input));
       case FORK_REPORT -> new RaftMessage.ForkReport(term, readDigest(input));
@@ -143,7 +143,8 @@ public final class RaftCodec {
           new RaftMessage.RebuildRequest(term, readDigest(input), readEntryId(input));
       case HEARTBEAT -> new Heartbeat(term, readVarint(input), readVarint(input));
       case HEARTBEAT_RESPONSE ->
-          new HeartbeatResponse(term, readVarint(input), readClaim(input), readDigest(input));
+          new HeartbeatResponse(
+              term, readVarint(input), readReplicaProof(input), readDigest(input));
       case PROOF_GRANT -> new RaftMessage.ProofGrant(term, input.readLong(), input.readLong());
       case VOTE_REQUEST ->
           new VoteRequest(term, input.readBoolean(), readEntryId(input), input.readLong());
@@ -154,7 +155,7 @@ public final class RaftCodec {
               input.readBoolean(),
               readLoss(input),
               input.readLong(),
-              readClaim(input),
+              readReplicaProof(input),
               readDigest(input),
               readDigest(input));
       case TIMEOUT_NOW -> new TimeoutNow(term);
@@ -261,12 +262,12 @@ public final class RaftCodec {
         readList(input, Wire::readVarintAsInt), readList(input, Wire::readVarintAsInt), floors);
   }
 
-  private static void writeClaim(ByteBuf output, ProofClaim claim) {
+  private static void writeReplicaProof(ByteBuf output, ReplicaProof claim) {
     writeEntryId(output.writeLong(claim.startId()), claim.proof());
   }
 
-  private static ProofClaim readClaim(ByteBuf input) {
-    return new ProofClaim(input.readLong(), readEntryId(input));
+  private static ReplicaProof readReplicaProof(ByteBuf input) {
+    return new ReplicaProof(input.readLong(), readEntryId(input));
   }
 
   /** Omits the hashes, which earlier data formats lack. */

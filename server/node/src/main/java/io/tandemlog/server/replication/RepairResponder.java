@@ -115,7 +115,7 @@ final class RepairResponder {
       new RepairReply(
               missingEntry,
               state.getLastKnownEntry(),
-              member.getProofClaim().proof(),
+              member.getReplicaProof().proof(),
               hasLeader,
               state.getLatestConfiguration(),
               entries)

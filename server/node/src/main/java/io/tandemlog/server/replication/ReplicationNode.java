@@ -49,7 +49,7 @@ public final class ReplicationNode {
   /** The end of the log when the cleaner last had nothing more to free. */
   private volatile long cleanedPosition = Long.MAX_VALUE;
 
-  private final AtomicLong viewEpoch = new AtomicLong();
+  private final AtomicLong viewGeneration = new AtomicLong();
   private volatile @Nullable Continuity continuity;
   private volatile @Nullable ForkArchive forkArchive;
 
@@ -242,17 +242,17 @@ public final class ReplicationNode {
   }
 
   /**
-   * Returns the epoch in which the oldest running export has opened its view of the store, or
+   * Returns the generation in which the oldest running export has opened its view of the store, or
    * {@link Long#MAX_VALUE}. That view has the old positions of records that were moved or trimmed
-   * before a later epoch. Thread-safe.
+   * before a later generation. Thread-safe.
    */
-  public long getLowestExportEpoch() {
+  public long getLowestExportGeneration() {
     return findLowestPin(host -> host.exportPins);
   }
 
-  /** Returns a new epoch, whose views show all earlier writes to the store. Thread-safe. */
-  public long startViewEpoch() {
-    return viewEpoch.incrementAndGet();
+  /** Returns a new generation, whose views show all earlier writes to the store. Thread-safe. */
+  public long startViewGeneration() {
+    return viewGeneration.incrementAndGet();
   }
 
   /** Lets commands use another part of the disk reserve. Thread-safe. */
@@ -271,8 +271,8 @@ public final class ReplicationNode {
             > log.getFreeBytes() / FREE_BYTES_PER_UNCLEANED_BYTE;
   }
 
-  long getViewEpoch() {
-    return viewEpoch.get();
+  long getViewGeneration() {
+    return viewGeneration.get();
   }
 
   private long findLowestPin(Function<HostServices, LogPins> selectPins) {

@@ -119,7 +119,7 @@ final class ReplicationTables {
   static void putScanStart(
       KeyValueStore.Batch batch, int groupId, LostReplicas.ScanStart start, long lossPosition) {
     ByteBuf value = Unpooled.buffer().writeByte(LostReplicas.NEEDS_PROOF);
-    value.writeLong(start.position()).writeInt(start.historyEpoch()).writeLong(lossPosition);
+    value.writeLong(start.position()).writeInt(start.recoveryNumber()).writeLong(lossPosition);
     batch.put(StoreKeys.getTableStart(groupId, LOSS_TABLE), ByteBufUtil.getBytes(value));
   }
 

@@ -56,7 +56,7 @@ final class SnapshotExport {
     this.groupId = groupId;
     this.factory = host.factories.apply(groupId);
     // The pin precedes the view, so that no position in the view can be released.
-    this.unpin = host.exportPins.pinPosition(host.node.getViewEpoch());
+    this.unpin = host.exportPins.pinPosition(host.node.getViewGeneration());
     this.view = host.store.openSnapshot();
   }
 

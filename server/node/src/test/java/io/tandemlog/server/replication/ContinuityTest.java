@@ -24,35 +24,35 @@ class ContinuityTest {
 
   @Test
   void startsThatDieBeforeOrAfterStoringTheirIdKeepProof() {
-    assertThat(beginStart(100, 4096, 200).getClaim(0).proof()).isEqualTo(PROOF);
-    assertThat(beginStart(100, 8192, 300).getClaim(0).proof()).isEqualTo(PROOF);
-    assertThat(beginStart(300, 8192, 400).getClaim(0).proof()).isEqualTo(PROOF);
+    assertThat(beginStart(100, 4096, 200).getReplicaProof(0).proof()).isEqualTo(PROOF);
+    assertThat(beginStart(100, 8192, 300).getReplicaProof(0).proof()).isEqualTo(PROOF);
+    assertThat(beginStart(300, 8192, 400).getReplicaProof(0).proof()).isEqualTo(PROOF);
   }
 
   @Test
   void continuityCreatesNoProof() {
-    assertThat(beginStart(100, 4096, 200).getClaim(1).hasProof()).isFalse();
+    assertThat(beginStart(100, 4096, 200).getReplicaProof(1).hasProof()).isFalse();
   }
 
   @Test
   void shorterLogLosesProofAndStaysOldUntilTheDiskHasStoredThat() {
-    assertThat(beginStart(100, 4095, 200).getClaim(0).hasProof()).isFalse();
+    assertThat(beginStart(100, 4095, 200).getReplicaProof(0).hasProof()).isFalse();
     Continuity next = beginStart(100, 4095, 300);
-    assertThat(next.getClaim(0).hasProof()).isFalse();
+    assertThat(next.getReplicaProof(0).hasProof()).isFalse();
     assertThat(next.isDiskOld()).isTrue();
   }
 
   @Test
   void diskOfAnEarlierStartLosesProofEvenWithALongerLog() {
     beginStart(100, 4096, 200).onStartStored(4096);
-    assertThat(beginStart(100, 8192, 300).getClaim(0).hasProof()).isFalse();
+    assertThat(beginStart(100, 8192, 300).getReplicaProof(0).hasProof()).isFalse();
   }
 
   @Test
   void storeThatLostASnapshotLosesProof() {
     Continuity next = beginStart(100, 4096, 200);
     next.onReplicaOpened(0, 2, 4);
-    assertThat(next.getClaim(0).hasProof()).isFalse();
+    assertThat(next.getReplicaProof(0).hasProof()).isFalse();
   }
 
   @Test
@@ -60,15 +60,15 @@ class ContinuityTest {
     Continuity next = beginStart(100, 4096, 200);
     next.onGroupCreated(0);
     next.onGroupCreated(1);
-    assertThat(next.getClaim(0).hasProof()).isFalse();
-    assertThat(next.getClaim(1).hasProof()).isTrue();
+    assertThat(next.getReplicaProof(0).hasProof()).isFalse();
+    assertThat(next.getReplicaProof(1).hasProof()).isTrue();
   }
 
   @Test
   void groupThatIsCreatedAfterABreakHasNoProof() {
     Continuity next = beginStart(99, 4096, 200);
     next.onGroupCreated(1);
-    assertThat(next.getClaim(1).hasProof()).isFalse();
+    assertThat(next.getReplicaProof(1).hasProof()).isFalse();
   }
 
   private Continuity beginStart(long storedStartId, long logPosition, long startId) {

@@ -12,7 +12,7 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.partition.index.PartitionKeys;
@@ -283,7 +283,7 @@ public final class SimulatedCluster {
           .forEach(
               status ->
                   servedEpochs.merge(
-                      partitionId, HistoryEpochs.getEpoch(status.term()), Math::max));
+                      partitionId, RecoveryNumbers.getNumber(status.term()), Math::max));
     }
     return servedEpochs.getOrDefault(partitionId, 0);
   }
@@ -300,7 +300,7 @@ public final class SimulatedCluster {
             && nodes.stream()
                 .flatMap(node -> node.getReplicaStatuses().stream())
                 .filter(status -> status.groupId() == partitionId)
-                .anyMatch(status -> HistoryEpochs.getEpoch(status.lastTerm()) > initialEpoch));
+                .anyMatch(status -> RecoveryNumbers.getNumber(status.lastTerm()) > initialEpoch));
   }
 
   /** Returns the sum of every node's counters, over all its restarts. */

@@ -7,7 +7,7 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Names;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -139,7 +139,7 @@ public final class ExpiryWorkload {
   /** A history epoch that an operator has started expires the ids of all earlier commits. */
   private void recordRecovery(SimulatedNode node) {
     for (ReplicaStatus status : node.getReplicaStatuses()) {
-      int epoch = HistoryEpochs.getEpoch(status.term());
+      int epoch = RecoveryNumbers.getNumber(status.term());
       if (status.groupId() == partitionId && epoch > historyEpoch) {
         historyEpoch = epoch;
         recoveryNanos = scheduler.getNanos();

@@ -153,7 +153,7 @@ final class TestNode {
   }
 
   long getLowestUsedPosition() {
-    boolean hasExport = replication.getLowestExportEpoch() != Long.MAX_VALUE;
+    boolean hasExport = replication.getLowestExportGeneration() != Long.MAX_VALUE;
     return hasExport
         ? storage.getLog().getStartPosition()
         : Math.min(

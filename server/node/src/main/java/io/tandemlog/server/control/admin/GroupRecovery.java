@@ -22,11 +22,11 @@ import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.TimelineStatus;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -241,7 +241,7 @@ public final class GroupRecovery {
   private static int findHighestEpoch(ClusterStatus status) {
     return status.getMetadata().placements().stream()
         .flatMap(placement -> status.getReplicas(placement.groupId()).values().stream())
-        .mapToInt(replica -> HistoryEpochs.getEpoch(replica.term()))
+        .mapToInt(replica -> RecoveryNumbers.getNumber(replica.term()))
         .max()
         .orElse(0);
   }

@@ -41,7 +41,7 @@ public final class GatewayBalancer {
   /** Moves start above this difference, as a share of the offering node's load. */
   private static final double START_SHARE = 0.25;
 
-  /** Once they have started, they go on down to this one. */
+  /** Client moves stop when the load difference falls below this fraction. */
   private static final double STOP_SHARE = 0.1;
 
   /**

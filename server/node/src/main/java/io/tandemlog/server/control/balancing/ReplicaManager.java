@@ -10,10 +10,10 @@ import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
@@ -152,13 +152,13 @@ public final class ReplicaManager {
         || !lostIds.stream().allMatch(view::isRetired)) {
       return;
     }
-    int epoch = Math.max(minEpoch, HistoryEpochs.getEpoch(status.term()) + 1);
+    int epoch = Math.max(minEpoch, RecoveryNumbers.getNumber(status.term()) + 1);
     if (lostIds.isEmpty()
         && partitionMetrics.getTimelineStatus(groupId) != TimelineStatus.VERIFIED) {
       // The group has lost no voter, so it only elects again.
-      host.enterHigherTerm(groupId, HistoryEpochs.getFirstTerm(epoch));
+      host.enterHigherTerm(groupId, RecoveryNumbers.getFirstTerm(epoch));
       LOGGER.warn("Partition {} will serve, although transactions may be partly lost", groupId);
-    } else if (host.restartAsOnlyVoter(groupId, HistoryEpochs.getFirstTerm(epoch))
+    } else if (host.restartAsOnlyVoter(groupId, RecoveryNumbers.getFirstTerm(epoch))
         == ChangeResult.STARTED) {
       counters.increment("cluster.group_restarted");
       LOGGER.warn(

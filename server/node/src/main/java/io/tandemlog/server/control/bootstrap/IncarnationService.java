@@ -7,7 +7,7 @@ import io.tandemlog.server.control.bootstrap.Announcement.KnownDisk;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.NodeServices;
-import io.tandemlog.server.control.disk.DiskWitness;
+import io.tandemlog.server.control.disk.DiskRollbackDetector;
 import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
@@ -30,7 +30,7 @@ public final class IncarnationService implements LinkListener {
   private final ControlContext context;
   private final NodeServices services;
   private final MetadataService metadata;
-  private final DiskWitness witness;
+  private final DiskRollbackDetector rollbackDetector;
   private final PeerAdmission admission;
 
   /** Includes the address change of this start, which is stored when the wait ends. */
@@ -52,12 +52,12 @@ public final class IncarnationService implements LinkListener {
       StoredMembership membership,
       StoredIncarnation stored,
       MetadataService metadata,
-      DiskWitness witness,
+      DiskRollbackDetector rollbackDetector,
       PeerAdmission admission) {
     this.context = context;
     this.services = services;
     this.metadata = metadata;
-    this.witness = witness;
+    this.rollbackDetector = rollbackDetector;
     this.admission = admission;
     durable = stored;
     List<String> joinAddresses =
@@ -196,7 +196,7 @@ public final class IncarnationService implements LinkListener {
    */
   private KnownDisk getKnownDisk(int nodeId) {
     AddressHistory history = latest.getHistory(nodeId);
-    long startCount = witness.getStamp(nodeId).startCount();
+    long startCount = rollbackDetector.getStamp(nodeId).startCount();
     boolean isInherited = (hasMoved && isWaiting()) || latest.unseenIds().contains(nodeId);
     return new KnownDisk(
         isInherited ? Math.min(startCount, history.changeIds().lastKey()) : startCount, history);
@@ -219,7 +219,7 @@ public final class IncarnationService implements LinkListener {
       return;
     }
     if (latest.equals(durable)) {
-      unsavedStartIds.forEach(witness::acceptStart);
+      unsavedStartIds.forEach(rollbackDetector::acceptStart);
       unsavedStartIds.clear();
       return;
     }

@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.control.disk.DiskRollbackDetector;
 import io.tandemlog.server.control.disk.DiskStamp;
-import io.tandemlog.server.control.disk.DiskWitness;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
@@ -42,7 +42,7 @@ public final class PeerMonitor {
   private final ControlContext context;
   private final LoopViews views;
   private final MetadataService metadata;
-  private final DiskWitness witness;
+  private final DiskRollbackDetector rollbackDetector;
   private final IntConsumer silenceHandler;
   private final long timeoutNanos;
   private final Map<Integer, Peer> peers = new TreeMap<>();
@@ -112,12 +112,12 @@ public final class PeerMonitor {
       ControlSettings settings,
       LoopViews views,
       MetadataService metadata,
-      DiskWitness witness,
+      DiskRollbackDetector rollbackDetector,
       IntConsumer silenceHandler) {
     this.context = context;
     this.views = views;
     this.metadata = metadata;
-    this.witness = witness;
+    this.rollbackDetector = rollbackDetector;
     this.silenceHandler = silenceHandler;
     timeoutNanos = settings.peerTimeout().toNanos();
     lastTickNanos = context.getNanos();
@@ -206,7 +206,7 @@ public final class PeerMonitor {
             peer.receivedNanos.orElse(0),
             ownCondition,
             metadata.getLatestVersion(),
-            witness.getOwnStamp()));
+            rollbackDetector.getOwnStamp()));
   }
 
   private void onHeartbeat(int sourceId, int target, Heartbeat heartbeat) {
@@ -218,7 +218,7 @@ public final class PeerMonitor {
         || (!isRequest && !peers.containsKey(sourceId))) {
       return;
     }
-    witness.recordStamp(sourceId, heartbeat.stamp);
+    rollbackDetector.recordStamp(sourceId, heartbeat.stamp);
     long nowNanos = context.getNanos();
     Peer peer = getOrCreatePeer(sourceId);
     boolean isFirstOfSession = peer.receivedNanos.isEmpty();

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.clock.ClusterClock;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.disk.DiskWitness;
+import io.tandemlog.server.control.disk.DiskRollbackDetector;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
@@ -49,7 +49,7 @@ public final class ProbeService {
   private final ControlContext context;
   private final RouteTable routes;
   private final MetadataService metadata;
-  private final DiskWitness witness;
+  private final DiskRollbackDetector rollbackDetector;
   private final ClusterClock clock;
   private final IntPredicate connectionTest;
   private final DialWindow dialWindow;
@@ -77,14 +77,14 @@ public final class ProbeService {
       ControlContext context,
       RouteTable routes,
       MetadataService metadata,
-      DiskWitness witness,
+      DiskRollbackDetector rollbackDetector,
       ClusterClock clock,
       IntPredicate connectionTest,
       Runnable changeListener) {
     this.context = context;
     this.routes = routes;
     this.metadata = metadata;
-    this.witness = witness;
+    this.rollbackDetector = rollbackDetector;
     this.clock = clock;
     this.connectionTest = connectionTest;
     dialWindow = new DialWindow(context.loop(), this::onDialPermitted);
@@ -169,7 +169,7 @@ public final class ProbeService {
 
   public void onLeaderStart(int groupId, long term) {
     ownClaims.put(groupId, term);
-    routes.applyClaims(context.nodeId(), ownClaims);
+    routes.applyLeaderTerms(context.nodeId(), ownClaims);
     // A contact that needs a probe gets the claims with it.
     probeStates.values().stream()
         .filter(probeState -> !probeState.needsProbe)
@@ -179,7 +179,7 @@ public final class ProbeService {
   /** Other nodes learn of it from the next leader, or when they send a misrouted message. */
   public void onLeaderStop(int groupId) {
     ownClaims.remove(groupId);
-    routes.applyClaims(context.nodeId(), ownClaims);
+    routes.applyLeaderTerms(context.nodeId(), ownClaims);
   }
 
   public void sendClaims(int nodeId) {
@@ -355,21 +355,21 @@ public final class ProbeService {
             echoNanos,
             context.loop().getWallMicros(),
             metadata.getLatestVersion(),
-            witness.getStamp(nodeId),
-            witness.getOwnStamp(),
+            rollbackDetector.getStamp(nodeId),
+            rollbackDetector.getOwnStamp(),
             ownClaims,
             (flags & Probe.HAS_CONNECTED_IDS) == 0 ? new BitSet() : findConnectedIds()));
   }
 
   private void onProbe(int sourceId, int target, Probe probe) {
     metadata.onVersionSeen(sourceId, probe.metadataVersion());
-    witness.checkOwnDisk(sourceId, probe.receiverStamp());
+    rollbackDetector.checkOwnDisk(sourceId, probe.receiverStamp());
     if (metadata.getMetadata().isRetired(sourceId)) {
       // The probe was already queued when the session ended.
       return;
     }
-    witness.recordStamp(sourceId, probe.senderStamp());
-    routes.applyClaims(sourceId, probe.claims());
+    rollbackDetector.recordStamp(sourceId, probe.senderStamp());
+    routes.applyLeaderTerms(sourceId, probe.claims());
     if (probe.hasFlag(Probe.HAS_CONNECTED_IDS)) {
       probeUnprobedNodes(probe.connectedIds());
     }

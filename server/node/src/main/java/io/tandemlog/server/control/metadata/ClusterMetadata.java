@@ -6,8 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.NodeDescription;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.security.TokenTable;
 import java.util.ArrayList;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each record carries the version that last changed it, so any node can compute the delta from
  * any older version without keeping a history. The delta from version 0 is the whole metadata.
  *
- * @param version its upper half counts the recoveries of the controller; see {@link HistoryEpochs}
+ * @param version its upper half counts the recoveries of the controller; see {@link
+ *     RecoveryNumbers}
  * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
  * @param formatLevel the newest formats that nodes may write; a node that lacks them must not run
  * @param nextNodeId above every id that was ever assigned
@@ -172,14 +173,16 @@ public record ClusterMetadata(
   /** Returns an editor for the first version of the next epoch, which nodes receive whole. */
   public MetadataEditor editNextEpoch() {
     return new MetadataEditor(
-        this, HistoryEpochs.getFirstTerm(HistoryEpochs.getEpoch(version) + 1));
+        this, RecoveryNumbers.getFirstTerm(RecoveryNumbers.getNumber(version) + 1));
   }
 
   /** Returns the delta that brings {@code knownVersion}, or any later version, up to this one. */
   public byte[] encodeDelta(long knownVersion) {
     // A version of an earlier epoch may have changes that this one lacks.
     long baseVersion =
-        HistoryEpochs.getEpoch(knownVersion) == HistoryEpochs.getEpoch(version) ? knownVersion : 0;
+        RecoveryNumbers.getNumber(knownVersion) == RecoveryNumbers.getNumber(version)
+            ? knownVersion
+            : 0;
     ByteBuf output = Unpooled.buffer();
     output.writeByte(FORMAT_VERSION).writeLong(clusterId).writeLong(baseVersion).writeLong(version);
     Wire.writeVarint(output, replicationFactor);

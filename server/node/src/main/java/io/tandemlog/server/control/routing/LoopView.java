@@ -124,7 +124,7 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
-  public int getHistoryEpoch(int partitionId) {
+  public int getRecoveryNumber(int partitionId) {
     return historyEpochs[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
   }
 

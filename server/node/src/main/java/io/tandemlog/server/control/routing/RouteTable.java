@@ -3,8 +3,8 @@ package io.tandemlog.server.control.routing;
 import static io.tandemlog.server.kernel.ClusterView.NO_NODE;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Map;
@@ -45,7 +45,7 @@ public final class RouteTable {
 
   /** Returns the highest history epoch in which this node has known a leader of any group. */
   public int getHighestEpoch() {
-    return HistoryEpochs.getEpoch(Arrays.stream(terms).max().orElseThrow());
+    return RecoveryNumbers.getNumber(Arrays.stream(terms).max().orElseThrow());
   }
 
   public int countUnrouted() {
@@ -53,7 +53,7 @@ public final class RouteTable {
   }
 
   /** Records that {@code nodeId} is the active leader of exactly these groups, in these terms. */
-  public void applyClaims(int nodeId, Map<Integer, Long> termsByGroup) {
+  public void applyLeaderTerms(int nodeId, Map<Integer, Long> termsByGroup) {
     IntArrayList changes = new IntArrayList();
     for (int index = 0; index < leaders.length; index++) {
       if (leaders[index] == nodeId
@@ -76,13 +76,13 @@ public final class RouteTable {
   }
 
   public void clearRoutesTo(int nodeId) {
-    applyClaims(nodeId, Map.of());
+    applyLeaderTerms(nodeId, Map.of());
   }
 
   private void setRoute(int index, int leaderId, IntArrayList changes) {
     leaders[index] = leaderId;
     changes.add(index);
     changes.add(leaderId);
-    changes.add(HistoryEpochs.getEpoch(terms[index]));
+    changes.add(RecoveryNumbers.getNumber(terms[index]));
   }
 }

@@ -71,7 +71,7 @@ public final class CommitBudget {
     }
     return connectionBytes < shareBytes
         && (inFlightBytes < 4 * maxBudgetBytes
-            // Even the largest transactions of other connections do not shut out a light one.
+            // A connection below minWindowBytes may exceed the limit by MAX_FRAME_BYTES.
             || (inFlightBytes < 4 * maxBudgetBytes + Limits.MAX_FRAME_BYTES
                 && connectionBytes < minWindowBytes
                 && transactionBytes <= Math.max(minWindowBytes, maxBudgetBytes / 8)));

@@ -16,10 +16,10 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BulkWork;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.HistoryClaim;
+import io.tandemlog.server.messages.ResumePosition;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatResult;
@@ -62,7 +62,7 @@ public final class ConnectionFollows {
       new Int2ObjectOpenHashMap<>(2);
 
   /** The histories that the clients of opening follows have seen, until they are checked. */
-  private final Int2ObjectOpenHashMap<HistoryClaim> claims = new Int2ObjectOpenHashMap<>(2);
+  private final Int2ObjectOpenHashMap<ResumePosition> claims = new Int2ObjectOpenHashMap<>(2);
 
   final CatchUpQueue catchUpQueue;
 
@@ -100,7 +100,8 @@ public final class ConnectionFollows {
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
     follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
-    HistoryClaim claim = HistoryClaim.read(body, startKind == StartKind.OFFSET ? startValue : 0);
+    ResumePosition claim =
+        ResumePosition.read(body, startKind == StartKind.OFFSET ? startValue : 0);
     if (follows.contains(follow)) {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
@@ -316,9 +317,9 @@ public final class ConnectionFollows {
 
   /** Sends FOLLOW_OPENED, or returns false if the leader must first check the client's history. */
   private boolean tryOpenFollow(Follow follow, Subscription subscription) {
-    int partitionEpoch = service.context.cluster().getHistoryEpoch(subscription.partitionId);
+    int partitionEpoch = service.context.cluster().getRecoveryNumber(subscription.partitionId);
     long timelineId = service.getPartition(subscription).getTimelineId();
-    HistoryClaim claim = claims.getOrDefault(follow.id, HistoryClaim.NONE);
+    ResumePosition claim = claims.getOrDefault(follow.id, ResumePosition.NONE);
     if (!claim.matchesHistory(partitionEpoch, subscription.epoch, timelineId)
         || claim.exceedsTail(subscription.tailOffset)
         || claim.lastTimestamp() != 0) {
@@ -333,7 +334,7 @@ public final class ConnectionFollows {
     ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
     Wire.writeVarint(frame, follow.id);
     Wire.writeVarint(frame, follow.nextOffset);
-    frame.writeByte(HistoryEpochs.getHistoryId(partitionEpoch, subscription.epoch, timelineId));
+    frame.writeByte(RecoveryNumbers.getHistoryId(partitionEpoch, subscription.epoch, timelineId));
     boolean isPastTail = follow.nextOffset > subscription.tailOffset;
     frame.writeLong(timelineId).writeBoolean(isPastTail);
     output.endFrame();
@@ -460,7 +461,7 @@ public final class ConnectionFollows {
       return new Stat(
           subscription,
           /* isSnapshot= */ false,
-          claims.getOrDefault(opening.follow.id, HistoryClaim.NONE));
+          claims.getOrDefault(opening.follow.id, ResumePosition.NONE));
     }
 
     @Override
@@ -473,7 +474,7 @@ public final class ConnectionFollows {
         }
         return;
       }
-      if (!result.isClaimValid()) {
+      if (!result.isPositionValid()) {
         endWithHistoryChange(follow, subscription);
         return;
       }

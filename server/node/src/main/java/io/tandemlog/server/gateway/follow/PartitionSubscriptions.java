@@ -56,7 +56,7 @@ final class PartitionSubscriptions {
     this.context = context;
     this.upstream = upstream;
     this.partitionId = partitionId;
-    historyEpoch = context.cluster().getHistoryEpoch(partitionId);
+    historyEpoch = context.cluster().getRecoveryNumber(partitionId);
   }
 
   @Nullable Subscription find(StreamName name) {
@@ -101,7 +101,7 @@ final class PartitionSubscriptions {
   }
 
   void discardHistoryIfRecovered() {
-    int epoch = context.cluster().getHistoryEpoch(partitionId);
+    int epoch = context.cluster().getRecoveryNumber(partitionId);
     if (epoch != historyEpoch) {
       historyEpoch = epoch;
       timelineId = UNKNOWN_TIMELINE;

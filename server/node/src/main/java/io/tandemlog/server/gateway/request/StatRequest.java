@@ -8,7 +8,7 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.PastState;
@@ -87,14 +87,14 @@ final class StatRequest {
         partitionId,
         Stat.TYPE,
         () -> {
-          partitionEpoch[0] = services.context().cluster().getHistoryEpoch(partitionId);
+          partitionEpoch[0] = services.context().cluster().getRecoveryNumber(partitionId);
           return new Stat(name, isSnapshot);
         },
         result -> {
           if (isSnapshot) {
             timelineIds[index] = result.timelineId();
             historyIds[index] =
-                HistoryEpochs.getHistoryId(
+                RecoveryNumbers.getHistoryId(
                     partitionEpoch[0], (byte) result.epoch(), result.timelineId());
           }
           timestamp = Math.max(timestamp, result.clockMicros());

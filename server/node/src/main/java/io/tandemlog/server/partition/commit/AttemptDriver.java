@@ -74,7 +74,7 @@ final class AttemptDriver {
     attempt.prepareEntry = entries.getLastNumber();
     attempt.startNanos = overlay.getNanos();
     addPrepared(attempt, overlay.recentAttempts.getNextOrdinal(), proposal);
-    keys.claimKey(attempt);
+    keys.reserveKey(attempt);
     attempt.lastRowEntry = attempt.prepareEntry;
     entries.requestSeal();
     // With the votes at hand, a successor can follow in the same entry.
@@ -179,7 +179,7 @@ final class AttemptDriver {
         }
       }
       if (attempt.needsKeyRow) {
-        keys.claimKey(attempt);
+        keys.reserveKey(attempt);
       }
     }
     addPrepared(attempt, ordinal, logged.getProposal());

@@ -75,7 +75,7 @@ public final class CommitDriver {
         overlay.getOwnEpoch() > entries.getRecoveryNumber()
             && !overlay.state.isUnchangedSinceConversion();
     raiseRecoveryNumber(
-        Math.max(overlay.getOwnEpoch(), overlay.context.cluster().getHighestHistoryEpoch()));
+        Math.max(overlay.getOwnEpoch(), overlay.context.cluster().getHighestRecoveryNumber()));
     if (isRecovered) {
       recoveryHorizonMicros = overlay.context.cluster().getClusterMicros();
       Rows.writeHorizon(entries.addRow(), recoveryHorizonMicros);
@@ -115,7 +115,7 @@ public final class CommitDriver {
   }
 
   public void onRouteReset(int partitionId) {
-    raiseRecoveryNumber(overlay.context.cluster().getHistoryEpoch(partitionId));
+    raiseRecoveryNumber(overlay.context.cluster().getRecoveryNumber(partitionId));
     resolver.onRouteReset(partitionId);
   }
 

@@ -49,7 +49,7 @@ final class Conditions {
       }
       return error;
     }
-    // Every write is examined, so that one attempt claims all the values on which it clashes.
+    // Every write is examined, so that one attempt reserves all the values on which it clashes.
     for (PendingWrite write : writes) {
       ErrorDetail conflict = findConflict(write, nowNanos);
       error = error != null ? error : conflict;
@@ -63,7 +63,7 @@ final class Conditions {
   /** A mismatch is final only if no open write changes the value. */
   private static @Nullable ErrorDetail findFailure(
       Stream stream, @Nullable WriteConditions conditions) {
-    if (stream.isSealed()) {
+    if (stream.hasDeleteRow()) {
       return ErrorDetail.ofDeleted(stream.toString());
     }
     if (conditions == null) {

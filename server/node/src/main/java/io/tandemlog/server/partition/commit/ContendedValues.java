@@ -12,23 +12,24 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ClaimQueue}s of the cursors and next offsets on which transactions have recently
+ * The {@link ReservationQueue}s of the cursors and next offsets on which transactions have recently
  * clashed. An uncontended value has no state.
  */
 final class ContendedValues {
   private static final int MAX_VALUE_COUNT = 1024;
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** In order of {@link ClaimQueue#getLastClaimNanos}. */
-  private final LinkedHashMap<Value, ClaimQueue> queues = new LinkedHashMap<>();
+  /** In order of {@link ReservationQueue#getLastReservationNanos}. */
+  private final LinkedHashMap<Value, ReservationQueue> queues = new LinkedHashMap<>();
 
   /** {@code cursorName} is empty for the stream's next offset. */
   private record Value(StreamName stream, String cursorName) {}
 
-  private record Access(Value value, ClaimQueue.Claimant claimant) {}
+  private record Access(Value value, ReservationQueue.Contender contender) {}
 
   /**
-   * Returns whether {@code write} must be refused because of one value, and if so records a claim.
+   * Returns whether {@code write} must be refused because of one value, and if so records a
+   * reservation.
    *
    * @param cursor null for the stream's next offset
    * @param hasOpenClash whether it clashes with an open write on that value
@@ -39,19 +40,19 @@ final class ContendedValues {
       return false;
     }
     Access access = createAccess(write, cursor);
-    ClaimQueue queue = queues.get(access.value);
-    if (!hasOpenClash && (queue == null || queue.tryAccess(access.claimant, nowNanos))) {
+    ReservationQueue queue = queues.get(access.value);
+    if (!hasOpenClash && (queue == null || queue.tryAccess(access.contender, nowNanos))) {
       return false;
     }
-    addClaim(access, ClaimQueue.Cause.CONFLICT, nowNanos);
+    addReservation(access, ReservationQueue.Cause.CONFLICT, nowNanos);
     return true;
   }
 
   /** Reports that the transaction of {@code write} has a failed condition. */
   void recordFailure(PendingWrite write, long nowNanos) {
     for (Access access : listAccesses(write)) {
-      if (access.claimant.isCheck() && access.claimant.isSet()) {
-        addClaim(access, ClaimQueue.Cause.FAILURE, nowNanos);
+      if (access.contender.isCheck() && access.contender.isSet()) {
+        addReservation(access, ReservationQueue.Cause.FAILURE, nowNanos);
       } else {
         endTurn(access, nowNanos);
       }
@@ -82,21 +83,22 @@ final class ContendedValues {
   void dropExpired(long nowNanos) {
     while (queues.size() > MAX_VALUE_COUNT
         || (!queues.isEmpty()
-            && nowNanos - queues.firstEntry().getValue().getLastClaimNanos() > EXPIRY_NANOS)) {
+            && nowNanos - queues.firstEntry().getValue().getLastReservationNanos()
+                > EXPIRY_NANOS)) {
       queues.pollFirstEntry();
     }
   }
 
-  private void addClaim(Access access, ClaimQueue.Cause cause, long nowNanos) {
-    ClaimQueue queue = queues.computeIfAbsent(access.value, _ -> new ClaimQueue());
+  private void addReservation(Access access, ReservationQueue.Cause cause, long nowNanos) {
+    ReservationQueue queue = queues.computeIfAbsent(access.value, _ -> new ReservationQueue());
     queues.putLast(access.value, queue);
-    queue.addClaim(access.claimant, cause, nowNanos);
+    queue.addReservation(access.contender, cause, nowNanos);
   }
 
   private void endTurn(Access access, long nowNanos) {
-    ClaimQueue queue = queues.get(access.value);
+    ReservationQueue queue = queues.get(access.value);
     if (queue != null) {
-      queue.endTurn(access.claimant, nowNanos);
+      queue.endTurn(access.contender, nowNanos);
     }
   }
 
@@ -122,10 +124,11 @@ final class ContendedValues {
     if (cursor != null) {
       return new Access(
           new Value(write.stream, cursor.name()),
-          new ClaimQueue.Claimant(clientId, cursor.isCheck(), cursor.isSet()));
+          new ReservationQueue.Contender(clientId, cursor.isCheck(), cursor.isSet()));
     }
     boolean isCheck = write.conditions != null && write.conditions.checksOffset();
     return new Access(
-        new Value(write.stream, ""), new ClaimQueue.Claimant(clientId, isCheck, /* isSet= */ true));
+        new Value(write.stream, ""),
+        new ReservationQueue.Contender(clientId, isCheck, /* isSet= */ true));
   }
 }

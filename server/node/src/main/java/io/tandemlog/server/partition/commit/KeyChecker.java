@@ -158,7 +158,7 @@ final class KeyChecker {
   }
 
   /** Claims the key of a prepared attempt, if it has one. */
-  void claimKey(Attempt attempt) {
+  void reserveKey(Attempt attempt) {
     IdempotencyKey key = attempt.getPrepare().getKey();
     if (key != null) {
       claims.put(KeyTable.hashKey(key.scopedName()), attempt);

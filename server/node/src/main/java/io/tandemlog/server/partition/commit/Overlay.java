@@ -1,8 +1,8 @@
 package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.state.PartitionState;
@@ -208,11 +208,11 @@ final class Overlay {
 
   /** Returns whether any of the partitions has been recovered under a higher number. */
   boolean isAnyRecoveredSince(IntStream partitionIds, int recoveryNumber) {
-    return partitionIds.anyMatch(id -> context.cluster().getHistoryEpoch(id) > recoveryNumber);
+    return partitionIds.anyMatch(id -> context.cluster().getRecoveryNumber(id) > recoveryNumber);
   }
 
   int getOwnEpoch() {
-    return HistoryEpochs.getEpoch(replica.getTerm());
+    return RecoveryNumbers.getNumber(replica.getTerm());
   }
 
   boolean isPeerRecoveredSince(Prepare prepare, int recoveryNumber) {

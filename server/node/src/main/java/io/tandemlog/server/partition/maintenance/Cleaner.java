@@ -60,11 +60,13 @@ public final class Cleaner {
     /** Returns the lowest position of an entry that a peer waits for, or {@link Long#MAX_VALUE}. */
     long getLowestReadPosition();
 
-    /** Returns the view epoch of the oldest snapshot export, or {@link Long#MAX_VALUE}. */
-    long getLowestExportEpoch();
+    /** Returns the view generation of the oldest snapshot export, or {@link Long#MAX_VALUE}. */
+    long getLowestExportGeneration();
 
-    /** Returns a new epoch, above that of every view of the store that an export has opened. */
-    long startViewEpoch();
+    /**
+     * Returns a new generation, above that of every view of the store that an export has opened.
+     */
+    long startViewGeneration();
 
     /**
      * Announces that the cleaner has freed what it can for now. On a disk with under half of its

@@ -103,7 +103,7 @@ final class CleanerRun {
 
   private void scanPartition(int partitionId) {
     if (partitionId == context.cluster().getPartitionCount()) {
-      runLogJob(this::selectRanges, this::evacuateRanges);
+      runLogJob(this::selectRanges, this::compactRanges);
       return;
     }
     IndexWalk walk =
@@ -170,7 +170,7 @@ final class CleanerRun {
     return true;
   }
 
-  /** Returns the whole batches to evacuate, because a checksum needs all of its frame. Blocks. */
+  /** Returns the whole batches to compact, because a checksum needs all of its frame. Blocks. */
   private List<LogRange> selectRanges() {
     double spacePressure = log.getSpacePressure();
     long targetBytes = Math.min(maxCopyBytes, log.getFreeBytes() / FREE_BYTES_PER_TARGET_BYTE);
@@ -201,7 +201,7 @@ final class CleanerRun {
         long liveBytes = usage.estimateLiveBytes(batches);
         if (liveBytes <= remainingBytes
             && !usage.isPinned(batches.start(), batches.end())
-            && usage.isWorthEvacuating(batches, storedRanges)) {
+            && usage.isWorthCompacting(batches, storedRanges)) {
           ranges.addRange(batches.start(), batches.end());
           remainingBytes -= liveBytes;
           break;
@@ -223,14 +223,14 @@ final class CleanerRun {
         : usage.estimateLiveBytes(new LogRange(start, end));
   }
 
-  private void evacuateRanges(List<LogRange> ranges) {
+  private void compactRanges(List<LogRange> ranges) {
     if (ranges.stream().allMatch(range -> usage.estimateLiveBytes(range) == 0)) {
       releaseRanges(ranges);
       return;
     }
-    Evacuation evacuation =
-        new Evacuation(context, ranges, this::getRetainedOffset, reader::readRecord);
-    evacuation.moveRecords(() -> releaseRanges(evacuation.listEvacuatedRanges()));
+    SegmentCompaction compaction =
+        new SegmentCompaction(context, ranges, this::getRetainedOffset, reader::readRecord);
+    compaction.moveRecords(() -> releaseRanges(compaction.listCompactedRanges()));
   }
 
   private void releaseRanges(List<LogRange> ranges) {

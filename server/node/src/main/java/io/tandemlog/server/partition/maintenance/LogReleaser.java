@@ -22,8 +22,8 @@ final class LogReleaser {
 
   private boolean isRetryScheduled;
 
-  /** No view of the store from {@code viewEpoch} on refers to {@code range}. */
-  private record PendingRange(LogRange range, long viewEpoch) {}
+  /** No view of the store from {@code viewGeneration} on refers to {@code range}. */
+  private record PendingRange(LogRange range, long viewGeneration) {}
 
   LogReleaser(LoopContext context, Cleaner.LogOwner logOwner, long intervalNanos) {
     this.context = context;
@@ -41,14 +41,14 @@ final class LogReleaser {
 
   /** Releases the whole batches in {@code ranges}, to which the flushed store no longer refers. */
   void releaseRanges(List<LogRange> ranges, Runnable onDone) {
-    long viewEpoch = logOwner.startViewEpoch();
-    ranges.forEach(range -> pendingRanges.add(new PendingRange(range, viewEpoch)));
+    long viewGeneration = logOwner.startViewGeneration();
+    ranges.forEach(range -> pendingRanges.add(new PendingRange(range, viewGeneration)));
     releaseUnpinned(onDone);
   }
 
   private void releaseUnpinned(Runnable onDone) {
     long readPosition = logOwner.getLowestReadPosition();
-    long exportEpoch = logOwner.getLowestExportEpoch();
+    long exportGeneration = logOwner.getLowestExportGeneration();
     long headroomBytes = context.log().getHeadroomBytes();
     LogRanges released = new LogRanges();
     boolean releasesPinnedRange = false;
@@ -57,7 +57,7 @@ final class LogReleaser {
     for (PendingRange pending : candidates.reversed()) {
       LogRange range = pending.range;
       long pinnedStart =
-          exportEpoch < pending.viewEpoch
+          exportGeneration < pending.viewGeneration
               ? range.start()
               : Math.clamp(readPosition, range.start(), range.end());
       long retainedStart = Math.max(pinnedStart, range.end() - headroomBytes);

@@ -129,11 +129,11 @@ final class LogUsage {
   }
 
   /**
-   * Returns whether evacuating {@code range} reduces the stored bytes, or else the allocated ones.
+   * Returns whether compacting {@code range} reduces the stored bytes, or else the allocated ones.
    * Large batches can make that false although its segments have garbage, and runs would then copy
    * the same records for ever.
    */
-  boolean isWorthEvacuating(LogRange range, LogRanges storedRanges) {
+  boolean isWorthCompacting(LogRange range, LogRanges storedRanges) {
     long wholeSegmentCount = range.end() / segmentBytes - Math.ceilDiv(range.start(), segmentBytes);
     long gainedBytes =
         Math.max(

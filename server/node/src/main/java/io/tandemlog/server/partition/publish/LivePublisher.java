@@ -71,7 +71,7 @@ public final class LivePublisher {
     int nodeId = responder.nodeId();
     Sweep sweep = sweepsByNode.get(nodeId);
     if (sweep != null) {
-      // Later it would drop the new subscriptions too.
+      // Finish the pending sweep first, because it removes every subscription of nodeId.
       sweep.visitStreams(Integer.MAX_VALUE);
     }
     SubscribeReply reply = new SubscribeReply(responder);
@@ -113,7 +113,7 @@ public final class LivePublisher {
       int target = MessageTargets.ofLoopMask(stream.getSubscriberLoopMask(i));
       ByteBuf output = messenger.begin(nodeId, target, LiveRecord.TYPE);
       LiveRecord.writeHeader(
-          output, partitionId, stream, stream.getEpoch(), timelineId, offset, timestamp);
+          output, partitionId, stream, stream.getHistoryVersion(), timelineId, offset, timestamp);
       if (StoredRecord.readCached(
           context.log(), position, length, Wire.reserveBytes(output, length))) {
         messenger.end();
@@ -206,7 +206,8 @@ public final class LivePublisher {
   }
 
   private Tail getTail(Stream stream) {
-    return new Tail(stream.getNextOffset(), stream.isDeleted(), stream.getEpoch(), timelineId);
+    return new Tail(
+        stream.getNextOffset(), stream.isDeleted(), stream.getHistoryVersion(), timelineId);
   }
 
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */

@@ -74,7 +74,7 @@ public final class FetchServer {
           fetch.state =
               new StreamState(
                   stream.getFirstOffset(), stream.getNextOffset(), stream.isDeleted(), Map.of());
-          fetch.epoch = stream.getEpoch();
+          fetch.epoch = stream.getHistoryVersion();
           fetch.timelineId = partition.getTimelines().id();
           if (isReadable(fetch, stream, history)) {
             serve(fetch, partition, stream);

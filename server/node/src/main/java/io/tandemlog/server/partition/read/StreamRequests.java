@@ -37,7 +37,7 @@ public final class StreamRequests {
   private final EntryWriter entries;
   private final StreamBarriers barriers;
   private final StreamHistory history;
-  private final ClaimChecker claimChecker;
+  private final PositionChecker positionChecker;
 
   public StreamRequests(
       LoopContext context,
@@ -53,7 +53,7 @@ public final class StreamRequests {
     this.entries = commits.getEntries();
     this.barriers = barriers;
     this.history = history;
-    claimChecker = new ClaimChecker(context, state);
+    positionChecker = new PositionChecker(context, state);
   }
 
   public void onStat(RequestResponder<StatResult> responder, Stat request) {
@@ -68,9 +68,9 @@ public final class StreamRequests {
           }
           StreamState current = stream.getState();
           long clockMicros = commits.getDurableTimestamp();
-          int epoch = stream.getEpoch();
+          int epoch = stream.getHistoryVersion();
           long timelineId = state.getTimelines().id();
-          claimChecker.checkClaim(
+          positionChecker.checkPosition(
               stream,
               request.claim(),
               isValid ->

@@ -95,12 +95,12 @@ final class ChangedStreams {
     return timelineStarts.get(slot);
   }
 
-  long getEpoch(int slot) {
+  long getHistoryVersion(int slot) {
     return fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) >> 1;
   }
 
   private static long packEpochAndSeal(Stream stream) {
-    return 2L * stream.epoch + (stream.isSealed ? 1 : 0);
+    return 2L * stream.historyVersion + (stream.hasDeleteRow ? 1 : 0);
   }
 
   /**

@@ -53,7 +53,7 @@ public final class EntryApplier {
 
   /** Keeps the compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
-  private long checksum;
+  private long prefetchSink;
 
   public EntryApplier(PartitionState state, Runnable resumeApply) {
     this.state = state;
@@ -111,14 +111,14 @@ public final class EntryApplier {
     }
     for (int pass = 0; pass < StreamCache.PREFETCH_PASS_COUNT; pass++) {
       for (int i = 0; i < nameHashes.size(); i++) {
-        checksum += state.streams.prefetchStream(nameHashes.getInt(i), pass);
+        prefetchSink += state.streams.prefetchStream(nameHashes.getInt(i), pass);
       }
     }
   }
 
   private int prefetchBytes(byte[] operations) {
     for (int i = 0; i < operations.length; i += CACHE_LINE_BYTES) {
-      checksum += operations[i];
+      prefetchSink += operations[i];
     }
     return operations.length;
   }
@@ -164,7 +164,7 @@ public final class EntryApplier {
     for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
       if (rows.getType() == Rows.PUBLISH && hasOwnRows) {
         Stream stream = state.publications.getStream(publicationCount++);
-        checksum += stream.prefetchFields();
+        prefetchSink += stream.prefetchFields();
         streams.add(stream);
       } else if (rows.getType() <= Rows.LAST_STREAM_TYPE) {
         Stream stream = findStream(rows.body);
@@ -271,7 +271,7 @@ public final class EntryApplier {
     if (conditions != null && stream.overlay != null) {
       stream.overlay.onConditionsApplied(stream);
     }
-    if (stream.isSealed) {
+    if (stream.hasDeleteRow) {
       // Earlier formats sealed a stream before its pending writes were published.
       state.deleteStream(stream);
     }

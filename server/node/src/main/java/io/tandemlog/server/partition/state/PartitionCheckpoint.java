@@ -98,8 +98,8 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
         stream = addStoredCursors(stream, key);
       }
       stream.write(scratch.clear());
-      if (changes.getEpoch(slot) > 0 || changes.getTimelineStarts(slot).length > 0) {
-        Wire.writeVarint(scratch, changes.getEpoch(slot));
+      if (changes.getHistoryVersion(slot) > 0 || changes.getTimelineStarts(slot).length > 0) {
+        Wire.writeVarint(scratch, changes.getHistoryVersion(slot));
         Wire.writeVarints(scratch, changes.getTimelineStarts(slot));
       }
       batch.put(key, ByteBufUtil.getBytes(scratch));

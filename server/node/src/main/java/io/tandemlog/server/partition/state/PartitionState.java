@@ -233,10 +233,10 @@ public final class PartitionState {
   }
 
   void deleteStream(Stream stream) {
-    if (!stream.isSealed) {
+    if (!stream.hasDeleteRow) {
       observer.beforeDelete(stream);
     }
-    stream.isSealed = true;
+    stream.hasDeleteRow = true;
     streams.markDirty(stream);
     trimStream(stream, stream.nextOffset);
     observer.onTailChanged(stream);
@@ -251,7 +251,7 @@ public final class PartitionState {
   }
 
   void raiseEpoch(Stream stream) {
-    stream.epoch++;
+    stream.historyVersion++;
     streams.markDirty(stream);
     observer.onTailChanged(stream);
   }

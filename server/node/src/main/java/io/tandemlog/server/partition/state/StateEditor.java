@@ -73,7 +73,7 @@ public final class StateEditor {
   }
 
   public void trimIfSealed(Stream stream) {
-    if (stream.isSealed) {
+    if (stream.hasDeleteRow) {
       state.deleteStream(stream);
     }
   }

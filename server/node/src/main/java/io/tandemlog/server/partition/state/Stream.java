@@ -27,8 +27,8 @@ public final class Stream extends StreamName {
 
   long firstOffset;
   long nextOffset;
-  boolean isSealed;
-  int epoch;
+  boolean hasDeleteRow;
+  int historyVersion;
 
   /** See {@link TimelineStarts}. */
   long[] timelineStarts = TimelineStarts.NONE;
@@ -73,8 +73,8 @@ public final class Stream extends StreamName {
   }
 
   /** Returns how often a recovery with data loss may have changed offsets that were delivered. */
-  public int getEpoch() {
-    return epoch;
+  public int getHistoryVersion() {
+    return historyVersion;
   }
 
   /**
@@ -88,13 +88,13 @@ public final class Stream extends StreamName {
   }
 
   /** Returns whether no further transaction can be prepared. */
-  public boolean isSealed() {
-    return isSealed;
+  public boolean hasDeleteRow() {
+    return hasDeleteRow;
   }
 
   /** Returns whether the stream is sealed and its last pending transaction has finished. */
   public boolean isDeleted() {
-    return isSealed && !hasUnappliedWrites();
+    return hasDeleteRow && !hasUnappliedWrites();
   }
 
   boolean hasUnappliedWrites() {
@@ -196,8 +196,8 @@ public final class Stream extends StreamName {
       if (!isLoaded) {
         firstOffset = state.firstOffset();
         nextOffset = state.nextOffset();
-        isSealed = state.isDeleted();
-        epoch = input.isReadable() ? Wire.readVarintAsInt(input) : 0;
+        hasDeleteRow = state.isDeleted();
+        historyVersion = input.isReadable() ? Wire.readVarintAsInt(input) : 0;
         timelineStarts = input.isReadable() ? Wire.readVarints(input) : TimelineStarts.NONE;
         cursors = state.cursors().isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
       }

@@ -2,9 +2,9 @@ package io.tandemlog.server.partition.state;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.TimelineStatus;
-import io.tandemlog.server.messages.HistoryClaim;
+import io.tandemlog.server.messages.ResumePosition;
 import io.tandemlog.server.messages.operation.Dependency;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id 0 at first. Then the timeline's number, above random bits that differ between copies.
  * @param unprovenTerm the value of {@code Replica.getUnprovenTerm} when it started
- * @param epoch the partition's {@link HistoryEpochs epoch} when it started
+ * @param epoch the partition's {@link RecoveryNumbers epoch} when it started
  * @param status the outcome of the last comparison with the other partitions
  * @param minCheckedId the loss of entries of a lower timeline is accepted, or no longer detected
  * @param ancestors the latest ended timelines, oldest first
@@ -117,7 +117,7 @@ public record Timelines(
                         && ancestor.lastEntryIndex >= dependency.entryIndex());
   }
 
-  public @Nullable Ancestor findAncestor(HistoryClaim claim, byte streamEpoch) {
+  public @Nullable Ancestor findAncestor(ResumePosition claim, byte streamEpoch) {
     return ancestors.stream()
         .filter(ancestor -> claim.matchesHistory(epoch, streamEpoch, ancestor.id))
         .findFirst()
@@ -148,10 +148,10 @@ public record Timelines(
     for (int distance = 0; distance <= DISTINCT_EPOCH_COUNT; distance++) {
       for (byte streamEpoch = 0; streamEpoch < DISTINCT_STREAM_EPOCH_COUNT; streamEpoch++) {
         // A recovery can raise or lower a stream's epoch.
-        if (HistoryEpochs.getHistoryId(distance, streamEpoch, id)
-                == HistoryEpochs.getHistoryId(0, (byte) 0, 0)
-            || HistoryEpochs.getHistoryId(distance, (byte) 0, id)
-                == HistoryEpochs.getHistoryId(0, streamEpoch, 0)) {
+        if (RecoveryNumbers.getHistoryId(distance, streamEpoch, id)
+                == RecoveryNumbers.getHistoryId(0, (byte) 0, 0)
+            || RecoveryNumbers.getHistoryId(distance, (byte) 0, id)
+                == RecoveryNumbers.getHistoryId(0, streamEpoch, 0)) {
           return true;
         }
       }
@@ -160,7 +160,7 @@ public record Timelines(
   }
 
   private static int getHistoryValue(int epoch, long id) {
-    return Byte.toUnsignedInt(HistoryEpochs.getHistoryId(epoch, (byte) 0, id));
+    return Byte.toUnsignedInt(RecoveryNumbers.getHistoryId(epoch, (byte) 0, id));
   }
 
   public static Timelines read(ByteBuf input) {

@@ -3,8 +3,8 @@ package io.tandemlog.server.partition.timeline;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.kernel.HistoryEpochs;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
@@ -42,7 +42,7 @@ public final class TimelineStarter {
   /** Takes the next step if it can, and returns whether the leader may serve. */
   public boolean advanceStart() {
     Timelines current = state.getTimelines();
-    int epoch = HistoryEpochs.getEpoch(replica.getTerm());
+    int epoch = RecoveryNumbers.getNumber(replica.getTerm());
     if (proposed != null && !proposed.equals(current)) {
       return false;
     } else if (replica.getUnprovenTerm() > current.unprovenTerm() || epoch > current.epoch()) {

@@ -28,7 +28,7 @@ final class LegacyConditions {
   /** Returns whether the vote is yes. The checks' order decides which intent is recorded. */
   boolean checkWrite(LegacyWrite write, Stream stream, WriteQueue queue) {
     WriteConditions conditions = write.conditions();
-    if (stream.isSealed()
+    if (stream.hasDeleteRow()
         || queue.getSize() >= MAX_PENDING_PER_STREAM
         || (queue.hasOffsetCheck() && write.hasRecords())
         || (conditions.checksOffset()

@@ -2,8 +2,8 @@ package io.tandemlog.server.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tandemlog.server.kernel.HistoryEpochs;
-import io.tandemlog.server.messages.HistoryClaim;
+import io.tandemlog.server.kernel.RecoveryNumbers;
+import io.tandemlog.server.messages.ResumePosition;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +11,7 @@ class FirstTimelineTest {
   @Test
   void claimOfTheFirstTimelineMatchesNoTimelineAfterARecovery() {
     Random random = new Random(1);
-    HistoryClaim claim = new HistoryClaim(HistoryEpochs.getHistoryId(0, (byte) 0, 0), 0, 3);
+    ResumePosition claim = new ResumePosition(RecoveryNumbers.getHistoryId(0, (byte) 0, 0), 0, 3);
     for (int round = 0; round < 2000; round++) {
       Timelines recovered = Timelines.FIRST.createSuccessor(1, 1, 10, 100, random);
       Timelines rebooted = recovered.createSuccessor(2, 1, 20, 200, random);
@@ -26,7 +26,7 @@ class FirstTimelineTest {
   @Test
   void claimOfTheFirstTimelineMatchesNoAncestorAfterARecovery() {
     Random random = new Random(1);
-    HistoryClaim claim = new HistoryClaim(HistoryEpochs.getHistoryId(0, (byte) 0, 0), 0, 3);
+    ResumePosition claim = new ResumePosition(RecoveryNumbers.getHistoryId(0, (byte) 0, 0), 0, 3);
     for (int round = 0; round < 4000; round++) {
       Timelines restored = Timelines.FIRST.createSuccessor(1, 0, 10, 100, random);
       Timelines recovered = restored.createSuccessor(2, 1 + round % 16, 20, 200, random);

@@ -2,7 +2,7 @@ package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.HistoryEpochs;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 
 /**
  * The history in which a client knows a stream's offsets below {@code endOffset}.
@@ -13,11 +13,11 @@ import io.tandemlog.server.kernel.HistoryEpochs;
  *     be waiting past the tail.
  * @param lastTimestamp the timestamp of the record before a confirmed end, or 0 if it is unknown
  */
-public record HistoryClaim(
+public record ResumePosition(
     byte historyId, long timelineId, long endOffset, boolean isEndConfirmed, long lastTimestamp) {
-  public static final HistoryClaim NONE = new HistoryClaim((byte) 0, 0, 0);
+  public static final ResumePosition NONE = new ResumePosition((byte) 0, 0, 0);
 
-  public HistoryClaim(byte historyId, long timelineId, long endOffset) {
+  public ResumePosition(byte historyId, long timelineId, long endOffset) {
     this(historyId, timelineId, endOffset, /* isEndConfirmed= */ false, 0);
   }
 
@@ -28,16 +28,16 @@ public record HistoryClaim(
 
   public boolean matchesHistory(int partitionEpoch, byte streamEpoch, long actualTimelineId) {
     return historyId == 0
-        || (historyId == HistoryEpochs.getHistoryId(partitionEpoch, streamEpoch, actualTimelineId)
+        || (historyId == RecoveryNumbers.getHistoryId(partitionEpoch, streamEpoch, actualTimelineId)
             && (timelineId == 0 || timelineId == actualTimelineId));
   }
 
   /** Reads the optional fields at the end of a FOLLOW_OPEN frame or a message. */
-  public static HistoryClaim read(ByteBuf input, long defaultEndOffset) {
+  public static ResumePosition read(ByteBuf input, long defaultEndOffset) {
     if (!input.isReadable()) {
       return NONE;
     }
-    return new HistoryClaim(
+    return new ResumePosition(
         Wire.readByte(input),
         input.isReadable() ? Wire.readLong(input) : 0,
         input.isReadable() ? Wire.readVarint(input) : defaultEndOffset,

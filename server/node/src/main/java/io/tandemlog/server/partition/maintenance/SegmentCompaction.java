@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 
 /** Moves the untrimmed records of all partitions out of some ranges of the log. */
-final class Evacuation {
+final class SegmentCompaction {
   /** Each commit pads a batch of the log, so the copies of several partitions share one. */
   private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
 
@@ -22,7 +22,7 @@ final class Evacuation {
   private final LogRanges ranges;
 
   /** The same without the positions of damaged records, which stay. */
-  private final LogRanges evacuatedRanges;
+  private final LogRanges compactedRanges;
 
   private final RetentionRule retentionRule;
   private final BiPredicate<RecordLocation, ByteBuf> recordReader;
@@ -44,20 +44,20 @@ final class Evacuation {
   }
 
   /** {@code recordReader} reads a record on a worker, and returns whether it is intact. */
-  Evacuation(
+  SegmentCompaction(
       LoopContext context,
       List<LogRange> ranges,
       RetentionRule retentionRule,
       BiPredicate<RecordLocation, ByteBuf> recordReader) {
     this.context = context;
     this.ranges = LogRanges.copyOf(ranges);
-    this.evacuatedRanges = LogRanges.copyOf(ranges);
+    this.compactedRanges = LogRanges.copyOf(ranges);
     this.retentionRule = retentionRule;
     this.recordReader = recordReader;
   }
 
-  List<LogRange> listEvacuatedRanges() {
-    return evacuatedRanges.listRanges();
+  List<LogRange> listCompactedRanges() {
+    return compactedRanges.listRanges();
   }
 
   /** Runs {@code onDone} once the store has the new positions, which it has not flushed yet. */
@@ -112,7 +112,7 @@ final class Evacuation {
       }
       ByteBuf record = Unpooled.buffer(length);
       if (!recordReader.test(location, record)) {
-        evacuatedRanges.removeRange(position, position + length);
+        compactedRanges.removeRange(position, position + length);
         continue;
       }
       if (!mover.appendCopy(name, location, record)) {

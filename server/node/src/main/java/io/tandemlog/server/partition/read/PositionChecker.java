@@ -2,7 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.messages.HistoryClaim;
+import io.tandemlog.server.messages.ResumePosition;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
@@ -12,13 +12,13 @@ import io.tandemlog.server.partition.state.Timelines;
 import java.util.function.Consumer;
 
 /** Decides whether the records that a client has seen are those that a stream now has. */
-record ClaimChecker(LoopContext context, PartitionState state) {
+record PositionChecker(LoopContext context, PartitionState state) {
   private static final long UNKNOWN_TIMESTAMP = -1;
 
   /** Passes the answer to {@code callback}, at once unless it needs the stored index. */
-  void checkClaim(Stream stream, HistoryClaim claim, Consumer<Boolean> callback) {
+  void checkPosition(Stream stream, ResumePosition claim, Consumer<Boolean> callback) {
     Timelines timelines = state.getTimelines();
-    byte streamEpoch = (byte) stream.getEpoch();
+    byte streamEpoch = (byte) stream.getHistoryVersion();
     boolean isCurrent = claim.matchesHistory(timelines.epoch(), streamEpoch, timelines.id());
     Timelines.Ancestor ancestor = isCurrent ? null : timelines.findAncestor(claim, streamEpoch);
     // A revert of all machines with their memory removes records and starts no timeline.

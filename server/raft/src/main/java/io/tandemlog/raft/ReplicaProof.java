@@ -7,7 +7,7 @@ package io.tandemlog.raft;
  * @param startId a random number that changes whenever the member may have lost state
  * @param proof the entry whose commit gave the member its proof, or {@link EntryId#NONE}
  */
-public record ProofClaim(long startId, EntryId proof) {
+public record ReplicaProof(long startId, EntryId proof) {
   /** The proof of a new group's member that cannot have an earlier state. */
   public static final EntryId INITIAL_PROOF = EntryId.FIRST;
 

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * that is known to be old reports that in elections, and no operator can vouch for it. See {@code
  * journal/decisions/old-disks.md}.
  */
-public final class DiskWitness {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
+public final class DiskRollbackDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskRollbackDetector.class);
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ControlContext context;
@@ -43,7 +43,8 @@ public final class DiskWitness {
   private boolean isDirty;
   private boolean isSaving;
 
-  public DiskWitness(ControlContext context, NodeStorage storage, StoredMembership membership) {
+  public DiskRollbackDetector(
+      ControlContext context, NodeStorage storage, StoredMembership membership) {
     this.context = context;
     this.storage = storage;
     DiskIdentity identity = membership.identity();
