@@ -1,4 +1,4 @@
-"""Records commits without a key through `curl --retry`, which decides by itself what to repeat."""
+"""Records commits through `curl --retry`, which decides by itself what to repeat."""
 
 import asyncio
 import json
@@ -36,10 +36,10 @@ async def commit_with_curl(
 ) -> None:
     """Sends `submissions` one after another. One without a response stays unknown.
 
-    libcurl reuses a connection if the node allows that, and then repeats a request whose
-    connection closes without a response.
+    libcurl reuses its connection, and repeats a request whose connection closes without a response.
     """
     for submission in submissions:
+        submission.key = submission.content_id
         # curl limits the length of a configuration line.
         submission.sizes = [min(size, 2048) for size in submission.sizes]
         # Separate requests have no order, so each counts as a client.

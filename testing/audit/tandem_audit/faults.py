@@ -70,7 +70,7 @@ class FaultInjector(FaultContext):
     async def _interrupt_curl(
         self, node: Node, restart_node: Callable[[Node], Awaitable[None]]
     ) -> None:
-        """Restarts `node` while it has HTTP commits without keys in flight."""
+        """Restarts `node` while it has HTTP commits of curl in flight."""
         restarted = asyncio.Event()
 
         async def send_commits() -> None:

@@ -13,6 +13,9 @@ import tempfile
 import time
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 PORT = int(os.environ.get("TEST_PORT", "12000"))
 
 
@@ -159,7 +162,9 @@ class Cluster:
             connection.request(
                 "GET" if body is None else "POST",
                 path,
-                body if body is None or isinstance(body, str) else json.dumps(body),
+                add_missing_keys(
+                    path, body if body is None or isinstance(body, str) else json.dumps(body)
+                ),
                 headers,
             )
             response = connection.getresponse()

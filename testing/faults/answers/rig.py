@@ -23,6 +23,9 @@ from typing import ClassVar
 
 from client_selection import get_client_path
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_key
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, get_client_path())
 TANDEM = str(Path(os.environ.get("TANDEM_HOME", ".")) / "bin/tandem")
@@ -173,7 +176,7 @@ class Cluster:
         if seen_timestamp:
             path += f"&seen_timestamp={seen_timestamp}"
         try:
-            connection.request("POST", path, json.dumps(transaction))
+            connection.request("POST", path, json.dumps(add_missing_key(transaction)))
             response = connection.getresponse()
             return response.status, json.loads(response.read())
         finally:

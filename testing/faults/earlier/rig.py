@@ -24,6 +24,9 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
 TANDEM = os.environ.get("TANDEM_BIN", "bin/tandem")
@@ -45,7 +48,9 @@ def call(port, method, path, body=None, headers=None, timeout=10):
         connection.request(
             method,
             path,
-            body if body is None or isinstance(body, str) else json.dumps(body),
+            add_missing_keys(
+                path, body if body is None or isinstance(body, str) else json.dumps(body)
+            ),
             headers or {},
         )
         response = connection.getresponse()

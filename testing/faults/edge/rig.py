@@ -22,6 +22,9 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 sys.dont_write_bytecode = True
 TANDEM = os.path.abspath("bin/tandem")
 BASE_PORT = int(os.environ.get("TEST_PORT", "20000"))
@@ -177,6 +180,7 @@ class Cluster:
             content = (
                 json.dumps(body, ensure_ascii=False).encode() if isinstance(body, dict) else body
             )
+            content = add_missing_keys(path, content, headers)
             connection.request(method, path, content, self.create_headers(token) | (headers or {}))
             response = connection.getresponse()
             return response.status, response.read()

@@ -18,6 +18,9 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
 TANDEM = os.path.abspath("bin/tandem")
@@ -177,7 +180,9 @@ class Servers:
             connection.request(
                 method,
                 path,
-                body if body is None or isinstance(body, str) else json.dumps(body),
+                add_missing_keys(
+                    path, body if body is None or isinstance(body, str) else json.dumps(body)
+                ),
                 headers or {},
             )
             response = connection.getresponse()

@@ -23,6 +23,9 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 sys.dont_write_bytecode = True
 PYTHON_CLIENT_PATH = str(Path("clients/python/src").resolve())
 sys.path.insert(0, PYTHON_CLIENT_PATH)
@@ -194,7 +197,8 @@ class Cluster:
         credential = token or self.secret
         headers = {"Authorization": f"Bearer {credential}"} if credential else {}
         try:
-            connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
+            content = add_missing_keys(path, body and json.dumps(body))
+            connection.request("POST" if body else "GET", path, content, headers)
             response = connection.getresponse()
             lines = response.read().splitlines()
             return response.status, [json.loads(line) for line in lines if line.startswith(b"{")]

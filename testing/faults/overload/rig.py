@@ -20,6 +20,9 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
 TANDEM = "bin/tandem"
@@ -176,7 +179,7 @@ class Cluster:
             "127.0.0.1", BASE_PORT + HTTP_PORT_OFFSET + node, timeout=timeout_seconds
         )
         try:
-            connection.request(method, path, body, headers or {})
+            connection.request(method, path, add_missing_keys(path, body), headers or {})
             response = connection.getresponse()
             return response.status, response.read().decode()
         except (OSError, http.client.HTTPException):

@@ -17,6 +17,9 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 sys.dont_write_bytecode = True
 PYTHON_CLIENT_PATH = os.path.abspath("clients/python/src")
 sys.path.insert(0, PYTHON_CLIENT_PATH)
@@ -38,7 +41,7 @@ def send_request(port, method, path, body=None, headers=None, timeout_s=10):
     try:
         if not (body is None or isinstance(body, (str, bytes))):
             body = json.dumps(body)
-        connection.request(method, path, body, headers or {})
+        connection.request(method, path, add_missing_keys(path, body), headers or {})
         response = connection.getresponse()
         lines = response.read().split(b"\n")
         return response.status, [json.loads(line) for line in lines if line.startswith(b"{")]

@@ -21,6 +21,9 @@ import uuid
 from pathlib import Path
 from typing import ClassVar
 
+sys.path.append(str(Path(__file__).parent.parent))
+from idempotency_keys import add_missing_keys
+
 sys.path.insert(0, "clients/python/src")
 BASE_PORT = int(os.environ.get("TEST_PORT", "20000"))
 HTTP_PORT_OFFSET = 10
@@ -231,6 +234,7 @@ class Cluster:
         """Returns (status, body). The status is 0 if no complete response came."""
         connection = self.open_http(node, timeout)
         try:
+            body = add_missing_keys(path, body)
             connection.request("GET" if body is None else "POST", path, body, headers or {})
             response = connection.getresponse()
             return response.status, response.read().decode()
