@@ -9,7 +9,7 @@ import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.runtime.Server;
-import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -57,7 +57,7 @@ import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
-import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.NodeStorage;

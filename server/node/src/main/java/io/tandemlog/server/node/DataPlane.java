@@ -28,7 +28,7 @@ import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.partition.retention.RetentionCoordinator;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
-import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.replication.api.StateMachine;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

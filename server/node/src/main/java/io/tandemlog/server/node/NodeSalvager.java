@@ -2,7 +2,7 @@ package io.tandemlog.server.node;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
-import io.tandemlog.server.replication.StoreSalvage;
+import io.tandemlog.server.replication.store.StoreSalvage;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;

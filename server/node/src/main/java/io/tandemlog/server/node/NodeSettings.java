@@ -5,7 +5,7 @@ import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.maintenance.ScrubSettings;
-import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.session.SessionSettings;
 import java.util.List;
 

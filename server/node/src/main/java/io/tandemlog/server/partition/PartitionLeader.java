@@ -38,7 +38,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
 
 /** Everything that a replica does only while it leads. One instance lives for one term. */

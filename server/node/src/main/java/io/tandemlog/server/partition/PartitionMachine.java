@@ -10,8 +10,8 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.timeline.TimelineStarter;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
-import io.tandemlog.server.replication.Replica;
-import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.server.replication.api.StateMachine;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

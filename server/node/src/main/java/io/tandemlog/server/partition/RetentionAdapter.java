@@ -6,7 +6,7 @@ import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.retention.RetainedPartition;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
 
 /** Gives retention its view of a partition's leader. */

@@ -7,6 +7,13 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RecoveryNumbers;
+import io.tandemlog.server.replication.log.EntryLocations;
+import io.tandemlog.server.replication.log.EntryRecord;
+import io.tandemlog.server.replication.log.RecordType;
+import io.tandemlog.server.replication.state.DetachedEntries;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.state.ScanStart;
+import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
@@ -144,7 +151,7 @@ final class BackgroundReplay {
   /** Returns the position from which no gap in the log can hide a record that the search needs. */
   private long findRangeStart(GroupState state) {
     if (state.hasLostTables) {
-      return LostReplicas.ScanStart.findCurrent(host.log, state).position();
+      return ScanStart.findCurrent(host.log, state).position();
     }
     long position = Math.min(state.checkpointPosition, state.endPosition - 1);
     return host.log.listStoredRanges().stream()

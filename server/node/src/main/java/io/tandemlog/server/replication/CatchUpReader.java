@@ -1,7 +1,11 @@
 package io.tandemlog.server.replication;
 
 import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.replication.TransferReader.Batch;
+import io.tandemlog.server.replication.log.EntryLocations;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.store.ReplicationTables;
+import io.tandemlog.server.replication.transfer.BulkScheduler;
+import io.tandemlog.server.replication.transfer.TransferReader.Batch;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

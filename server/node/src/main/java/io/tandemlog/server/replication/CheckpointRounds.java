@@ -1,7 +1,9 @@
 package io.tandemlog.server.replication;
 
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.replication.CheckpointSchedule.Round;
+import io.tandemlog.server.replication.store.CheckpointSchedule;
+import io.tandemlog.server.replication.store.CheckpointSchedule.Round;
+import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,6 +10,10 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
 import io.tandemlog.raft.Terms;
 import io.tandemlog.raft.VoterState;
+import io.tandemlog.server.replication.log.EntryRecord;
+import io.tandemlog.server.replication.state.DetachedEntries;
+import io.tandemlog.server.replication.wire.RepairReply;
+import io.tandemlog.server.replication.wire.RepairRequest;
 import java.util.ArrayDeque;
 
 /**

@@ -10,6 +10,13 @@ import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog.ConfigurationEntry;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.server.replication.log.EntryRecord;
+import io.tandemlog.server.replication.state.DetachedEntries;
+import io.tandemlog.server.replication.state.EntryLinker;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.wire.RaftEnvelope;
+import io.tandemlog.server.replication.wire.RepairReply;
+import io.tandemlog.server.replication.wire.RepairRequest;
 import io.tandemlog.storage.SharedLog;
 import java.util.Collections;
 import java.util.Comparator;
@@ -196,7 +203,7 @@ final class EntryRepair {
               state.detached.findEntryBelow(missingEntry).index(), state.raftLog.getLastIndex());
       RepairRequest request =
           new RepairRequest(missingEntry, Math.min(presentIndex + 1, missingEntry.index()));
-      listPeers().forEach(peerId -> request.send(host, peerId, state.groupId));
+      listPeers().forEach(peerId -> request.send(host.messenger, peerId, state.groupId));
     }
   }
 

@@ -9,6 +9,13 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Progress.Mode;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.replication.log.EntryLocations;
+import io.tandemlog.server.replication.log.EntryReader;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.transfer.TransferReader;
+import io.tandemlog.server.replication.wire.RaftEnvelope;
+import io.tandemlog.server.replication.wire.RepairRequest;
+import io.tandemlog.server.replication.wire.SnapshotReply;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,8 @@ package io.tandemlog.server.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.server.replication.log.AgeMark;
+import io.tandemlog.server.replication.state.GroupState;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;

@@ -8,6 +8,19 @@ import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.replication.api.ReplicationListener;
+import io.tandemlog.server.replication.api.ReplicationSettings;
+import io.tandemlog.server.replication.api.StateMachine;
+import io.tandemlog.server.replication.log.Continuity;
+import io.tandemlog.server.replication.log.LogPins;
+import io.tandemlog.server.replication.log.LogSync;
+import io.tandemlog.server.replication.log.RecordType;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.transfer.BulkScheduler;
+import io.tandemlog.server.replication.transfer.ExportSlots;
+import io.tandemlog.server.replication.transfer.ReloadQueue;
+import io.tandemlog.server.replication.transfer.TransferReader;
+import io.tandemlog.server.replication.wire.RaftEnvelope;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.NavigableMap;
@@ -46,9 +59,9 @@ final class HostServices {
 
   final Checkpointer checkpointer;
 
-  /** Every group that this node has or once had, by id. */
   final ReloadQueue reloads;
 
+  /** Every group that this node has or once had, by id. */
   final NavigableMap<Integer, ReplicaGroup> groups = new TreeMap<>();
 
   /** Scratch space for the header of a record. */
@@ -80,7 +93,7 @@ final class HostServices {
         new ReloadQueue(
             context.largeReads(), settings.getTransferBytes() / 2 / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
-    this.transferReader = new TransferReader(this);
+    this.transferReader = new TransferReader(context, bulkScheduler, node.transferBudget);
   }
 
   /** An age mark alone starts no checkpoint, or an idle node would never stop writing them. */

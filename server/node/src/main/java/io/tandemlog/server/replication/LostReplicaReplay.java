@@ -3,6 +3,11 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftLog;
+import io.tandemlog.server.replication.log.EntryRecord;
+import io.tandemlog.server.replication.log.Operations;
+import io.tandemlog.server.replication.log.RecordType;
+import io.tandemlog.server.replication.state.GroupCheckpoint;
+import io.tandemlog.server.replication.state.GroupState;
 
 /**
  * Replays one group's records without a checkpoint. It keeps the entries that are contiguous from

@@ -4,7 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.RecoveryNumbers;
+import io.tandemlog.server.replication.api.ReplicationSettings;
+import io.tandemlog.server.replication.log.Operations;
+import io.tandemlog.server.replication.log.RecordType;
+import io.tandemlog.server.replication.state.DetachedEntries;
+import io.tandemlog.server.replication.state.GroupCheckpoint;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.state.ScanStart;
+import io.tandemlog.server.replication.store.ReplicationTables;
+import io.tandemlog.server.replication.store.StoreSalvage;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
@@ -23,11 +31,6 @@ import org.slf4j.LoggerFactory;
  * rest.
  */
 final class LostReplicas {
-  // The values of a group's loss mark in the store.
-  static final byte NO_MARK = 0;
-  static final byte NEEDS_REPLAY = 1;
-  static final byte NEEDS_PROOF = 2;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(LostReplicas.class);
   private static final long PROOF_POLL_NANOS = 1_000_000_000;
 
@@ -48,21 +51,6 @@ final class LostReplicas {
 
   private final AtomicInteger pinCount = new AtomicInteger();
 
-  /**
-   * Where the search for a lost replica's entries starts. The log had no gap from {@code position}
-   * on while the replica's term had {@code recoveryNumber}. Until that number rises, no later gap
-   * can hide a record that has replaced a committed entry.
-   */
-  record ScanStart(long position, int recoveryNumber) {
-    /** Returns the replica's stored value if that still holds, or else the end of the last gap. */
-    static ScanStart findCurrent(SharedLog log, GroupState state) {
-      int recoveryNumber = RecoveryNumbers.getNumber(state.hardState.term());
-      return state.scanStart != null && state.scanStart.recoveryNumber == recoveryNumber
-          ? state.scanStart
-          : new ScanStart(log.hasReleasedRecords() ? log.getStartPosition() : 0, recoveryNumber);
-    }
-  }
-
   LostReplicas(ReplicationSettings settings) {
     maxEntryCount = Math.ceilDiv(settings.operationsBytes(), ENTRY_HEAP_BYTES);
     remainingEntryCount = maxEntryCount;
@@ -72,13 +60,13 @@ final class LostReplicas {
   GroupState createState(
       KeyValueStore store, int groupId, Operations.Budget budget, GroupCheckpoint checkpoint) {
     byte mark = ReplicationTables.readLossMark(store, groupId);
-    if (mark != NO_MARK) {
+    if (mark != ReplicationTables.NO_MARK) {
       markedGroupIds.add(groupId);
     }
     if (!checkpoint.detached().equals(DetachedEntries.Image.EMPTY)) {
       damagedGroupIds.add(groupId);
     }
-    if (mark != NEEDS_REPLAY) {
+    if (mark != ReplicationTables.NEEDS_REPLAY) {
       return new GroupState(groupId, budget, checkpoint);
     }
     LostReplicaReplay replay = new LostReplicaReplay(new GroupState(groupId, budget), checkpoint);
@@ -131,7 +119,7 @@ final class LostReplicas {
       store.write(
           batch -> {
             ReplicationTables.putCheckpoint(batch, state.groupId, checkpoint);
-            ReplicationTables.putLossMark(batch, state.groupId, NEEDS_PROOF);
+            ReplicationTables.putLossMark(batch, state.groupId, ReplicationTables.NEEDS_PROOF);
           });
       if (!state.isRemoved) {
         LOGGER.warn(

@@ -2,6 +2,8 @@ package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.Raft;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.wire.AppliedReport;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.ReadOutageException;
 import io.tandemlog.storage.StoreDamageException;

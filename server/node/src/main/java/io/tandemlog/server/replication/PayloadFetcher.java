@@ -4,6 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.store.ReplicationTables;
+import io.tandemlog.server.replication.wire.RepairReply;
+import io.tandemlog.server.replication.wire.RepairRequest;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +41,7 @@ final class PayloadFetcher {
             EntryId id = new EntryId(state.raftLog.getTerm(index), index);
             request =
                 new Request(id, (int) (position - location.getPosition(index)), length, consumer);
-            new RepairRequest(id, index).send(host, nodeId, state.groupId);
+            new RepairRequest(id, index).send(host.messenger, nodeId, state.groupId);
           }
         });
   }

@@ -9,6 +9,8 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryBatch;
 import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.RaftMessage.Append;
+import io.tandemlog.server.replication.log.EntryRecord;
+import io.tandemlog.server.replication.log.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of an append, each a varint length and a record that goes to the log unchanged. */

@@ -6,6 +6,15 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.log.EntryLocations;
+import io.tandemlog.server.replication.state.DetachedEntries;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.store.ReplicationTables;
+import io.tandemlog.server.replication.transfer.TransferBudget;
+import io.tandemlog.server.replication.transfer.TransferReader;
+import io.tandemlog.server.replication.wire.RaftEnvelope;
+import io.tandemlog.server.replication.wire.RepairReply;
+import io.tandemlog.server.replication.wire.RepairRequest;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -119,7 +128,7 @@ final class RepairResponder {
               hasLeader,
               state.getLatestConfiguration(),
               entries)
-          .send(host, nodeId, state.groupId);
+          .send(host.messenger, nodeId, state.groupId);
     }
   }
 }

@@ -7,6 +7,16 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.server.replication.api.StateMachine;
+import io.tandemlog.server.replication.log.RaftCodec;
+import io.tandemlog.server.replication.log.RecordType;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.state.SnapshotHeader;
+import io.tandemlog.server.replication.store.ReplicationTables;
+import io.tandemlog.server.replication.store.StagedTables;
+import io.tandemlog.server.replication.wire.SnapshotChunk;
+import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.SharedLog;
 import java.util.List;
 import java.util.Optional;
@@ -119,11 +129,11 @@ final class ReplicaGroup {
     }
     EntryDigest lastEntry = chunk.header().getLastEntry();
     if (lastEntry.index() <= state.commitIndex || state.raftLog.containsEntry(lastEntry)) {
-      SnapshotReply.ofEnd(chunk.transferId()).send(host, sourceNodeId, state.groupId);
+      SnapshotReply.ofEnd(chunk.transferId()).send(host.messenger, sourceNodeId, state.groupId);
     } else if (receiver != null && receiver.getTransferId() == chunk.transferId()) {
       receiver.onChunk(chunk);
     } else if (chunk.sequence() > 0) {
-      SnapshotReply.ofEnd(chunk.transferId()).send(host, sourceNodeId, state.groupId);
+      SnapshotReply.ofEnd(chunk.transferId()).send(host.messenger, sourceNodeId, state.groupId);
     } else {
       if (receiver != null) {
         abandonImport();

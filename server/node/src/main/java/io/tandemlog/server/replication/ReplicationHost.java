@@ -12,6 +12,16 @@ import io.tandemlog.raft.RaftMessage.Resignation;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.server.replication.api.ReplicaStatus;
+import io.tandemlog.server.replication.log.Operations;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.wire.AppliedReport;
+import io.tandemlog.server.replication.wire.RaftEnvelope;
+import io.tandemlog.server.replication.wire.RepairReply;
+import io.tandemlog.server.replication.wire.RepairRequest;
+import io.tandemlog.server.replication.wire.SnapshotChunk;
+import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -323,7 +333,7 @@ public final class ReplicationHost {
     if (findMember(groupId) != null) {
       groupsById.get(groupId).repairResponder.onRequest(sourceNodeId, request);
     } else {
-      RepairReply.ofNoReplica(request.missingEntry()).send(host, sourceNodeId, groupId);
+      RepairReply.ofNoReplica(request.missingEntry()).send(host.messenger, sourceNodeId, groupId);
     }
   }
 

@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.server.replication.api.LogReleasedException;
+import io.tandemlog.server.replication.api.SnapshotPart;
+import io.tandemlog.server.replication.api.StateMachine;
+import io.tandemlog.server.replication.state.SnapshotHeader;
+import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.StoreDamageException;
 import java.util.List;

@@ -5,6 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.replication.api.SnapshotPart;
+import io.tandemlog.server.replication.api.StateMachine;
+import io.tandemlog.server.replication.log.RaftCodec;
+import io.tandemlog.server.replication.log.RecordType;
+import io.tandemlog.server.replication.store.StagedTables;
+import io.tandemlog.server.replication.wire.SnapshotChunk;
+import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
@@ -138,7 +145,7 @@ final class SnapshotReceiver {
     } else if (isDurable) {
       if (group.installSnapshot(latestChunk.header(), startPosition)) {
         host.counters.increment("replication.snapshot_installed");
-        SnapshotReply.ofEnd(getTransferId()).send(host, leaderId, groupId);
+        SnapshotReply.ofEnd(getTransferId()).send(host.messenger, leaderId, groupId);
       }
     } else if (!parts.isEmpty() && parts.getFirst().needsRestore) {
       restoreRecords(parts.getFirst().encoded);
@@ -289,6 +296,6 @@ final class SnapshotReceiver {
   private void sendProgress(int resendSequence) {
     int acceptedCount = parts.isEmpty() ? receivedCount : parts.getFirst().lastSequence;
     new SnapshotReply(getTransferId(), acceptedCount, false, resendSequence)
-        .send(host, leaderId, groupId);
+        .send(host.messenger, leaderId, groupId);
   }
 }

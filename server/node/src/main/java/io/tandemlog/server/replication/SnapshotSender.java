@@ -8,6 +8,12 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.log.EntryLocations;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.transfer.BulkScheduler;
+import io.tandemlog.server.replication.transfer.ExportSlots;
+import io.tandemlog.server.replication.wire.SnapshotChunk;
+import io.tandemlog.server.replication.wire.SnapshotReply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,7 +187,7 @@ final class SnapshotSender {
             member.isNeededForQuorum(follower),
             requireNonNull(export).getHeader(),
             fragment)
-        .send(host, follower.getMemberId(), groupId);
+        .send(host.messenger, follower.getMemberId(), groupId);
   }
 
   /**

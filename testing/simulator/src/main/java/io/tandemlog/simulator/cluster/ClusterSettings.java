@@ -9,7 +9,7 @@ import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.MemorySettings;
 import io.tandemlog.server.partition.maintenance.ScrubSettings;
-import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.storage.StorageSettings;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
-import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
-import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;

@@ -2,7 +2,7 @@ package io.tandemlog.simulator.run;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
-import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.util.HashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.RecoveryNumbers;
-import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.replication.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;

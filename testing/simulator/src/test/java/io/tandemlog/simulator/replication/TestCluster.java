@@ -5,8 +5,8 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.raft.ChangeResult;
 import io.tandemlog.raft.Configuration;
-import io.tandemlog.server.replication.ReplicaStatus;
-import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.replication.api.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
 import java.util.ArrayList;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.Role;
-import io.tandemlog.server.replication.RebuildState;
-import io.tandemlog.server.replication.ReplicaStatus;
-import io.tandemlog.server.replication.ReplicaStatus.Follower;
+import io.tandemlog.server.replication.api.RebuildState;
+import io.tandemlog.server.replication.api.ReplicaStatus;
+import io.tandemlog.server.replication.api.ReplicaStatus.Follower;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.StorageSettings;

@@ -12,7 +12,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.MemorySettings;
-import io.tandemlog.server.replication.ReplicationSettings;
+import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.lang.ref.WeakReference;

@@ -22,7 +22,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
-import io.tandemlog.server.replication.RebuildState;
+import io.tandemlog.server.replication.api.RebuildState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

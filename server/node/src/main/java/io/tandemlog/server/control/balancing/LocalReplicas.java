@@ -9,7 +9,7 @@ import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.replication.ReplicationListener;
+import io.tandemlog.server.replication.api.ReplicationListener;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

@@ -9,9 +9,9 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
-import io.tandemlog.server.replication.RaftCodec;
-import io.tandemlog.server.replication.ReplicaStatus;
 import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.server.replication.api.ReplicaStatus;
+import io.tandemlog.server.replication.log.RaftCodec;
 
 /**
  * Deletes one loop's replicas that have moved away. Runs on that loop.

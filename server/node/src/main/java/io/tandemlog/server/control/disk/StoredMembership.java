@@ -1,7 +1,7 @@
 package io.tandemlog.server.control.disk;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
-import io.tandemlog.server.replication.Continuity;
+import io.tandemlog.server.replication.log.Continuity;
 import java.util.function.BooleanSupplier;
 
 /**

@@ -5,7 +5,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
-import io.tandemlog.server.replication.RebuildState;
+import io.tandemlog.server.replication.api.RebuildState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -18,7 +18,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.TransactionResult;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.state.Rows;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;

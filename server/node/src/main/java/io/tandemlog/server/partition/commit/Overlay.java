@@ -7,7 +7,7 @@ import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.PendingWrite;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -15,7 +15,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.partition.index.RecordLocation;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -6,7 +6,7 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.ScrubStatus.State;
-import io.tandemlog.server.replication.SnapshotPart;
+import io.tandemlog.server.replication.api.SnapshotPart;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.Verifier;
 import java.nio.ByteBuffer;

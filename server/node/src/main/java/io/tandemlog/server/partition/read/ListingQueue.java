@@ -11,7 +11,7 @@ import io.tandemlog.server.messages.StreamMessages.ListEntry;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.StreamCache;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
 

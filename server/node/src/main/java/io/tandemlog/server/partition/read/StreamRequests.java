@@ -22,7 +22,7 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.Stream;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.Optional;
 import java.util.function.Consumer;
 

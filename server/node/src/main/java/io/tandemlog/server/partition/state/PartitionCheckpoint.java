@@ -14,7 +14,7 @@ import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.retention.IndexUpdate;
-import io.tandemlog.server.replication.StateMachine;
+import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.List;

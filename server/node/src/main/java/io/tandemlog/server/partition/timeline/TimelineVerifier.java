@@ -10,7 +10,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.timeline.TimelineMessages.LeaderReport;
 import io.tandemlog.server.partition.timeline.TimelineMessages.Query;
 import io.tandemlog.server.partition.timeline.TimelineMessages.VoterReport;
-import io.tandemlog.server.replication.Replica;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.VoterState;
-import io.tandemlog.server.replication.RebuildState;
+import io.tandemlog.server.replication.api.RebuildState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;

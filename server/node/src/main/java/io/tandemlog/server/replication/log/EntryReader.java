@@ -1,0 +1,50 @@
+package io.tandemlog.server.replication.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.SharedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads entries back from the log. It blocks, so it runs on workers. */
+public final class EntryReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntryReader.class);
+  private static final int MAX_LENGTH_BYTES = 5;
+
+  private EntryReader() {}
+
+  /**
+   * Returns the entries, each as a varint length and a record, up to the first one that was
+   * released or is damaged.
+   */
+  public static ByteBuf readEntries(SharedLog log, int groupId, EntryLocations locations) {
+    long firstIndex = locations.getFirstIndex();
+    long endIndex = locations.getEndIndex();
+    ByteBuf output =
+        Unpooled.buffer(
+            Math.toIntExact(locations.sumLengths() + MAX_LENGTH_BYTES * (endIndex - firstIndex)));
+    for (long index = firstIndex; index < endIndex; index++) {
+      int validBytes = output.writerIndex();
+      Wire.writeVarint(output, locations.getLength(index));
+      try {
+        if (!log.readRecord(locations.getPosition(index), locations.getLength(index), output)) {
+          return output.writerIndex(validBytes);
+        }
+      } catch (CorruptionException e) {
+        LOGGER.warn("An entry of group {} is damaged: {}", groupId, e.getMessage());
+        return output.writerIndex(validBytes);
+      }
+    }
+    return output;
+  }
+
+  public static int countEntries(ByteBuf entries) {
+    int count = 0;
+    for (ByteBuf input = entries.duplicate(); input.isReadable(); Wire.skipBytes(input)) {
+      count++;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,44 @@
+package io.tandemlog.server.replication.store;
+
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a key range of a store in writes of bounded size. */
+final class PageCopier {
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int PAGE_ENTRY_COUNT = 2048;
+
+  private long copiedBytes;
+  private int copiedCount;
+  private byte @Nullable [] nextKey;
+
+  private PageCopier() {}
+
+  /** Copies the first entries of the range, and returns the next key, or null at its end. */
+  static byte @Nullable [] copyPage(
+      KeyValueReader source,
+      byte[] startKey,
+      byte[] endKey,
+      KeyValueStore target,
+      UnaryOperator<byte[]> mapKey) {
+    PageCopier page = new PageCopier();
+    target.write(
+        batch ->
+            source.scan(
+                startKey,
+                endKey,
+                (key, value) -> {
+                  if (page.copiedBytes >= PAGE_BYTES || page.copiedCount == PAGE_ENTRY_COUNT) {
+                    page.nextKey = key;
+                    return false;
+                  }
+                  batch.put(mapKey.apply(key), value);
+                  page.copiedBytes += key.length + value.length;
+                  page.copiedCount++;
+                  return true;
+                }));
+    return page.nextKey;
+  }
+}
