@@ -1,5 +1,6 @@
 package io.tandemlog.server.kernel;
 
+import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -33,6 +34,12 @@ public final class StoreKeys {
 
   public static byte[] getNodeValuesEnd() {
     return getTableStart(NODE_GROUP + 1, 0);
+  }
+
+  /** Makes the node-wide values durable, also in a backup: a member cannot start without them. */
+  public static void flushNodeValues(KeyValueStore store) {
+    store.backUpRange(getNodeValuesStart(), getNodeValuesEnd());
+    store.flush();
   }
 
   /** Returns the lowest key of a table, which is also the exclusive end of the preceding table. */

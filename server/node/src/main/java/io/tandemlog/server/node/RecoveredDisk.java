@@ -8,6 +8,7 @@ import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.maintenance.CopyEndPosition;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.ReplicationSettings;
@@ -60,7 +61,7 @@ record RecoveredDisk(
       throw new CorruptionException(
           "the store of node " + identity.nodeId() + " has no cluster metadata");
     }
-    StoredMetadata.flushNodeValues(store);
+    StoreKeys.flushNodeValues(store);
     long copyEndPosition =
         CopyEndPosition.readPosition(store, metadata == null ? 0 : metadata.getPartitionCount());
     ReplicationNode replication =

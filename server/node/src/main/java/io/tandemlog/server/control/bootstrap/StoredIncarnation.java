@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeIds;
-import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.session.PeerRules;
 import io.tandemlog.storage.KeyValueReader;
@@ -72,7 +71,7 @@ public record StoredIncarnation(
       Announcement.writeAddresses(output, formerAddresses);
     }
     store.write(batch -> batch.put(getKey(), ByteBufUtil.getBytes(output)));
-    StoredMetadata.flushNodeValues(store);
+    StoreKeys.flushNodeValues(store);
     return this;
   }
 

@@ -17,14 +17,8 @@ public final class StoredMetadata {
   /** Returns {@code metadata} once it is durable. */
   public static ClusterMetadata writeMetadata(KeyValueStore store, ClusterMetadata metadata) {
     store.write(batch -> batch.put(getKey(), metadata.encodeDelta(0)));
-    flushNodeValues(store);
+    StoreKeys.flushNodeValues(store);
     return metadata;
-  }
-
-  /** Makes the node-wide values durable, also in a backup: a member cannot start without them. */
-  public static void flushNodeValues(KeyValueStore store) {
-    store.backUpRange(StoreKeys.getNodeValuesStart(), StoreKeys.getNodeValuesEnd());
-    store.flush();
   }
 
   private static byte[] getKey() {
