@@ -87,7 +87,8 @@ class KilledReleaseTest {
         ? List.of(archive)
         : List.of(
             "src/test/resources/release-0.1.0-killed.zip",
-            "src/test/resources/data-format-4-killed.zip");
+            "src/test/resources/data-format-4-killed.zip",
+            "src/test/resources/data-format-5-killed.zip");
   }
 
   @ParameterizedTest
