@@ -32,7 +32,7 @@ public record PeerHandshake(
   private static final int PROBE_PADDING_BYTES = 4096;
 
   /** The version of the messages' layouts. Nodes with different versions refuse each other. */
-  public static final int MESSAGE_VERSION = 7;
+  public static final int MESSAGE_VERSION = 8;
 
   /**
    * The sender's disk, process and state, which {@link PeerRules} judges.

@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
  * damaged digit is not taken for a newer version, and is stored in two files.
  */
 final class FormatFile {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   static final String NAME = "format";
   static final String COPY_NAME = "format.copy";

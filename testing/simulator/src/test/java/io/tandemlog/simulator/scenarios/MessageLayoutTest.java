@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -11,9 +12,11 @@ import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.session.SessionLayer;
+import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,6 +40,28 @@ class MessageLayoutTest {
 
   private static final SessionLayer SESSIONS =
       Scenario.startCluster(3, 1).cluster.getNode(0).getNode().getSessionLayer();
+
+  /** With the property {@code tandem.golden.update}, derives each line's fields from its bytes. */
+  @BeforeAll
+  static void updateFixture() throws IOException {
+    if (Boolean.getBoolean("tandem.golden.update")) {
+      Files.write(
+          MessageSample.FIXTURE,
+          Files.readAllLines(MessageSample.FIXTURE).stream()
+              .map(line -> line.startsWith("#") ? line : updateLine(line))
+              .toList());
+    }
+  }
+
+  private static String updateLine(String line) {
+    MessageSample sample = MessageSample.parseLine(line);
+    return sample.formatLine(assertDoesNotThrow(() -> describeFields(sample), sample.toString()));
+  }
+
+  private static String describeFields(MessageSample sample) {
+    Object message = createDecoder(sample).decode(sample.createBuffer());
+    return sample.id().getCode() + " " + describeValue(message);
+  }
 
   static List<MessageSample> loadSamples() {
     return MessageSample.loadSamples();
@@ -66,10 +92,7 @@ class MessageLayoutTest {
   @ParameterizedTest
   @MethodSource("loadSamples")
   void sampleDecodesToItsRecordedFields(MessageSample sample) {
-    Object message = createDecoder(sample).decode(sample.createBuffer());
-    assertThat(sample.id().getCode() + " " + describeValue(message))
-        .as(VERSION_ADVICE)
-        .isEqualTo(sample.fields());
+    assertThat(describeFields(sample)).as(VERSION_ADVICE).isEqualTo(sample.fields());
   }
 
   @ParameterizedTest

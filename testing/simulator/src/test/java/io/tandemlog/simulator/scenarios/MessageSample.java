@@ -1,8 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.Decoder;
@@ -15,8 +12,9 @@ import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.session.PeerHandshake;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -45,25 +43,29 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
   private static final byte[] EDGE_BYTES = {0, 1, 0x7F, (byte) 0x80, (byte) 0xFF};
   private static final String MAX_INT_VARINT = "ffffffff07";
 
+  static final Path FIXTURE =
+      Path.of("src/test/resources/messages/version-" + PeerHandshake.MESSAGE_VERSION + ".tsv");
+
   static List<MessageSample> loadSamples() {
-    String name = "/messages/version-" + PeerHandshake.MESSAGE_VERSION + ".tsv";
-    try (InputStream input = MessageSample.class.getResourceAsStream(name)) {
-      assertThat(input).as(name).isNotNull();
-      return new String(input.readAllBytes(), UTF_8)
-          .lines()
+    try {
+      return Files.readAllLines(FIXTURE).stream()
           .filter(line -> !line.startsWith("#"))
-          .map(line -> line.split("\t", -1))
-          .map(
-              columns ->
-                  new MessageSample(
-                      MessageId.valueOf(columns[0]),
-                      columns[1].equals("result"),
-                      columns[2],
-                      columns[3]))
+          .map(MessageSample::parseLine)
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A new line may lack its last column. */
+  static MessageSample parseLine(String line) {
+    String[] columns = (line + "\t").split("\t", -1);
+    return new MessageSample(
+        MessageId.valueOf(columns[0]), columns[1].equals("result"), columns[2], columns[3]);
+  }
+
+  String formatLine(String newFields) {
+    return String.join("\t", id.name(), isResult ? "result" : "body", hex, newFields);
   }
 
   ByteBuf createBuffer() {
