@@ -27,7 +27,8 @@ public class Follows {
       while (streams.size() < followCount) {
         String digits = Long.toString(serial++),
             name = "a".repeat(nameBytes - digits.length()) + digits;
-        if (Names.getPartition(name.getBytes(), 48) < partitionCount) streams.add(name);
+        if (Math.unsignedMultiplyHigh(Names.hashName(name.getBytes()) & (-1L << 32), 48)
+            < partitionCount) streams.add(name);
       }
       streamsByClient.put(
           TandemClient.builder().servers(servers[i % gatewayCount]).pinGateway(true).connect(),

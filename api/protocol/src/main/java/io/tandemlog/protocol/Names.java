@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Validates stream names, and maps them to partitions. */
+/** Validates stream names, and hashes them. */
 public final class Names {
   private Names() {}
 
@@ -74,18 +74,8 @@ public final class Names {
     return hash ^ (hash >>> 33);
   }
 
-  /** Returns the partition whose range of the hash's upper 32 bits contains the stream. */
-  public static int getPartition(byte[] name, int partitionCount) {
-    return getPartitionOfHash(getRoutingHash(hashName(name)), partitionCount);
-  }
-
   /** Returns the upper 32 bits of the name's hash, which alone decide its partition. */
   public static int getRoutingHash(long nameHash) {
     return (int) (nameHash >>> 32);
-  }
-
-  /** Returns the partition whose range contains the unsigned {@code routingHash}. */
-  public static int getPartitionOfHash(int routingHash, int partitionCount) {
-    return (int) ((Integer.toUnsignedLong(routingHash) * partitionCount) >>> 32);
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.PartitionMap;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -233,7 +233,7 @@ class StreamCommandsTest {
   @Test
   void explainNamesThePartition() {
     appendRecords("explained", 1);
-    int partition = Names.getPartition("explained".getBytes(UTF_8), 6);
+    int partition = PartitionMap.createUniform(6).getPartitionId("explained".getBytes(UTF_8));
     assertThat(
             cluster
                 .runSuccessfully("explain", "explained", "--json")

@@ -161,10 +161,8 @@ public final class ControlPlane {
     sessions.addLinkListener(incarnation);
     search =
         new MemberSearch(context, services, sessions, metadata, admission, incarnation, membership);
-    routes =
-        new RouteTable(
-            membership.metadata().getPartitionCount(),
-            changes -> views.publishUpdate(view -> view.setRoutes(changes)));
+    routes = new RouteTable(changes -> views.publishUpdate(view -> view.setRoutes(changes)));
+
     clock = new ClusterClock(context, settings, sessions.getClusterTime(), views, this::isUp);
     probes =
         new ProbeService(
@@ -491,7 +489,7 @@ public final class ControlPlane {
                     latestVersion,
                     storedVersion,
                     isAcceptingWrites,
-                    routes.countUnrouted(),
+                    routes.countUnrouted(metadata.getMetadata()),
                     disk,
                     storage.getDiskUsage(),
                     loops,

@@ -2,7 +2,6 @@ package io.tandemlog.server.kernel;
 
 import io.tandemlog.protocol.NodeAddresses;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's view of the cluster. It may be stale: safety never depends on it. */
@@ -14,7 +13,8 @@ public interface ClusterView {
 
   long getClusterId();
 
-  int getPartitionCount();
+  /** Returns the current partitions. The caller must not keep them, or their count. */
+  PartitionMap getPartitions();
 
   /** Returns this node's copy of the retention policy. By itself it permits no trim. */
   default RetentionPolicy getRetentionPolicy() {
@@ -55,7 +55,7 @@ public interface ClusterView {
 
   /** Returns the highest epoch of all partitions. A recovery with data loss must exceed it. */
   default int getHighestRecoveryNumber() {
-    return IntStream.range(0, getPartitionCount()).map(this::getRecoveryNumber).max().orElse(0);
+    return getPartitions().getIds().intStream().map(this::getRecoveryNumber).max().orElse(0);
   }
 
   /** Returns whether the node was removed, replaced or declared lost. */

@@ -5,7 +5,7 @@ import java.util.Objects;
 
 /** Addresses inside a node: a Raft group (non-negative) or a set of loops (negative). */
 public final class MessageTargets {
-  /** The controller's group id. A partition's group id is its index. */
+  /** The controller's group id. A partition's id is its group id, and is lower. */
   public static final int CONTROLLER_GROUP = 1 << 20;
 
   /** Loop 0, which runs the control plane. */

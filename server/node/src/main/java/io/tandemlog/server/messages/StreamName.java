@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.PartitionMap;
 import java.util.Arrays;
 
 /**
@@ -43,8 +44,8 @@ public class StreamName {
     return bytes;
   }
 
-  public final int getPartition(int partitionCount) {
-    return Names.getPartition(bytes, partitionCount);
+  public final int getPartition(PartitionMap partitions) {
+    return partitions.getPartitionId(bytes);
   }
 
   @Override

@@ -15,7 +15,7 @@ public final class NodeSalvager implements NodeStorage.Salvager {
     salvage.copyNodeValues();
     ClusterMetadata metadata = StoredMetadata.readMetadata(target);
     if (metadata != null) {
-      salvage.copyGroups(metadata.getPartitionCount());
+      salvage.copyGroups(metadata.partitions().getIdLimit());
     }
   }
 }

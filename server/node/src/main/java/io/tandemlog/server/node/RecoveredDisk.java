@@ -63,7 +63,8 @@ record RecoveredDisk(
     }
     StoreKeys.flushNodeValues(store);
     long copyEndPosition =
-        CopyEndPosition.readPosition(store, metadata == null ? 0 : metadata.getPartitionCount());
+        CopyEndPosition.readPosition(
+            store, metadata == null ? 0 : metadata.partitions().getIdLimit());
     ReplicationNode replication =
         ReplicationNode.recover(storage.getLog(), store, copyEndPosition, loopCount, settings);
     CopyEndPosition.raisePosition(store, copyEndPosition);
@@ -96,7 +97,7 @@ record RecoveredDisk(
 
   /** Decides which proofs the start of a member keeps. Blocks. */
   StoredMembership openMembership(NodeStorage storage, ContinuityMemory memory, long startId) {
-    int byteCount = Continuity.getByteCount(requireNonNull(metadata).getPartitionCount());
+    int byteCount = Continuity.getByteCount(requireNonNull(metadata).partitions().getIdLimit());
     ByteBuffer bytes = null;
     try {
       bytes = memory.mapBytes(identity.diskId(), byteCount);

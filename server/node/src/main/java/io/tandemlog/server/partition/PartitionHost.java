@@ -40,6 +40,7 @@ import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,9 +51,6 @@ public final class PartitionHost
     implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
-
-  /** Each checkpoint encodes a partition's idle clients on the loop. */
-  private static final long MAX_IDLE_CLIENT_BYTES = 256 << 10;
 
   private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
@@ -66,7 +64,7 @@ public final class PartitionHost
   private final LeaderSettings leaderSettings;
 
   /** By partition id. */
-  private final @Nullable PartitionLeader[] leaders;
+  private @Nullable PartitionLeader[] leaders = {};
 
   private final int loopCount;
   private final Int2ObjectLinkedOpenHashMap<PartitionMachine> machines =
@@ -95,16 +93,12 @@ public final class PartitionHost
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
             settings.clientBufferBytes() / loopCount,
-            Math.min(
-                MAX_IDLE_CLIENT_BYTES,
-                settings.memory().streamCacheBytes() / 8 / context.cluster().getPartitionCount()),
+            settings.memory().streamCacheBytes() / 8,
             settings.maintenanceInterval().toNanos());
-    int partitionCount = context.cluster().getPartitionCount();
-    leaders = new PartitionLeader[partitionCount];
     leaderServices =
         new LeaderServices(
             leaderSettings,
-            new PeerWatermarks(partitionCount),
+            new PeerWatermarks(context.cluster()),
             new CommittedPrepares(context.loop()),
             new LeaderBudgets(settings.memory().transactionBytes() / loopCount));
     undoQueue =
@@ -152,6 +146,9 @@ public final class PartitionHost
   }
 
   void setLeader(int partitionId, @Nullable PartitionLeader leader) {
+    if (partitionId >= leaders.length) {
+      leaders = Arrays.copyOf(leaders, partitionId + 1);
+    }
     leaders[partitionId] = leader;
   }
 

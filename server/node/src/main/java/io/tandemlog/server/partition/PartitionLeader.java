@@ -40,6 +40,7 @@ import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Everything that a replica does only while it leads. One instance lives for one term. */
 public final class PartitionLeader implements PartitionObserver, PublicationListener {
@@ -74,7 +75,8 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
     requests = new StreamRequests(context, replica, state, commits, barriers, history);
     listings = new ListingQueue(context, replica, state.getStreams(), commits, listingPages);
-    long batchBytes = settings.deliveryBudgetBytes() / 2 / context.cluster().getPartitionCount();
+    LongSupplier batchBytes =
+        () -> settings.deliveryBudgetBytes() / 2 / context.cluster().getPartitions().getCount();
     retention =
         new RetentionEnforcer(
             context,

@@ -103,7 +103,7 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public void onLeaderStart() {
-    upgrade.convertState(host.context.cluster().getPartitionCount());
+    upgrade.convertState(host.context.cluster().getPartitions());
     starter = new TimelineStarter(host.context, replica, state, host.timelineVerifier);
   }
 
@@ -183,7 +183,7 @@ public final class PartitionMachine implements StateMachine {
     if (PartitionUpgrade.isLegacyEntry(operations)) {
       return upgrade.applyEntry(operations, payloadPosition, replica::resumeApply);
     }
-    upgrade.convertState(host.context.cluster().getPartitionCount());
+    upgrade.convertState(host.context.cluster().getPartitions());
     return applier.apply(operations, payloadPosition);
   }
 

@@ -8,10 +8,11 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Gives retention its view of a partition's leader. */
 record RetentionAdapter(
-    Replica replica, PartitionState state, EntryWriter entries, long batchBudgetBytes)
+    Replica replica, PartitionState state, EntryWriter entries, LongSupplier batchBudgetBytes)
     implements RetainedPartition {
   @Override
   public long getExpiredTimestamp(long ageMicros) {
@@ -30,7 +31,7 @@ record RetentionAdapter(
 
   @Override
   public long getBatchBudgetBytes() {
-    return batchBudgetBytes;
+    return batchBudgetBytes.getAsLong();
   }
 
   @Override

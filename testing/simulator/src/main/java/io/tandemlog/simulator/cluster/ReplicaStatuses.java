@@ -21,8 +21,8 @@ public final class ReplicaStatuses {
   public ReplicaStatuses(SimulatedCluster cluster) {
     settings = cluster.getSettings();
     membersByGroup.put(MessageTargets.CONTROLLER_GROUP, new ArrayList<>());
-    for (int i = 0; i < settings.partitionCount(); i++) {
-      membersByGroup.put(i, new ArrayList<>());
+    for (int partitionId : cluster.getPartitions().getIds()) {
+      membersByGroup.put(partitionId, new ArrayList<>());
     }
     for (SimulatedNode node : cluster.getNodes()) {
       for (ReplicaStatus status : node.getReplicaStatuses()) {

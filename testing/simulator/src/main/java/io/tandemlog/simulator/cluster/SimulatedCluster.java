@@ -9,9 +9,9 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.node.NodeSettings;
@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class SimulatedCluster {
 
   private final Scheduler scheduler;
   private final ClusterSettings settings;
+  private final PartitionMap partitions;
   private final String secret;
   private final SimulatedNetwork network;
   private final String hostPrefix;
@@ -78,6 +80,7 @@ public final class SimulatedCluster {
     this.secret = secret;
     this.scheduler = scheduler;
     this.settings = settings;
+    partitions = settings.createPartitions();
     this.network = network;
     this.hostPrefix = hostPrefix;
   }
@@ -199,8 +202,7 @@ public final class SimulatedCluster {
 
   /** Runs until every transaction has finished, and checks that replicas have equal states. */
   public void waitUntilQuiescent() {
-    for (int i = 0; i < settings.partitionCount(); i++) {
-      int partitionId = i;
+    for (int partitionId : partitions.getIds()) {
       waitUntilNoProblem(() -> new ReplicaStatuses(this).findQuiescenceProblem(partitionId));
     }
   }
@@ -267,8 +269,16 @@ public final class SimulatedCluster {
     return changedHistoryGroupIds.contains(getPartitionId(stream));
   }
 
+  public PartitionMap getPartitions() {
+    return partitions;
+  }
+
   public int getPartitionId(String stream) {
-    return Names.getPartition(stream.getBytes(UTF_8), settings.partitionCount());
+    return partitions.getPartitionId(stream.getBytes(UTF_8));
+  }
+
+  public int pickPartitionId(RandomGenerator random) {
+    return partitions.getIds().getInt(random.nextInt(partitions.getCount()));
   }
 
   /**

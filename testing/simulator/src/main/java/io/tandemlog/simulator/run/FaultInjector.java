@@ -279,7 +279,7 @@ final class FaultInjector {
     transientFaults.repairAll();
     cluster.waitUntilReplicated();
     runIntoBurst();
-    int partitionId = random.nextInt(cluster.getSettings().partitionCount());
+    int partitionId = cluster.pickPartitionId(random);
     SimulatedNode leader = cluster.findLeader(partitionId);
     if (leader == null) {
       return;
@@ -403,9 +403,7 @@ final class FaultInjector {
   /** Returns the leader of a random group, or any node if that group has none. */
   private SimulatedNode pickLeader() {
     int groupId =
-        random.nextInt(8) == 0
-            ? MessageTargets.CONTROLLER_GROUP
-            : random.nextInt(cluster.getSettings().partitionCount());
+        random.nextInt(8) == 0 ? MessageTargets.CONTROLLER_GROUP : cluster.pickPartitionId(random);
     SimulatedNode leader = cluster.findLeader(groupId);
     return leader != null ? leader : pickNodes(1).getFirst();
   }

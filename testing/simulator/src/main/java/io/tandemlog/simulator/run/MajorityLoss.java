@@ -45,8 +45,7 @@ final class MajorityLoss {
     cluster.waitUntilReplicated();
     ReplicaStatuses replicaStatuses = new ReplicaStatuses(cluster);
     List<SimulatedNode> voters =
-        new ArrayList<>(
-            replicaStatuses.getVoterNodes(random.nextInt(cluster.getSettings().partitionCount())));
+        new ArrayList<>(replicaStatuses.getVoterNodes(cluster.pickPartitionId(random)));
     Collections.shuffle(voters, random);
     List<SimulatedNode> lostNodes = voters.subList(0, voters.size() / 2 + 1);
     if (replicaStatuses.hasGroupOnlyOn(lostNodes) || !cluster.hasJoinNodeOutside(lostNodes)) {

@@ -10,6 +10,7 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.workload.Workload;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -54,16 +55,17 @@ final class StoreFaults {
     }
     workload.issueBurst();
     scheduler.runFor(random.nextLong(4 * workload.getCommitNanos()));
-    int partitionCount = cluster.getSettings().partitionCount();
     if (random.nextInt(3) == 0) {
       int firstGroupId = random.nextBoolean() ? 0 : StoreKeys.NODE_GROUP;
       damageRange(
           pickNode(), StoreKeys.getTableStart(firstGroupId, 0), StoreKeys.getNodeValuesEnd());
       return;
     }
-    for (int groupId = 0; groupId <= partitionCount; groupId++) {
+    List<Integer> groupIds = new ArrayList<>(cluster.getPartitions().getIds());
+    groupIds.add(MessageTargets.CONTROLLER_GROUP);
+    for (int groupId : groupIds) {
       if (random.nextInt(4) > 0) {
-        damageTable(groupId == partitionCount ? MessageTargets.CONTROLLER_GROUP : groupId);
+        damageTable(groupId);
       }
     }
     damageRange(pickNode(), StoreKeys.getNodeValuesStart(), StoreKeys.getNodeValuesEnd());

@@ -1,12 +1,10 @@
 package io.tandemlog.simulator.workload;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -52,8 +50,7 @@ public final class ExpiryWorkload {
     calls = new CallHandler(scheduler);
     random = scheduler.splitRandom();
     client = cluster.addClient().client();
-    partitionId =
-        Names.getPartition(STREAM.getBytes(UTF_8), cluster.getSettings().partitionCount());
+    partitionId = cluster.getPartitionId(STREAM);
   }
 
   /** Sets the age limit, and starts a workload that adds its events to {@code counts}. */

@@ -205,7 +205,7 @@ public final class RecoveryWorkload {
 
   private boolean isRecovered(String stream) {
     ClusterView view = requireNonNull(cluster.getNode(0).getNode().getClusterView(0));
-    int partitionId = new StreamName(stream.getBytes(UTF_8)).getPartition(view.getPartitionCount());
+    int partitionId = new StreamName(stream.getBytes(UTF_8)).getPartition(view.getPartitions());
     return view.getRecoveryNumber(partitionId) > 0;
   }
 

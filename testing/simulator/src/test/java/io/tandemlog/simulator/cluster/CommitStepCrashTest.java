@@ -2,7 +2,6 @@ package io.tandemlog.simulator.cluster;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
@@ -10,7 +9,6 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,8 +94,7 @@ class CommitStepCrashTest {
     private String pickStream(String role) {
       for (int i = 0; ; i++) {
         String stream = "agent-" + i;
-        SimulatedNode leader =
-            cluster.findLeader(Names.getPartition(stream.getBytes(UTF_8), PARTITION_COUNT));
+        SimulatedNode leader = cluster.findLeader(cluster.getPartitionId(stream));
         if (!nodesByRole.containsValue(leader)) {
           nodesByRole.put(role, leader);
           return stream;

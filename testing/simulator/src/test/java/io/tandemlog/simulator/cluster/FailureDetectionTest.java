@@ -212,7 +212,9 @@ class FailureDetectionTest {
 
   private static boolean hasAllRoutesAvoiding(SimulatedNode node, SimulatedNode avoided) {
     ClusterView view = getView(node);
-    return IntStream.range(0, view.getPartitionCount())
+    return view.getPartitions()
+        .getIds()
+        .intStream()
         .map(view::getLeader)
         .allMatch(id -> id != ClusterView.NO_NODE && id != avoided.getNode().getNodeId());
   }

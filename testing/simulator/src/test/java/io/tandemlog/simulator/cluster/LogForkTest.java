@@ -12,7 +12,6 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,10 +139,7 @@ class LogForkTest {
     String stream =
         IntStream.range(0, 100)
             .mapToObj(index -> "s" + index)
-            .filter(
-                name ->
-                    intact.equals(
-                        cluster.findLeader(Names.getPartition(name.getBytes(ISO_8859_1), 4))))
+            .filter(name -> intact.equals(cluster.findLeader(cluster.getPartitionId(name))))
             .findFirst()
             .orElseThrow();
     cluster.waitFor(

@@ -14,7 +14,7 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.examples.Agent;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.PartitionMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -460,7 +460,10 @@ class MixedOutcomeTest {
   private static String findStream(String prefix, int partitionId) {
     return IntStream.range(0, 1000)
         .mapToObj(index -> prefix + "-" + index)
-        .filter(name -> Names.getPartition(name.getBytes(UTF_8), PARTITION_COUNT) == partitionId)
+        .filter(
+            name ->
+                PartitionMap.createUniform(PARTITION_COUNT).getPartitionId(name.getBytes(UTF_8))
+                    == partitionId)
         .findFirst()
         .orElseThrow();
   }

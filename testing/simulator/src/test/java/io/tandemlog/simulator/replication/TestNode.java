@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.ReplicaStatus;
@@ -304,8 +305,8 @@ final class TestNode {
     }
 
     @Override
-    public int getPartitionCount() {
-      return cluster.groupCount;
+    public PartitionMap getPartitions() {
+      return PartitionMap.createUniform(cluster.groupCount);
     }
 
     @Override

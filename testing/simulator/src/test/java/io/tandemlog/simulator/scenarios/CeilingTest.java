@@ -3,13 +3,11 @@ package io.tandemlog.simulator.scenarios;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.CommitStatus;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -54,8 +52,7 @@ class CeilingTest {
     }
     assertThat(cluster.getScheduler().runUntil(() -> !events.texts.isEmpty(), SECOND)).isTrue();
     // The next leader gets another transaction before the coordinator's vote.
-    int partitionId =
-        Names.getPartition(inbox.getBytes(UTF_8), cluster.getSettings().partitionCount());
+    int partitionId = cluster.getPartitionId(inbox);
     new ReplicaStatuses(cluster)
         .getVoterNodes(partitionId)
         .forEach(voter -> scenario.holdMessages(coordinator, voter));

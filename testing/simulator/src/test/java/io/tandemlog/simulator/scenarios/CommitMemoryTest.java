@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.node.DataPlane;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each loop's gateway and leaders have a budget of 1 MiB, and no transaction takes under 1 KB. */
 class CommitMemoryTest extends TwoPartitionFixture {
-  private final int partitionId = Names.getPartition(sender.getBytes(UTF_8), 4);
+  private final int partitionId =
+      PartitionMap.createUniform(4).getPartitionId(sender.getBytes(UTF_8));
   private final DataPlane leaderPlane =
       coordinator.getDataPlane(MessageTargets.getLoopIndex(partitionId, 2));
   private final List<CompletableFuture<CommitResult>> results = new ArrayList<>();

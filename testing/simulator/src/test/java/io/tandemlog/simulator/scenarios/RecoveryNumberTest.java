@@ -4,13 +4,11 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.STEP_NANOS;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.CommitProtocol;
@@ -161,6 +159,6 @@ class RecoveryNumberTest extends TwoPartitionFixture {
   }
 
   private int getPartition(String stream) {
-    return Names.getPartition(stream.getBytes(UTF_8), cluster.getSettings().partitionCount());
+    return cluster.getPartitionId(stream);
   }
 }

@@ -11,7 +11,7 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
@@ -307,7 +307,7 @@ class RestoreTest {
     scenario.commit(client, appendToAll("before", STREAMS.toArray(String[]::new)));
     scenario.runFor(SECOND);
     String stream = STREAMS.getFirst();
-    int partitionId = Names.getPartition(stream.getBytes(UTF_8), 12);
+    int partitionId = PartitionMap.createUniform(12).getPartitionId(stream.getBytes(UTF_8));
     List<SimulatedNode> absentNodes = new ArrayList<>(scenario.cluster.getNodes());
     List<SimulatedNode> hosts =
         absentNodes.stream()

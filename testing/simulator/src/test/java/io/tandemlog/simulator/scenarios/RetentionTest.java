@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -123,7 +123,10 @@ class RetentionTest {
     List<String> streams =
         IntStream.range(0, 50_000)
             .mapToObj(index -> "logs/" + (100_000 + index))
-            .filter(name -> Names.getPartition(name.getBytes(UTF_8), PARTITION_COUNT) == 0)
+            .filter(
+                name ->
+                    PartitionMap.createUniform(PARTITION_COUNT).getPartitionId(name.getBytes(UTF_8))
+                        == 0)
             .toList();
     streams.stream()
         .gather(Gatherers.windowFixed(100))

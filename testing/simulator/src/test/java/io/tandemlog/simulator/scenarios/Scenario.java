@@ -2,7 +2,6 @@ package io.tandemlog.simulator.scenarios;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +11,6 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -138,8 +136,7 @@ final class Scenario {
   }
 
   SimulatedNode findLeader(String stream) {
-    return cluster.findLeader(
-        Names.getPartition(stream.getBytes(UTF_8), cluster.getSettings().partitionCount()));
+    return cluster.findLeader(cluster.getPartitionId(stream));
   }
 
   SimulatedNode findGateway(TandemClient client) {

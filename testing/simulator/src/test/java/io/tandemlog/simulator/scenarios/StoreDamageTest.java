@@ -6,8 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.replication.api.ReplicationSettings;
@@ -407,7 +407,10 @@ class StoreDamageTest {
   private static String findStream(int partitionId) {
     return IntStream.range(0, 1000)
         .mapToObj(index -> "stream-" + index)
-        .filter(name -> Names.getPartition(name.getBytes(UTF_8), PARTITION_COUNT) == partitionId)
+        .filter(
+            name ->
+                PartitionMap.createUniform(PARTITION_COUNT).getPartitionId(name.getBytes(UTF_8))
+                    == partitionId)
         .findFirst()
         .orElseThrow();
   }

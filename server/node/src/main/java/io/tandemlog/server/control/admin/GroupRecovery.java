@@ -141,7 +141,7 @@ public final class GroupRecovery {
         unrecoverableIds.add(groupId);
       }
     }
-    for (int groupId = 0; groupId < metadata.getPartitionCount(); groupId++) {
+    for (int groupId : metadata.partitions().getIds()) {
       TimelineStatus timeline = status.getTimelineStatus(groupId);
       if (timeline == TimelineStatus.UNVERIFIED) {
         electingIds.add(groupId);

@@ -111,7 +111,7 @@ public final class InitReplies {
           .put("cluster_id", current.formatClusterId())
           .put("created", isCreated)
           .put("partitions", current.getPartitionCount())
-          .put("replicas", current.getPlacement(0).target().size())
+          .put("replicas", current.placements().getFirst().target().size())
           .put("replication_factor", current.replicationFactor())
           .put(
               "nodes",

@@ -3,11 +3,12 @@ package io.tandemlog.server.control.controller;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.placement.NodeHealth;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 
 /** A copy of the nodes' and groups' health that a worker may read. Its sets never change. */
-record HealthSnapshot(
-    BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, BitSet ledGroupIndexes, int partitionCount)
+record HealthSnapshot(BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, IntSet ledGroupIds)
     implements NodeHealth {
   static HealthSnapshot copyOf(NodeHealth health, ClusterMetadata metadata) {
     BitSet upIds = new BitSet();
@@ -18,13 +19,10 @@ record HealthSnapshot(
       lostIds.set(nodeId, health.isLost(nodeId));
       nearlyFullIds.set(nodeId, health.isDiskNearlyFull(nodeId));
     }
-    BitSet ledGroupIndexes = new BitSet();
-    int groupIndex = 0;
-    for (Placement placement : metadata.placements()) {
-      ledGroupIndexes.set(groupIndex++, health.hasLeader(placement.groupId()));
-    }
-    return new HealthSnapshot(
-        upIds, lostIds, nearlyFullIds, ledGroupIndexes, metadata.getPartitionCount());
+    IntSet ledGroupIds =
+        IntOpenHashSet.toSet(
+            metadata.placements().stream().mapToInt(Placement::groupId).filter(health::hasLeader));
+    return new HealthSnapshot(upIds, lostIds, nearlyFullIds, ledGroupIds);
   }
 
   @Override
@@ -44,6 +42,6 @@ record HealthSnapshot(
 
   @Override
   public boolean hasLeader(int groupId) {
-    return ledGroupIndexes.get(ClusterMetadata.getGroupIndex(groupId, partitionCount));
+    return ledGroupIds.contains(groupId);
   }
 }

@@ -7,6 +7,7 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.security.TokenTable;
@@ -66,6 +67,15 @@ public record ClusterMetadata(
     return placements.size() - 1;
   }
 
+  public PartitionMap partitions() {
+    return PartitionMap.createUniform(getPartitionCount());
+  }
+
+  /** Returns the placements without the controller's. */
+  public List<Placement> listPartitionPlacements() {
+    return placements.subList(0, getPartitionCount());
+  }
+
   /** Returns the index of a group in {@link #placements}. */
   public static int getGroupIndex(int groupId, int partitionCount) {
     return groupId == MessageTargets.CONTROLLER_GROUP ? partitionCount : groupId;
@@ -96,7 +106,7 @@ public record ClusterMetadata(
         nodes.values().stream().filter(other -> other.id() != node.id()).toList();
     long remainingNodeCount =
         others.stream().filter(other -> !other.state().mustMoveReplicas()).count();
-    int requiredCount = getMinReplicaCount(0);
+    int requiredCount = getMinReplicaCount(placements.getFirst().groupId());
     if (getPlacement(MessageTargets.CONTROLLER_GROUP).isHostedBy(node.id())) {
       requiredCount = Math.max(requiredCount, getMinReplicaCount(MessageTargets.CONTROLLER_GROUP));
     }

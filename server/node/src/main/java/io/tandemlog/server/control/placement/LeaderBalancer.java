@@ -35,7 +35,7 @@ final class LeaderBalancer {
     for (int nodeId = 0; nodeId < metadata.nextNodeId(); nodeId++) {
       led.add(new ArrayList<>());
     }
-    for (Placement placement : metadata.placements().subList(0, metadata.getPartitionCount())) {
+    for (Placement placement : metadata.listPartitionPlacements()) {
       led.get(placement.target().getInt(0)).add(placement);
     }
     List<Integer> sourceIds = new ArrayList<>(metadata.nodes().keySet());

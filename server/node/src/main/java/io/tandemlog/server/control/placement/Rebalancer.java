@@ -95,7 +95,7 @@ public final class Rebalancer {
         MessageTargets.CONTROLLER_GROUP,
         controllerSize,
         new ZoneRule(metadata.nodes(), controllerSize));
-    for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
+    for (int partitionId : metadata.partitions().getIds()) {
       rebalancer.repairGroup(partitionId, rebalancer.replicaCount, rebalancer.partitionZoneRule);
     }
     if (rebalancer.moveCount == 0) {
@@ -298,7 +298,7 @@ public final class Rebalancer {
     record Candidate(Placement placement, int sourceId, long rank) {}
     Candidate best = null;
     ClusterMetadata metadata = editor.getResult();
-    for (Placement placement : metadata.placements().subList(0, metadata.getPartitionCount())) {
+    for (Placement placement : metadata.listPartitionPlacements()) {
       IntList target = placement.target();
       for (int i = 0; i < target.size() && !target.contains(receiverId); i++) {
         int sourceId = target.getInt(i);

@@ -5,9 +5,13 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.security.TokenVersions;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -26,11 +30,11 @@ public final class LoopView implements ClusterView {
   private final int localNodeId;
   private final IntConsumer misrouteHandler;
   private final List<Listener> listeners = new ArrayList<>();
-  private final int[] leaders;
-  private final int[] historyEpochs;
+  private final Int2IntOpenHashMap leaders = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap recoveryNumbers = new Int2IntOpenHashMap();
   private final BitSet alivePeers = new BitSet();
   private final BitSet suspectPeers = new BitSet();
-  private final BitSet lostRoutes = new BitSet();
+  private final IntSet lostRoutes = new IntOpenHashSet();
   private final BitSet retiredIds = new BitSet();
   private final BitSet nearlyFullPeers = new BitSet();
   private final BitSet misrouteSenders = new BitSet();
@@ -39,6 +43,7 @@ public final class LoopView implements ClusterView {
   private final ClusterTime time;
   private final TokenVersions tokenVersions;
   private ClusterMetadata metadata;
+  private PartitionMap partitions;
   private NodeAddresses nodeAddresses = NodeAddresses.NONE;
   private int assignmentCount;
   private long clusterMicros;
@@ -60,12 +65,12 @@ public final class LoopView implements ClusterView {
     this.loop = loop;
     this.localNodeId = localNodeId;
     this.metadata = metadata;
+    partitions = metadata.partitions();
     this.time = time;
     this.tokenVersions = tokenVersions;
     this.misrouteHandler = misrouteHandler;
     delays = new NodeDelays(localNodeId);
-    leaders = new int[metadata.placements().size()];
-    historyEpochs = new int[leaders.length];
+    leaders.defaultReturnValue(NO_NODE);
     alivePeers.set(localNodeId);
     recoveryEndNanos = loop.getNanos();
     setMetadata(metadata);
@@ -92,8 +97,8 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
-  public int getPartitionCount() {
-    return leaders.length - 1;
+  public PartitionMap getPartitions() {
+    return partitions;
   }
 
   @Override
@@ -115,7 +120,7 @@ public final class LoopView implements ClusterView {
 
   @Override
   public int getLeader(int partitionId) {
-    return leaders[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
+    return leaders.get(partitionId);
   }
 
   @Override
@@ -125,7 +130,7 @@ public final class LoopView implements ClusterView {
 
   @Override
   public int getRecoveryNumber(int partitionId) {
-    return historyEpochs[ClusterMetadata.getGroupIndex(partitionId, getPartitionCount())];
+    return recoveryNumbers.get(partitionId);
   }
 
   @Override
@@ -247,27 +252,26 @@ public final class LoopView implements ClusterView {
 
   public void setMetadata(ClusterMetadata newMetadata) {
     metadata = newMetadata;
+    partitions = metadata.partitions();
     for (int nodeId = 1; nodeId < metadata.nextNodeId(); nodeId++) {
       retiredIds.set(nodeId, metadata.isRetired(nodeId));
     }
   }
 
-  /**
-   * Applies triples of group index, leader and epoch. Each triple with a leader is a route reset.
-   */
+  /** Applies triples of group id, leader and epoch. Each triple with a leader is a route reset. */
   public void setRoutes(int[] routes) {
     for (int i = 0; i < routes.length; i += 3) {
       if (routes[i + 1] == NO_NODE) {
-        lostRoutes.set(routes[i]);
+        lostRoutes.add(routes[i]);
         electionEndNanos = loop.getNanos() + ELECTION_NANOS;
       } else {
-        lostRoutes.clear(routes[i]);
+        lostRoutes.remove(routes[i]);
       }
-      leaders[routes[i]] = routes[i + 1];
-      historyEpochs[routes[i]] = routes[i + 2];
+      leaders.put(routes[i], routes[i + 1]);
+      recoveryNumbers.put(routes[i], routes[i + 2]);
     }
     for (int i = 0; i < routes.length; i += 3) {
-      if (routes[i + 1] != NO_NODE && routes[i] < getPartitionCount()) {
+      if (routes[i + 1] != NO_NODE && getPartitions().containsId(routes[i])) {
         int partitionId = routes[i];
         notifyListeners(listener -> listener.onRouteReset(partitionId));
       }

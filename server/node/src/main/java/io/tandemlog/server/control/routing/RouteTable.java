@@ -3,10 +3,13 @@ package io.tandemlog.server.control.routing;
 import static io.tandemlog.server.kernel.ClusterView.NO_NODE;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
-import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.RecoveryNumbers;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -18,56 +21,63 @@ import java.util.function.Consumer;
  * and every route that is set is a route reset on all loops.
  */
 public final class RouteTable {
-  private final int partitionCount;
-  private final long[] terms;
-  private final int[] leaders;
+  private final Int2LongOpenHashMap terms = new Int2LongOpenHashMap();
+
+  /** By group id. A group without a route has no entry. */
+  private final Int2IntOpenHashMap leaders = new Int2IntOpenHashMap();
+
+  /** The inverse of {@link #leaders}. */
+  private final Int2ObjectOpenHashMap<IntSortedSet> groupIdsByLeader =
+      new Int2ObjectOpenHashMap<>();
+
   private final Consumer<int[]> publisher;
 
   /**
-   * {@code publisher} receives each batch of changes, as triples of group index, leader and history
+   * {@code publisher} receives each batch of changes, as triples of group id, leader and history
    * epoch.
    */
-  public RouteTable(int partitionCount, Consumer<int[]> publisher) {
-    this.partitionCount = partitionCount;
+  public RouteTable(Consumer<int[]> publisher) {
+
     this.publisher = publisher;
-    terms = new long[partitionCount + 1];
-    leaders = new int[partitionCount + 1];
+    leaders.defaultReturnValue(NO_NODE);
   }
 
   public int getLeader(int groupId) {
-    return leaders[ClusterMetadata.getGroupIndex(groupId, partitionCount)];
+    return leaders.get(groupId);
   }
 
   /** Returns the highest term in which this node has known a leader of the group. */
   public long getTerm(int groupId) {
-    return terms[ClusterMetadata.getGroupIndex(groupId, partitionCount)];
+    return terms.get(groupId);
   }
 
   /** Returns the highest history epoch in which this node has known a leader of any group. */
   public int getHighestEpoch() {
-    return RecoveryNumbers.getNumber(Arrays.stream(terms).max().orElseThrow());
+    return RecoveryNumbers.getNumber(terms.values().longStream().max().orElse(0));
   }
 
-  public int countUnrouted() {
-    return (int) Arrays.stream(leaders).filter(leaderId -> leaderId == NO_NODE).count();
+  /** Returns the number of groups of {@code metadata} that have no route. */
+  public int countUnrouted(ClusterMetadata metadata) {
+    return (int)
+        metadata.placements().stream()
+            .filter(placement -> !leaders.containsKey(placement.groupId()))
+            .count();
   }
 
   /** Records that {@code nodeId} is the active leader of exactly these groups, in these terms. */
   public void applyLeaderTerms(int nodeId, Map<Integer, Long> termsByGroup) {
     IntArrayList changes = new IntArrayList();
-    for (int index = 0; index < leaders.length; index++) {
-      if (leaders[index] == nodeId
-          && !termsByGroup.containsKey(
-              index == partitionCount ? MessageTargets.CONTROLLER_GROUP : index)) {
-        setRoute(index, NO_NODE, changes);
+    for (int groupId : getLedGroupIds(nodeId).toIntArray()) {
+      if (!termsByGroup.containsKey(groupId)) {
+        setRoute(groupId, NO_NODE, changes);
       }
     }
     termsByGroup.forEach(
         (groupId, term) -> {
-          int index = ClusterMetadata.getGroupIndex(groupId, partitionCount);
-          if (term > terms[index] || (term == terms[index] && leaders[index] == NO_NODE)) {
-            terms[index] = term;
-            setRoute(index, nodeId, changes);
+          long knownTerm = getTerm(groupId);
+          if (term > knownTerm || (term == knownTerm && getLeader(groupId) == NO_NODE)) {
+            terms.put(groupId.intValue(), term.longValue());
+            setRoute(groupId, nodeId, changes);
           }
         });
     if (!changes.isEmpty()) {
@@ -79,10 +89,21 @@ public final class RouteTable {
     applyLeaderTerms(nodeId, Map.of());
   }
 
-  private void setRoute(int index, int leaderId, IntArrayList changes) {
-    leaders[index] = leaderId;
-    changes.add(index);
+  private IntSortedSet getLedGroupIds(int nodeId) {
+    return groupIdsByLeader.computeIfAbsent(nodeId, _ -> new IntAVLTreeSet());
+  }
+
+  private void setRoute(int groupId, int leaderId, IntArrayList changes) {
+    int previousLeaderId = leaders.remove(groupId);
+    if (previousLeaderId != NO_NODE) {
+      getLedGroupIds(previousLeaderId).remove(groupId);
+    }
+    if (leaderId != NO_NODE) {
+      leaders.put(groupId, leaderId);
+      getLedGroupIds(leaderId).add(groupId);
+    }
+    changes.add(groupId);
     changes.add(leaderId);
-    changes.add(RecoveryNumbers.getNumber(terms[index]));
+    changes.add(RecoveryNumbers.getNumber(terms.get(groupId)));
   }
 }

@@ -136,7 +136,7 @@ public final class ClusterStatus {
   /** Returns the number of partitions that each node leads, indexed by node id. */
   int[] countLeaders() {
     int[] counts = new int[metadata.nextNodeId()];
-    for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
+    for (int partitionId : metadata.partitions().getIds()) {
       counts[getLeader(partitionId)]++;
     }
     return counts;

@@ -36,7 +36,7 @@ final class HealthCheck {
     metadata = status.getMetadata();
     restartAdvice = new RestartAdvice(status);
     restartStep = restartAdvice.describeStep();
-    for (int partitionId = 0; partitionId < metadata.getPartitionCount(); partitionId++) {
+    for (int partitionId : metadata.partitions().getIds()) {
       int leaderId = status.getLeader(partitionId);
       ReplicaReport leader = status.getReplica(partitionId, leaderId);
       if (leader != null) {

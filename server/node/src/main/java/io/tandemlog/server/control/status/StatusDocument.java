@@ -49,7 +49,7 @@ public final class StatusDocument {
     List<JsonObject> partitions = new ArrayList<>();
     int[] replicaCounts = new int[metadata.nextNodeId()];
     long inDoubtCount = 0;
-    for (Placement placement : metadata.placements().subList(0, metadata.getPartitionCount())) {
+    for (Placement placement : metadata.listPartitionPlacements()) {
       JsonObject partition =
           describePartition(status, placement)
               .put("healthy", health.findGroupProblem(placement) == null);

@@ -44,7 +44,7 @@ public final class StopCheck {
     addRisk(
         "no majority of caught-up voters would remain",
         "partition",
-        metadata.placements().subList(0, metadata.getPartitionCount()).stream()
+        metadata.listPartitionPlacements().stream()
             .filter(this::losesQuorum)
             .map(Placement::groupId)
             .toList());

@@ -31,7 +31,7 @@ public final class ZoneWarnings {
               .formatted(ProblemList.formatIds("node", idsWithoutZone)));
     }
     List<Integer> partitionIds =
-        metadata.placements().subList(0, metadata.getPartitionCount()).stream()
+        metadata.listPartitionPlacements().stream()
             .filter(placement -> !survivesZoneLoss(metadata, placement))
             .map(Placement::groupId)
             .toList();

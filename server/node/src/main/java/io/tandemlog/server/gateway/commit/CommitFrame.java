@@ -10,6 +10,7 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.ArrayWriter;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * one instance for all frames.
  */
 public final class CommitFrame {
-  private final int partitionCount;
+  private final ClusterView cluster;
   private final KeyParser keyParser;
   private final PrepareHeader header = new PrepareHeader();
   private final CRC32C recordChecksum = new CRC32C();
@@ -96,9 +97,9 @@ public final class CommitFrame {
     int payloadBytes;
   }
 
-  public CommitFrame(int partitionCount, KeyParser keyParser) {
+  public CommitFrame(ClusterView cluster, KeyParser keyParser) {
     this.keyParser = keyParser;
-    this.partitionCount = partitionCount;
+    this.cluster = cluster;
   }
 
   /**
@@ -122,7 +123,7 @@ public final class CommitFrame {
     addToDigest(header.submitMicros);
     addToDigest(Arrays.hashCode(keyName));
     senderHash = hashStreamName(sender);
-    coordinator = Names.getPartitionOfHash(senderHash, partitionCount);
+    coordinator = getPartitionId(senderHash);
     readParts(access);
     header.contentDigest = Long.hashCode(contentDigest);
     key = null;
@@ -255,6 +256,10 @@ public final class CommitFrame {
     return Names.getRoutingHash(hash);
   }
 
+  private int getPartitionId(int routingHash) {
+    return cluster.getPartitions().getPartitionIdOfHash(routingHash);
+  }
+
   private void addToDigest(long value) {
     contentDigest = HashCommon.mix(contentDigest + value);
   }
@@ -277,8 +282,7 @@ public final class CommitFrame {
       }
       parts.get(i).nameIndex = body.readerIndex();
       readPart(i, access);
-      sortedParts[i] =
-          (long) Names.getPartitionOfHash(routingHashes[i], partitionCount) << Integer.SIZE | i;
+      sortedParts[i] = (long) getPartitionId(routingHashes[i]) << Integer.SIZE | i;
     }
     Arrays.sort(sortedParts, 0, streamCount);
     checkDistinctStreams();

@@ -35,7 +35,7 @@ public final class FullPartitions {
   void onAbort(ErrorDetail error) {
     int partitionId = (int) error.actualValue();
     if (error.code() == ErrorCode.DISK_FULL
-        && Integer.compareUnsigned(partitionId, context.cluster().getPartitionCount()) < 0
+        && context.cluster().getPartitions().containsId(partitionId)
         && refusals.putIfAbsent(partitionId, error) == null) {
       poll(partitionId);
     }

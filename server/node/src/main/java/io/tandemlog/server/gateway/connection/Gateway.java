@@ -81,7 +81,7 @@ public final class Gateway {
             follows,
             new RequestServices(context, upstream, new ExplainRequests(context)),
             new FullPartitions(context, upstream),
-            new CommitFrame(context.cluster().getPartitionCount(), keyParser));
+            new CommitFrame(context.cluster(), keyParser));
     context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body, upstream));
     context
         .cluster()

@@ -42,7 +42,7 @@ final class FetchBudgets {
 
   /** One of several partitions may use half of {@code parent}. */
   Budget createPartitionShare(Budget parent) {
-    int partitionCount = cluster.getPartitionCount();
+    int partitionCount = cluster.getPartitions().getCount();
     long minimumShareBytes =
         Math.max(
             CatchUpScheduler.MIN_FETCH_BYTES,

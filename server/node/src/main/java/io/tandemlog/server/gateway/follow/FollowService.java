@@ -74,7 +74,7 @@ public final class FollowService {
   }
 
   void attach(Follow follow, StreamName name) {
-    int partitionId = name.getPartition(context.cluster().getPartitionCount());
+    int partitionId = name.getPartition(context.cluster().getPartitions());
     PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions == null) {
       subscriptions = new PartitionSubscriptions(context, upstream, refused, partitionId);

@@ -42,7 +42,7 @@ public final class ExplainRequests {
   }
 
   void explain(ClientRequest request, StreamName name) {
-    int partitionId = name.getPartition(context.cluster().getPartitionCount());
+    int partitionId = name.getPartition(context.cluster().getPartitions());
     int leader = context.cluster().getLeader(partitionId);
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("stream", name.toString()).put("partition", partitionId).put("leader", leader);

@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StreamMessages.ListEntry;
 import io.tandemlog.server.messages.StreamMessages.ListRange;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +21,7 @@ final class ListRequest {
   private static final int MAX_OUTSTANDING_PARTITIONS = 8;
 
   private final ClientRequest request;
-  private final int partitionCount;
+  private final IntList partitionIds;
   private final byte[] after;
 
   /** The prefixes that remain to be listed, ascending. The first is in progress. */
@@ -28,7 +29,7 @@ final class ListRequest {
 
   private final int limit;
   private final NavigableMap<byte[], Offsets> page = new TreeMap<>(Arrays::compareUnsigned);
-  private int nextPartition;
+  private int nextPartitionIndex;
   private int answerCount;
 
   private record Offsets(long firstOffset, long nextOffset) {}
@@ -36,7 +37,7 @@ final class ListRequest {
   ListRequest(ClientRequest request, RequestServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
-    partitionCount = services.context().cluster().getPartitionCount();
+    partitionIds = services.context().cluster().getPartitions().getIds();
     byte[] prefix = Wire.readBytes(body);
     after = Wire.readBytes(body);
     limit = Wire.readVarintAsInt(body);
@@ -59,9 +60,13 @@ final class ListRequest {
   }
 
   void start() {
-    while (nextPartition < Math.min(partitionCount, answerCount + MAX_OUTSTANDING_PARTITIONS)) {
+    while (nextPartitionIndex
+        < Math.min(partitionIds.size(), answerCount + MAX_OUTSTANDING_PARTITIONS)) {
       request.sendPartitionRequest(
-          nextPartition++, ListRange.TYPE, this::createRange, this::mergeEntries);
+          partitionIds.getInt(nextPartitionIndex++),
+          ListRange.TYPE,
+          this::createRange,
+          this::mergeEntries);
     }
   }
 
@@ -80,13 +85,13 @@ final class ListRequest {
         page.pollLastEntry();
       }
     }
-    if (++answerCount < partitionCount) {
+    if (++answerCount < partitionIds.size()) {
       start();
     } else if (page.size() == limit || prefixes.size() == 1) {
       request.succeed(this::writePage);
     } else {
       prefixes.remove();
-      nextPartition = 0;
+      nextPartitionIndex = 0;
       answerCount = 0;
       start();
     }

@@ -8,6 +8,6 @@ import io.tandemlog.server.messages.UpstreamRequests;
 public record RequestServices(
     LoopContext context, UpstreamRequests upstream, ExplainRequests explains) {
   int getPartition(StreamName name) {
-    return name.getPartition(context.cluster().getPartitionCount());
+    return name.getPartition(context.cluster().getPartitions());
   }
 }

@@ -1,6 +1,6 @@
 package io.tandemlog.server.messages.operation;
 
-import io.tandemlog.protocol.Names;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
@@ -87,8 +87,8 @@ public final class Prepare extends PrepareHeader {
   }
 
   /** Returns for the coordinator the other partitions, ascending, and otherwise the coordinator. */
-  public int[] findPeers(int partitionCount) {
-    int coordinator = Names.getPartitionOfHash(senderHash, partitionCount);
+  public int[] findPeers(PartitionMap partitions) {
+    int coordinator = partitions.getPartitionIdOfHash(senderHash);
     if (!isCoordinator()) {
       return new int[] {coordinator};
     }
@@ -96,7 +96,7 @@ public final class Prepare extends PrepareHeader {
     int[] peers = new int[streamCount];
     int count = 0;
     for (int i = 0; i < streamCount; i++) {
-      int partitionId = Names.getPartitionOfHash(reader.readInt(), partitionCount);
+      int partitionId = partitions.getPartitionIdOfHash(reader.readInt());
       if (partitionId != coordinator) {
         peers[count++] = partitionId;
       }

@@ -121,7 +121,8 @@ final class ClientArchiver {
     nextScanNanos = overlay.getNanos() + SCAN_INTERVAL_NANOS;
     LongArrayList clientIds =
         clients.listExcessIdleClients(
-            overlay.state.getClock() - IDLE_MICROS, overlay.settings.idleClientBytes());
+            overlay.state.getClock() - IDLE_MICROS,
+            overlay.settings.getIdleClientShareBytes(overlay.context.cluster().getPartitions()));
     if (clientIds.isEmpty()) {
       return;
     }

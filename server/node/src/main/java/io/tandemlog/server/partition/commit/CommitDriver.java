@@ -306,7 +306,7 @@ public final class CommitDriver {
       refuseReusedId(id, gatewayNodeId, gatewayLoopIndex, prepare);
       return true;
     }
-    for (int peer : prepare.findPeers(overlay.context.cluster().getPartitionCount())) {
+    for (int peer : prepare.findPeers(overlay.context.cluster().getPartitions())) {
       sendFinalVote(peer, id, result);
     }
     if (prepare.isCoordinator() && result != null && mayBePartlyLost(prepare, result)) {

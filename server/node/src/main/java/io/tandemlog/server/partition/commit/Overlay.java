@@ -108,7 +108,7 @@ final class Overlay {
   }
 
   void setPrepare(Attempt attempt, Prepare prepare) {
-    attempt.setPrepare(prepare, prepare.findPeers(context.cluster().getPartitionCount()));
+    attempt.setPrepare(prepare, prepare.findPeers(context.cluster().getPartitions()));
     memory.chargePrepare(attempt);
   }
 
@@ -217,6 +217,6 @@ final class Overlay {
 
   boolean isPeerRecoveredSince(Prepare prepare, int recoveryNumber) {
     return isAnyRecoveredSince(
-        IntStream.of(prepare.findPeers(context.cluster().getPartitionCount())), recoveryNumber);
+        IntStream.of(prepare.findPeers(context.cluster().getPartitions())), recoveryNumber);
   }
 }

@@ -1,7 +1,9 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.VoteMessage;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -9,33 +11,36 @@ import java.util.BitSet;
  * is a fact about its source, so all can use it, but only under the same recovery number.
  */
 public final class PeerWatermarks {
-  private final long[] watermarks;
-  private final int[] recoveryNumbers;
+  private final ClusterView cluster;
+
+  // All arrays are indexed by partition id.
+  private long[] watermarks = {};
+  private int[] recoveryNumbers = {};
 
   // The latest entry of each partition that a message has relied on.
-  private final long[] timelineIds;
-  private final long[] entryIndexes;
+  private long[] timelineIds = {};
+  private long[] entryIndexes = {};
   private final BitSet unverifiedIds = new BitSet();
 
-  public PeerWatermarks(int partitionCount) {
-    watermarks = new long[partitionCount];
-    recoveryNumbers = new int[partitionCount];
-    timelineIds = new long[partitionCount];
-    entryIndexes = new long[partitionCount];
+  public PeerWatermarks(ClusterView cluster) {
+    this.cluster = cluster;
   }
 
-  /** Returns false if the cluster has no such partition. */
+  /** Returns false if the cluster has never had such a partition id. */
   boolean recordEntry(Dependency entry) {
     int id = entry.partitionId();
-    if (id < timelineIds.length && entry.isAfter(timelineIds[id], entryIndexes[id])) {
+    if (tryReserveSlot(id) && entry.isAfter(timelineIds[id], entryIndexes[id])) {
       timelineIds[id] = entry.timelineId();
       entryIndexes[id] = entry.entryIndex();
       unverifiedIds.set(id, entry.isUnverified());
     }
-    return id < timelineIds.length;
+    return tryReserveSlot(id);
   }
 
   Dependency getLatestEntry(int partitionId) {
+    if (!tryReserveSlot(partitionId)) {
+      throw new IllegalArgumentException("the cluster has never had partition " + partitionId);
+    }
     return new Dependency(
         partitionId,
         timelineIds[partitionId],
@@ -45,7 +50,7 @@ public final class PeerWatermarks {
 
   void recordMessage(VoteMessage message) {
     int source = message.sourcePartition();
-    if (source < watermarks.length
+    if (tryReserveSlot(source)
         && (message.recoveryNumber() == recoveryNumbers[source]
             ? message.watermark() > watermarks[source]
             : message.recoveryNumber() > recoveryNumbers[source])) {
@@ -59,6 +64,24 @@ public final class PeerWatermarks {
    * timestamp}.
    */
   boolean coversTimestamp(int partitionId, int recoveryNumber, long timestamp) {
-    return timestamp <= watermarks[partitionId] && recoveryNumbers[partitionId] == recoveryNumber;
+    return tryReserveSlot(partitionId)
+        && timestamp <= watermarks[partitionId]
+        && recoveryNumbers[partitionId] == recoveryNumber;
+  }
+
+  /** Grows the arrays with the partition map. Returns whether they include {@code partitionId}. */
+  private boolean tryReserveSlot(int partitionId) {
+    if (partitionId < watermarks.length) {
+      return true;
+    }
+    int idLimit = cluster.getPartitions().getIdLimit();
+    if (partitionId >= idLimit) {
+      return false;
+    }
+    watermarks = Arrays.copyOf(watermarks, idLimit);
+    recoveryNumbers = Arrays.copyOf(recoveryNumbers, idLimit);
+    timelineIds = Arrays.copyOf(timelineIds, idLimit);
+    entryIndexes = Arrays.copyOf(entryIndexes, idLimit);
+    return true;
   }
 }

@@ -109,7 +109,7 @@ public final class Cleaner {
 
   /** Notes garbage if a stream from {@code startKey} on, or in a later partition, is trimmed. */
   private void searchStoredTrim(int partitionId, byte[] startKey) {
-    if (partitionId == context.cluster().getPartitionCount()) {
+    if (partitionId == context.cluster().getPartitions().getIdLimit()) {
       return;
     }
     StreamPage page = new StreamPage();

@@ -102,7 +102,7 @@ final class CleanerRun {
   }
 
   private void scanPartition(int partitionId) {
-    if (partitionId == context.cluster().getPartitionCount()) {
+    if (partitionId == context.cluster().getPartitions().getIdLimit()) {
       runLogJob(this::selectRanges, this::compactRanges);
       return;
     }

@@ -16,13 +16,13 @@ public final class CopyEndPosition {
   private CopyEndPosition() {}
 
   /** A store of an earlier data format, or a repaired one, has no value: this scans its index. */
-  public static long readPosition(KeyValueReader store, int partitionCount) {
+  public static long readPosition(KeyValueReader store, int partitionIdLimit) {
     byte[] value = store.get(getKey());
     if (value != null) {
       return ByteBuffer.wrap(value).getLong();
     }
     long[] endPosition = {0};
-    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+    for (int partitionId = 0; partitionId < partitionIdLimit; partitionId++) {
       store.scan(
           StoreKeys.getTableStart(partitionId, PartitionKeys.CHUNK_TABLE),
           StoreKeys.getTableStart(partitionId, PartitionKeys.CHUNK_TABLE + 1),

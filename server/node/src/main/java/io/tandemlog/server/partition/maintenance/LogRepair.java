@@ -120,7 +120,7 @@ final class LogRepair {
     }
 
     void searchPartition(int partitionId) {
-      if (partitionId == context.cluster().getPartitionCount()) {
+      if (partitionId == context.cluster().getPartitions().getIdLimit()) {
         flushAndFinish();
       } else {
         searchPage(partitionId, new DamageSearch(context, partitionId, ranges));

@@ -66,7 +66,7 @@ final class SegmentCompaction {
   }
 
   private void movePartition(int partitionId, Runnable onDone) {
-    if (partitionId == context.cluster().getPartitionCount()) {
+    if (partitionId == context.cluster().getPartitions().getIdLimit()) {
       commitMoves(onDone);
       return;
     }

@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.partition.retention.RetentionMessages.Report;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -16,7 +17,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ public final class RetentionCoordinator {
 
   private final LoopContext context;
   private final PolicyStore store;
-  private final long intervalNanos;
+  private final long minIntervalNanos;
 
   /** Bounds the histograms of one round. Further rules that exceed their limit take turns. */
   private final long histogramBudgetBytes;
@@ -70,9 +70,7 @@ public final class RetentionCoordinator {
     this.histogramBudgetBytes = histogramBudgetBytes;
     this.context = context;
     this.store = store;
-    intervalNanos =
-        Math.max(
-            minIntervalNanos, context.cluster().getPartitionCount() * INTERVAL_NANOS_PER_PARTITION);
+    this.minIntervalNanos = minIntervalNanos;
   }
 
   public void start() {
@@ -119,11 +117,17 @@ public final class RetentionCoordinator {
         confirmedPartitions.clear();
         sizeCutoffs.clear();
       }
-      nextRoundNanos = nowNanos + intervalNanos;
+      nextRoundNanos =
+          nowNanos
+              + Math.max(minIntervalNanos, getPartitionIds().size() * INTERVAL_NANOS_PER_PARTITION);
       pollTotals(policy);
     } else if (pendingPoll != null && nowNanos - pendingPoll.deadlineNanos >= 0) {
       finishPoll(pendingPoll);
     }
+  }
+
+  private IntList getPartitionIds() {
+    return context.cluster().getPartitions().getIds();
   }
 
   private static boolean needsRounds(RetentionPolicy policy) {
@@ -136,7 +140,7 @@ public final class RetentionCoordinator {
     long[] totalBytes = new long[policy.rules().size()];
     pollPartitions(
         policy,
-        IntStream.range(0, context.cluster().getPartitionCount()).boxed().toList(),
+        getPartitionIds(),
         List.of(),
         report -> {
           for (int i = 0; i < Math.min(totalBytes.length, report.totalBytes().length); i++) {
@@ -157,8 +161,7 @@ public final class RetentionCoordinator {
       return;
     }
     reports.keySet().forEach(confirmedPartitions::set);
-    if (!policy.isConfirmed()
-        && confirmedPartitions.cardinality() == context.cluster().getPartitionCount()) {
+    if (!policy.isConfirmed() && getPartitionIds().intStream().allMatch(confirmedPartitions::get)) {
       store.replacePolicy(policy, policy.toConfirmed());
     }
 
@@ -197,9 +200,7 @@ public final class RetentionCoordinator {
   /** Returns the next rules that exceed their limit, as far as their histograms fit the budget. */
   private List<RetentionRule> selectExceededRules(RetentionPolicy policy, long[] totalBytes) {
     long ruleBytes =
-        (2L * RuleSizes.getResolution(policy) + 1)
-            * BUCKET_BYTES
-            * context.cluster().getPartitionCount();
+        (2L * RuleSizes.getResolution(policy) + 1) * BUCKET_BYTES * getPartitionIds().size();
     long maxCount = Math.max(1, histogramBudgetBytes / ruleBytes);
     List<RetentionRule> selected = new ArrayList<>();
     for (int i = 0; i < totalBytes.length && selected.size() < maxCount; i++) {

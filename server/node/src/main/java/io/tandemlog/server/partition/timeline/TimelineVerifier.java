@@ -68,7 +68,7 @@ public final class TimelineVerifier {
     Verification verification =
         new Verification(
             state,
-            context.cluster().getPartitionCount(),
+            context.cluster().getPartitions(),
             nextRound,
             context.loop().getNanos(),
             onChange);

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.timeline;
 
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.partition.state.PartitionState;
@@ -32,7 +33,7 @@ final class Verification {
 
   Verification(
       PartitionState state,
-      int partitionCount,
+      PartitionMap partitions,
       long firstRound,
       long startNanos,
       Runnable onChange) {
@@ -40,7 +41,7 @@ final class Verification {
     this.firstRound = firstRound;
     this.startNanos = startNanos;
     this.onChange = onChange;
-    awaitedIds.set(0, partitionCount);
+    partitions.getIds().intStream().forEach(awaitedIds::set);
     awaitedIds.clear(state.getPartitionId());
   }
 

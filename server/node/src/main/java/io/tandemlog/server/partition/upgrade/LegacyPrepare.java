@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.upgrade;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.Deltas;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
@@ -93,7 +94,7 @@ record LegacyPrepare(
    * Returns the encoding as a {@link Prepare}. The names of the other partitions' streams are
    * unknown, so the first hash of each partition stands for them.
    */
-  byte[] encodeConverted(int partitionId, int partitionCount) {
+  byte[] encodeConverted(int partitionId, PartitionMap partitions) {
     PrepareHeader header = new PrepareHeader();
     header.flags =
         (isCoordinator ? Prepare.COORDINATOR_FLAG : 0) | (key == null ? 0 : Prepare.KEY_FLAG);
@@ -108,9 +109,8 @@ record LegacyPrepare(
     header.writeHeader(output);
 
     int[] hashes = new int[streamCount];
-    Arrays.setAll(
-        hashes, i -> getFirstHash(i < peers.length ? peers[i] : partitionId, partitionCount));
-    int senderHash = getFirstHash(isCoordinator ? partitionId : peers[0], partitionCount);
+    Arrays.setAll(hashes, i -> getFirstHash(i < peers.length ? peers[i] : partitionId, partitions));
+    int senderHash = getFirstHash(isCoordinator ? partitionId : peers[0], partitions);
     Prepare.writeRouting(output, senderHash, /* previousDistance= */ 0, hashes, streamCount);
     if (key != null) {
       key.write(output);
@@ -119,7 +119,7 @@ record LegacyPrepare(
     return Arrays.copyOf(output.getArray(), output.getSize());
   }
 
-  private static int getFirstHash(int partitionId, int partitionCount) {
-    return (int) Math.ceilDiv((long) partitionId << Integer.SIZE, partitionCount);
+  private static int getFirstHash(int partitionId, PartitionMap partitions) {
+    return (int) partitions.getRange(partitionId).start();
   }
 }

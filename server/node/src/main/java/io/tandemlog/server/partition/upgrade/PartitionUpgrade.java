@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.upgrade;
 
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.Finish;
@@ -83,7 +84,7 @@ public final class PartitionUpgrade {
   }
 
   /** Converts the old state, if there is any. No old entry may follow. */
-  public void convertState(int partitionCount) {
+  public void convertState(PartitionMap partitions) {
     if (executor == null) {
       return;
     }
@@ -102,7 +103,7 @@ public final class PartitionUpgrade {
     table.clients.forEach(this::convertClient);
     for (LegacyTransaction transaction : table.unfinished.values()) {
       editor.addTransaction(
-          transaction.getPrepare().encodeConverted(editor.getPartitionId(), partitionCount),
+          transaction.getPrepare().encodeConverted(editor.getPartitionId(), partitions),
           transaction.proposal,
           transaction.outcome,
           transaction.payloadPosition,

@@ -106,8 +106,8 @@ public final class Continuity {
     }
   }
 
-  public static int getByteCount(int partitionCount) {
-    return Long.BYTES * getIndex(partitionCount + 1, 0);
+  public static int getByteCount(int partitionIdLimit) {
+    return Long.BYTES * getIndex(partitionIdLimit + 1, 0);
   }
 
   /**

@@ -28,14 +28,14 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
     }
   }
 
-  public void copyGroups(int partitionCount) {
+  public void copyGroups(int partitionIdLimit) {
     try {
       long replayPosition = ReplicationTables.readReplayPosition(source);
       target.write(batch -> ReplicationTables.putReplayPosition(batch, replayPosition));
     } catch (StoreDamageException e) {
       LOGGER.warn("The next start replays the whole log: {}", e.getMessage());
     }
-    for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+    for (int partitionId = 0; partitionId < partitionIdLimit; partitionId++) {
       copyGroup(partitionId);
     }
     copyGroup(MessageTargets.CONTROLLER_GROUP);

@@ -349,7 +349,7 @@ class PlacementTest {
   }
 
   private List<Placement> getPartitions() {
-    return metadata.placements().subList(0, metadata.getPartitionCount());
+    return metadata.listPartitionPlacements();
   }
 
   private int[] countLeaders() {

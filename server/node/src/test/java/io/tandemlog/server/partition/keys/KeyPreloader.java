@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.partition.index.BlockPool;
@@ -43,6 +44,7 @@ public final class KeyPreloader {
   }
 
   private static void preloadKeys(KeyValueStore store, int partitionCount, long keyCount) {
+    PartitionMap partitions = PartitionMap.createUniform(partitionCount);
     BlockPool pool = new BlockPool();
     List<KeyTable> tables = new ArrayList<>();
     List<List<StreamName>> senders = new ArrayList<>();
@@ -53,7 +55,7 @@ public final class KeyPreloader {
     }
     for (int i = 0; i < SENDER_COUNT; i++) {
       StreamName sender = new StreamName(("preloaded-" + i).getBytes(UTF_8));
-      senders.get(sender.getPartition(partitionCount)).add(sender);
+      senders.get(sender.getPartition(partitions)).add(sender);
     }
 
     long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());

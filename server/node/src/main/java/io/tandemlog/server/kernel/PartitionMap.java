@@ -1,0 +1,177 @@
+package io.tandemlog.server.kernel;
+
+import io.tandemlog.protocol.Names;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The partitions of one version of the cluster's metadata, whose hash ranges cover every routing
+ * hash once. It is immutable.
+ *
+ * <p>An id always names the same range. Ids need not be consecutive or in hash order, and a later
+ * version may have other ids, so callers keep a map only for the duration of one operation. See
+ * {@code journal/decisions/partition-map.md}.
+ */
+public final class PartitionMap {
+  /** With equal ranges, at most one bucket in this many has a boundary, and so needs a search. */
+  private static final int MIN_BUCKETS_PER_PARTITION = 4;
+
+  private final IntList ids;
+
+  /** In the order of {@link #ids}. */
+  private final List<HashRange> ranges;
+
+  /** By id, its index in {@link #ids}, or -1. */
+  private final int[] indexesById;
+
+  // In hash order.
+  private final int[] rangeIds;
+  private final long[] rangeEnds;
+
+  /**
+   * By the upper bits of a hash, the first index of {@link #rangeEnds} that can contain it. The
+   * next element is the last such index.
+   */
+  private final int[] bucketStarts;
+
+  private final int bucketShift;
+
+  /**
+   * Creates a map of {@code rangesById}.
+   *
+   * @throws IllegalArgumentException if an id is invalid, or the ranges overlap or leave a gap
+   */
+  public PartitionMap(Map<Integer, HashRange> rangesById) {
+    SortedMap<Integer, HashRange> sorted = new TreeMap<>(rangesById);
+    List<Map.Entry<Integer, HashRange>> entries =
+        sorted.entrySet().stream()
+            .sorted(Comparator.comparingLong(entry -> entry.getValue().start()))
+            .toList();
+    checkEntries(entries);
+    ids = new IntImmutableList(sorted.keySet());
+    ranges = List.copyOf(sorted.values());
+    indexesById = new int[sorted.lastKey() + 1];
+    Arrays.fill(indexesById, -1);
+    for (int index = 0; index < ids.size(); index++) {
+      indexesById[ids.getInt(index)] = index;
+    }
+    rangeIds = entries.stream().mapToInt(Map.Entry::getKey).toArray();
+    rangeEnds = entries.stream().mapToLong(entry -> entry.getValue().end()).toArray();
+    bucketShift = Integer.numberOfLeadingZeros(MIN_BUCKETS_PER_PARTITION * ids.size() - 1);
+    bucketStarts = new int[(int) (HashRange.HASH_COUNT >>> bucketShift) + 1];
+    Arrays.setAll(
+        bucketStarts, bucket -> searchRanges((long) bucket << bucketShift, 0, ids.size() - 1));
+  }
+
+  /** Returns the map of a new cluster: equal ranges, with the ids from 0 in hash order. */
+  public static PartitionMap createUniform(int partitionCount) {
+    Map<Integer, HashRange> rangesById = new TreeMap<>();
+    long start = 0;
+    for (int id = 0; id < partitionCount; id++) {
+      long end = Math.ceilDiv((id + 1) * HashRange.HASH_COUNT, partitionCount);
+      rangesById.put(id, new HashRange(start, end));
+      start = end;
+    }
+    return new PartitionMap(rangesById);
+  }
+
+  /** Returns the id of the partition that owns the stream. */
+  public int getPartitionId(byte[] streamName) {
+    return getPartitionIdOfHash(Names.getRoutingHash(Names.hashName(streamName)));
+  }
+
+  /** Returns the id of the partition whose range contains the unsigned {@code routingHash}. */
+  public int getPartitionIdOfHash(int routingHash) {
+    int bucket = routingHash >>> bucketShift;
+    long hash = Integer.toUnsignedLong(routingHash);
+    return rangeIds[searchRanges(hash, bucketStarts[bucket], bucketStarts[bucket + 1])];
+  }
+
+  public int getCount() {
+    return ids.size();
+  }
+
+  /** Returns the ids in ascending order. */
+  public IntList getIds() {
+    return ids;
+  }
+
+  /**
+   * Returns the highest id plus 1. Ids are assigned in ascending order, so it is also above every
+   * id of an earlier version, of which a store may still have tables.
+   */
+  public int getIdLimit() {
+    return indexesById.length;
+  }
+
+  public boolean containsId(int partitionId) {
+    return partitionId >= 0 && partitionId < indexesById.length && indexesById[partitionId] >= 0;
+  }
+
+  /** Returns the index of {@code partitionId} in {@link #getIds}. */
+  public int getIndex(int partitionId) {
+    if (!containsId(partitionId)) {
+      throw new IllegalArgumentException("the cluster has no partition " + partitionId);
+    }
+    return indexesById[partitionId];
+  }
+
+  public HashRange getRange(int partitionId) {
+    return ranges.get(getIndex(partitionId));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PartitionMap map && ids.equals(map.ids) && ranges.equals(map.ranges);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * ids.hashCode() + ranges.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return ids.intStream().mapToObj(id -> id + "=" + getRange(id)).toList().toString();
+  }
+
+  /** Returns the first index up to {@code lastIndex} whose range ends above {@code hash}. */
+  private int searchRanges(long hash, int firstIndex, int lastIndex) {
+    int low = firstIndex;
+    int high = lastIndex;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (hash < rangeEnds[middle]) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private static void checkEntries(List<Map.Entry<Integer, HashRange>> entriesInHashOrder) {
+    long end = 0;
+    for (Map.Entry<Integer, HashRange> entry : entriesInHashOrder) {
+      int id = entry.getKey();
+      if (id < 0 || id >= MessageTargets.CONTROLLER_GROUP) {
+        throw new IllegalArgumentException(
+            "partition id %d is outside [0, %d)".formatted(id, MessageTargets.CONTROLLER_GROUP));
+      } else if (entry.getValue().start() != end) {
+        throw new IllegalArgumentException(
+            "partition %d has the hash range %s, expected a start of %d"
+                .formatted(id, entry.getValue(), end));
+      }
+      end = entry.getValue().end();
+    }
+    if (end != HashRange.HASH_COUNT) {
+      throw new IllegalArgumentException("no partition has the hashes from " + end);
+    }
+  }
+}
