@@ -14,6 +14,7 @@
     <module>clients/java</module>
     <module>server/raft</module>
     <module>server/storage</module>
+    <module>server/archive</module>
     <module>server/node</module>
     <module>server/http</module>
     <module>tools/json-formats</module>
@@ -87,6 +88,17 @@
       <dependency>
         <groupId>io.tandemlog</groupId>
         <artifactId>tandem-storage</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-archive</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>
@@ -273,6 +285,7 @@
           <!-- As in bin/tandem. The locale determines the encoding of paths. -->
           <environmentVariables>
             <LC_ALL>C.UTF-8</LC_ALL>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>

@@ -1,0 +1,136 @@
+package io.tandemlog.archive.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Stores each object as a file that only its owner can read. The first write creates the root. */
+public final class DirectoryStore implements ObjectStore {
+  /** A crash during a write leaves a file with this suffix, which is no object. */
+  private static final String PARTIAL_SUFFIX = ".partial";
+
+  private final Path root;
+
+  public DirectoryStore(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  @Override
+  public void putObject(String name, byte[] content) {
+    Path file = resolveName(name);
+    Path directory = requireNonNull(file.getParent());
+    try {
+      createDirectory(directory);
+      Path partialFile = Files.createTempFile(directory, ".", PARTIAL_SUFFIX);
+      try {
+        try (FileOutputStream output = new FileOutputStream(partialFile.toFile())) {
+          output.write(content);
+          output.getFD().sync();
+        }
+        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(partialFile);
+      }
+      syncDirectory(directory);
+    } catch (IOException e) {
+      throw createFailure("write", file, e);
+    }
+  }
+
+  @Override
+  public byte[] readRange(String name, long position, int length) {
+    Path file = resolveName(name);
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      byte[] bytes = new byte[length];
+      input.seek(position);
+      input.readFully(bytes);
+      return bytes;
+    } catch (IOException e) {
+      throw createFailure("read", file, e);
+    }
+  }
+
+  @Override
+  public SortedMap<String, Long> listObjects(String directory) {
+    Path start = resolveName(directory);
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    try {
+      addSizes(start, sizes);
+    } catch (IOException e) {
+      throw createFailure("list", start, e);
+    }
+    return sizes;
+  }
+
+  @Override
+  public void deleteObject(String name) {
+    Path file = resolveName(name);
+    try {
+      if (Files.deleteIfExists(file)) {
+        syncDirectory(requireNonNull(file.getParent()));
+      }
+    } catch (IOException e) {
+      throw createFailure("delete", file, e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+
+  private void addSizes(Path path, SortedMap<String, Long> sizes) throws IOException {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      if (attributes.isDirectory()) {
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
+          for (Path child : children) {
+            addSizes(child, sizes);
+          }
+        }
+      } else if (!path.toString().endsWith(PARTIAL_SUFFIX)) {
+        sizes.put(root.relativize(path).toString(), attributes.size());
+      }
+    } catch (NoSuchFileException _) {
+      // Nothing was written under the path, or a concurrent call has renamed or deleted it.
+    }
+  }
+
+  /** Names come from manifests, which must not reach files outside the root. */
+  private Path resolveName(String name) {
+    if (!name.matches("[\\w/-]+") || name.startsWith("/")) {
+      throw new ObjectStoreException("\"" + name + "\" is not the name of an object");
+    }
+    return root.resolve(name);
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private static ObjectStoreException createFailure(String verb, Path path, IOException cause) {
+    return new ObjectStoreException("cannot %s %s: %s".formatted(verb, path, cause));
+  }
+}

@@ -1,0 +1,30 @@
+package io.tandemlog.archive.store;
+
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Named, immutable byte strings. A name consists of segments that are separated by slashes. All
+ * methods block, are thread-safe, and throw {@link ObjectStoreException} if the store fails.
+ */
+public interface ObjectStore extends AutoCloseable {
+  /** Stores an object durably. Readers see all of it or none, even if this call fails. */
+  void putObject(String name, byte[] content);
+
+  /** Returns {@code length} bytes, at least one, from {@code position}. All of them must exist. */
+  byte[] readRange(String name, long position, int length);
+
+  /** Returns the size of each object whose name starts with {@code directory} and a slash. */
+  SortedMap<String, Long> listObjects(String directory);
+
+  /** Deletes an object, if it exists. */
+  void deleteObject(String name);
+
+  /** Returns null if other machines cannot reach the store. */
+  default @Nullable UrlSigner getUrlSigner() {
+    return null;
+  }
+
+  @Override
+  default void close() {}
+}
