@@ -12,7 +12,8 @@ public record LoopContext(
     KeyValueStore store,
     Counters counters,
     BulkWork bulkWork,
-    LargeReadQueue largeReads) {
+    LargeReadQueue largeReads,
+    ReadPacer readPacer) {
 
   public LoopContext(
       NodeLoop loop,
@@ -30,6 +31,7 @@ public record LoopContext(
         store,
         counters,
         new BulkWork(loop),
-        new LargeReadQueue(loop, largeReadBytes));
+        new LargeReadQueue(loop, largeReadBytes),
+        new ReadPacer(loop));
   }
 }

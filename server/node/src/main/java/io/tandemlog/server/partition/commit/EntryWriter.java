@@ -73,6 +73,11 @@ public final class EntryWriter {
   private long lastSealPeriod;
   private boolean isSealScheduled;
 
+  /** The entry whose commit latency is being measured, unless it is applied. */
+  private long sampledNumber;
+
+  private long sampledSealNanos;
+
   /** Whether the open entry waits for the next multiple of {@link #BUSY_SEAL_NANOS}. */
   private boolean isSealPostponed;
 
@@ -233,7 +238,9 @@ public final class EntryWriter {
 
   /** Reports that the oldest proposed entry was applied. */
   void countAppliedEntry() {
-    appliedNumber++;
+    if (++appliedNumber == sampledNumber) {
+      context.readPacer().recordCommitLatency(context.loop().getNanos() - sampledSealNanos);
+    }
   }
 
   /** Runs the callbacks of the applied entries. */
@@ -346,6 +353,10 @@ public final class EntryWriter {
   private void sealOpenEntry() {
     if (!isOpen) {
       return;
+    }
+    if (isApplied(sampledNumber)) {
+      sampledNumber = lastNumber;
+      sampledSealNanos = context.loop().getNanos();
     }
     dependencies.writeRows(rows);
     ByteBuf operations = reuseBuffer(spareOperations, Rows.HEADER_BYTES + rows.getSize());

@@ -8,15 +8,13 @@ import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
+import io.tandemlog.server.partition.index.RecordBatch;
 import io.tandemlog.server.partition.index.RecordLocation;
-import io.tandemlog.server.replication.api.LogReleasedException;
 import io.tandemlog.server.replication.api.SnapshotPart;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Turns a partition's checkpoint into values, and items of log data, that hold no position of this
@@ -32,11 +30,8 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private final int partitionId;
   private final KeyValueReader store;
 
-  /** Unlike {@link #store}, it has the positions of the records that were moved since. */
-  private final KeyValueReader currentStore;
-
-  private final SharedLog log;
-  private final DamageListener damageListener;
+  private final ExportReader reader;
+  private final RecordBatch batch;
   private final ArrayDeque<PayloadLocation> payloads;
   private final byte[] endKey;
   private byte[] nextKey;
@@ -50,11 +45,11 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
       KeyValueReader currentStore,
       SharedLog log,
       DamageListener damageListener) {
-    this.currentStore = currentStore;
+
     this.partitionId = partitionId;
     this.store = store;
-    this.log = log;
-    this.damageListener = damageListener;
+    reader = new ExportReader(partitionId, currentStore, log, damageListener);
+    batch = new RecordBatch(log);
     payloads = new ArrayDeque<>(PayloadLocation.load(store, partitionId));
     nextKey = StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE);
     endKey = StoreKeys.getTableStart(partitionId, PartitionKeys.END_TABLE);
@@ -63,6 +58,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   @Override
   public boolean exportPart(SnapshotPart part) {
     store.scan(nextKey, endKey, (key, value) -> exportEntry(key, value, part));
+    batch.takeJobs().forEach(part::deferRead);
     while (!part.isFull() && !payloads.isEmpty()) {
       exportPayload(payloads.remove(), part);
     }
@@ -104,55 +100,35 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     output.writeInt(0);
     long offset = startOffset;
     do {
-      int length = chunk.getLength(offset);
-      Wire.writeVarint(output.writeLong(chunk.getTimestamp(offset)), length);
-      long recordOffset = offset;
-      int recordIndex = output.writerIndex();
-      Wire.reserveBytes(output, length).ensureWritable(length).writerIndex(recordIndex + length);
-      part.deferRead(
-          () ->
-              readRecord(
-                  name, chunk, recordOffset, output.slice(recordIndex, length).clear(), part));
+      addRecord(name, chunk.getLocation(offset), chunk.getTimestamp(offset), part);
     } while (++offset < chunk.getEndOffset() && !part.isFull());
     output.setInt(countIndex, (int) (offset - startOffset));
     resumeOffset = offset < chunk.getEndOffset() ? offset : 0;
     return offset == chunk.getEndOffset();
   }
 
-  private void readRecord(
-      StreamName name, IndexChunk chunk, long offset, ByteBuf output, SnapshotPart part) {
-    RecordLocation location = chunk.getLocation(offset);
-    if (!location.readRecord(log, output)
-        && !readMovedRecord(name, chunk, offset, output.clear())) {
-      checkNotReleased(location.position());
-      damageListener.onDamagedRecord(partitionId, name, location);
-      part.reportDamage("offset " + offset + " of stream \"" + name + "\" is damaged");
-      // The receiver's index takes this checksum, so a copy that turns up later can repair it.
-      output.setZero(0, location.length()).setInt(0, location.checksum());
-    }
-  }
-
-  /** Otherwise the cleaner of a full disk would end every export that takes longer than a run. */
-  private boolean readMovedRecord(StreamName name, IndexChunk chunk, long offset, ByteBuf output) {
-    RecordLocation location = chunk.getLocation(offset);
-    List<IndexChunk> found = new ArrayList<>();
-    PartitionKeys.scanChunks(
-        currentStore, partitionId, name, offset, current -> !found.add(current));
-    return found.stream()
-        .anyMatch(
-            current ->
-                offset >= current.getFirstOffset()
-                    && current.getTimestamp(offset) == chunk.getTimestamp(offset)
-                    && current.getLength(offset) == location.length()
-                    && current.getPosition(offset) != location.position()
-                    && current.getLocation(offset).readRecord(log, output)
-                    && location.matchesRecord(output));
-  }
-
-  private void checkNotReleased(long position) {
-    if (log.isReleased(position)) {
-      throw new LogReleasedException(position);
-    }
+  private void addRecord(
+      StreamName name, RecordLocation location, long timestamp, SnapshotPart part) {
+    ByteBuf output = part.getLogData();
+    int length = location.length();
+    Wire.writeVarint(output.writeLong(timestamp), length);
+    int recordIndex = output.writerIndex();
+    Wire.reserveBytes(output, length).ensureWritable(length).writerIndex(recordIndex + length);
+    reader.addRecord(
+        batch,
+        name,
+        location,
+        timestamp,
+        record -> {
+          if (record != null) {
+            output.setBytes(recordIndex, record);
+          } else {
+            part.reportDamage(
+                "offset " + location.offset() + " of stream \"" + name + "\" is damaged");
+            // The receiver's index takes this checksum, so a later copy can repair the record.
+            output.setZero(recordIndex, length).setInt(recordIndex, location.checksum());
+          }
+        });
   }
 
   private void exportPayload(PayloadLocation payload, SnapshotPart part) {
@@ -160,8 +136,8 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     Wire.writeVarint(output.writeByte(PAYLOAD_ITEM), payload.ordinal());
     Wire.writeVarint(output, payload.length());
     int payloadIndex = output.writerIndex();
-    if (!payload.readPayload(log, output, /* isUncached= */ false)) {
-      checkNotReleased(payload.position());
+    if (!payload.readPayload(reader.log(), output, /* isUncached= */ false)) {
+      reader.checkNotReleased(payload.position());
       part.reportDamage("the payload at position " + payload.position() + " is damaged");
       output.writerIndex(payloadIndex).writeZero(payload.length());
     }

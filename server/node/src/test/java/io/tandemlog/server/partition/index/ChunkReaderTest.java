@@ -1,43 +1,18 @@
 package io.tandemlog.server.partition.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.server.messages.ArrayWriter;
-import io.tandemlog.server.messages.StoredRecord;
-import io.tandemlog.storage.SharedLog;
-import io.tandemlog.storage.StorageSettings;
-import io.tandemlog.storage.memory.MemoryStorage;
-import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ChunkReaderTest {
-  private static final long FIRST_OFFSET = 100;
+class ChunkReaderTest extends RecordLogFixture {
   private static final int UNLIMITED_BYTES = Integer.MAX_VALUE;
-
-  private final MemoryStorage storage = new MemoryStorage(StorageSettings.forSimulation(), 1);
-  private SharedLog log = storage.getLog();
-  private final List<byte[]> records = new ArrayList<>();
-  private final List<Long> positions = new ArrayList<>();
-
-  /** The length of each call of {@link SharedLog#read} by the reader. */
-  private final List<Integer> readLengths = new ArrayList<>();
-
-  /** False for an index of data formats 1 to 4. */
-  private boolean hasChecksums = true;
-
-  ChunkReaderTest() {
-    log.recover(0, (_, _) -> {});
-  }
 
   @Test
   void readsNeighbouringRecordsWithOneRead() {
@@ -104,14 +79,7 @@ class ChunkReaderTest {
   @ValueSource(booleans = {true, false})
   void rejectsAnIntactRecordOfAnotherPosition(boolean hasChecksums) {
     this.hasChecksums = hasChecksums;
-    for (int i = 0; i < 3; i++) {
-      appendRecords(1);
-      storage.commitAll();
-    }
-    storage.copyLogBlock(positions.get(0), positions.get(1));
-    storage.close();
-    log = storage.getLog();
-    log.recover(positions.get(2), (_, _) -> {});
+    appendThreeRecordsAndMisdirectFirst();
 
     for (int maxBytes : List.of(0, UNLIMITED_BYTES)) {
       ChunkReader reader = createReader(3, maxBytes);
@@ -145,50 +113,6 @@ class ChunkReaderTest {
   }
 
   private ChunkReader createReader(int recordCount, int maxBytes) {
-    IndexChunk chunk = new IndexChunk(FIRST_OFFSET, records.size());
-    for (int i = 0; i < records.size(); i++) {
-      int checksum =
-          hasChecksums
-              ? Unpooled.wrappedBuffer(records.get(i)).getInt(0)
-              : StoredRecord.UNKNOWN_CHECKSUM;
-      chunk.set(FIRST_OFFSET + i, positions.get(i), records.get(i).length, checksum, i);
-    }
-    SharedLog observedLog =
-        (SharedLog)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {SharedLog.class},
-                (_, method, arguments) -> {
-                  if (method.getName().equals("read")) {
-                    readLengths.add((Integer) arguments[1]);
-                  }
-                  return method.invoke(log, arguments);
-                });
-    return new ChunkReader(observedLog, chunk, FIRST_OFFSET + recordCount, maxBytes);
-  }
-
-  private void appendRecords(int recordCount) {
-    for (int i = 0; i < recordCount; i++) {
-      appendRecord(encodeRecord());
-    }
-  }
-
-  private void appendRecord(byte[] record) {
-    records.add(record);
-    positions.add(log.append(Unpooled.wrappedBuffer(record)));
-  }
-
-  private byte[] encodeRecord() {
-    ArrayWriter prefix = new ArrayWriter().writeLong(0).writeLong(0);
-    ByteBuf content = Unpooled.copiedBuffer("record " + records.size(), UTF_8);
-    ByteBuf output = Unpooled.buffer();
-    int checksum = StoredRecord.computeChecksum(new CRC32C(), prefix, content.nioBuffer());
-    StoredRecord.write(
-        output,
-        checksum,
-        prefix,
-        content,
-        prefix.getSize() + StoredRecord.CHECKSUM_BYTES + content.readableBytes());
-    return ByteBufUtil.getBytes(output);
+    return new ChunkReader(observeLog(), createChunk(), FIRST_OFFSET + recordCount, maxBytes);
   }
 }

@@ -1,0 +1,140 @@
+package io.tandemlog.server.kernel;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Runs one loop's background reads, as many at once as the latency of its commits allows. One job
+ * always runs, which is the minimum share. See {@code journal/decisions/batched-reader.md}.
+ */
+public final class ReadPacer {
+  static final int MAX_JOB_COUNT = 16;
+  static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The mean commit latency of a period may exceed the baseline by this factor. */
+  private static final double MAX_SLOWDOWN = 1.5;
+
+  /** No user notices this much more latency, and an idle disk varies by as much. */
+  private static final long MIN_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final double BASELINE_WEIGHT = 0.25;
+
+  private final NodeLoop loop;
+
+  /** The groups that have jobs to start. They take turns. */
+  private final ArrayDeque<JobGroup> groups = new ArrayDeque<>();
+
+  private int jobLimit = 1;
+  private int runningCount;
+
+  /** The mean commit latency of the recent periods in which at most one job ran at once, or 0. */
+  private double baselineNanos;
+
+  // The current period.
+  private long periodStartNanos;
+  private long latencySumNanos;
+  private int sampleCount;
+  private int peakRunningCount;
+
+  private static final class JobGroup {
+    final ArrayDeque<Runnable> waitingJobs;
+    final Consumer<Optional<RuntimeException>> completion;
+    Optional<RuntimeException> failure = Optional.empty();
+    int runningCount;
+
+    JobGroup(List<Runnable> jobs, Consumer<Optional<RuntimeException>> completion) {
+      waitingJobs = new ArrayDeque<>(jobs);
+      this.completion = completion;
+    }
+  }
+
+  public ReadPacer(NodeLoop loop) {
+    this.loop = loop;
+    periodStartNanos = loop.getNanos();
+  }
+
+  /** Reports how long one of this loop's leaders has waited for the commit of an entry. */
+  public void recordCommitLatency(long latencyNanos) {
+    latencySumNanos += latencyNanos;
+    sampleCount++;
+    endPeriodIfDue();
+  }
+
+  /**
+   * Runs the blocking {@code jobs} on workers, and then {@code completion} on the loop. That gets
+   * the first exception, after which the jobs that had not started were dropped.
+   */
+  public void runJobs(List<Runnable> jobs, Consumer<Optional<RuntimeException>> completion) {
+    if (jobs.isEmpty()) {
+      completion.accept(Optional.empty());
+    } else {
+      groups.add(new JobGroup(jobs, completion));
+      startJobs();
+    }
+  }
+
+  private void startJobs() {
+    endPeriodIfDue();
+    while (runningCount < jobLimit && !groups.isEmpty()) {
+      JobGroup group = groups.remove();
+      Runnable job = group.waitingJobs.remove();
+      if (!group.waitingJobs.isEmpty()) {
+        groups.add(group);
+      }
+      group.runningCount++;
+      peakRunningCount = Math.max(peakRunningCount, ++runningCount);
+      loop.runBlocking(
+          Priority.MAINTENANCE, () -> runJob(job), failure -> finishJob(group, failure));
+    }
+  }
+
+  private static Optional<RuntimeException> runJob(Runnable job) {
+    try {
+      job.run();
+      return Optional.empty();
+    } catch (RuntimeException e) {
+      return Optional.of(e);
+    }
+  }
+
+  private void finishJob(JobGroup group, Optional<RuntimeException> failure) {
+    runningCount--;
+    if (failure.isPresent() && group.failure.isEmpty()) {
+      group.failure = failure;
+      group.waitingJobs.clear();
+      groups.remove(group);
+    }
+    if (--group.runningCount == 0 && group.waitingJobs.isEmpty()) {
+      group.completion.accept(group.failure);
+    }
+    startJobs();
+  }
+
+  /**
+   * If more load has raised the latency, the limit falls to 1. The baseline then follows the new
+   * latency, and the limit rises again.
+   */
+  private void endPeriodIfDue() {
+    if (loop.getNanos() - periodStartNanos < PERIOD_NANOS) {
+      return;
+    }
+    double meanNanos = (double) latencySumNanos / Math.max(1, sampleCount);
+    if (peakRunningCount <= 1 && sampleCount > 0) {
+      baselineNanos += (baselineNanos == 0 ? 1 : BASELINE_WEIGHT) * (meanNanos - baselineNanos);
+    }
+    boolean isSlow =
+        meanNanos > Math.max(MAX_SLOWDOWN * baselineNanos, baselineNanos + MIN_TOLERANCE_NANOS);
+    if (isSlow || peakRunningCount == 0) {
+      jobLimit = Math.max(1, jobLimit / 2);
+    } else if (peakRunningCount >= jobLimit) {
+      jobLimit = Math.min(jobLimit + 1, MAX_JOB_COUNT);
+    }
+    periodStartNanos = loop.getNanos();
+    latencySumNanos = 0;
+    sampleCount = 0;
+    peakRunningCount = runningCount;
+  }
+}

@@ -1,0 +1,70 @@
+package io.tandemlog.server.partition.snapshot;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.DamageListener;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.RecordBatch;
+import io.tandemlog.server.partition.index.RecordLocation;
+import io.tandemlog.server.replication.api.LogReleasedException;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records that an old view of a partition's store refers to.
+ *
+ * @param currentStore has the positions of the records that the cleaner or a repair has moved since
+ */
+public record ExportReader(
+    int partitionId, KeyValueReader currentStore, SharedLog log, DamageListener damageListener) {
+  /**
+   * Adds a record to {@code batch}. Its job throws {@link LogReleasedException} if the record has
+   * been trimmed and released. {@code handler} gets null if it is damaged.
+   */
+  public void addRecord(
+      RecordBatch batch,
+      StreamName name,
+      RecordLocation location,
+      long timestamp,
+      RecordBatch.RecordHandler handler) {
+    batch.addRecord(
+        location,
+        record ->
+            handler.handleRecord(
+                record != null ? record : readMovedRecord(name, location, timestamp)));
+  }
+
+  void checkNotReleased(long position) {
+    if (log.isReleased(position)) {
+      throw new LogReleasedException(position);
+    }
+  }
+
+  /** Otherwise the cleaner of a full disk would end every export that takes longer than a run. */
+  private @Nullable ByteBuf readMovedRecord(
+      StreamName name, RecordLocation location, long timestamp) {
+    long offset = location.offset();
+    List<IndexChunk> found = new ArrayList<>();
+    PartitionKeys.scanChunks(
+        currentStore, partitionId, name, offset, current -> !found.add(current));
+    ByteBuf record = Unpooled.buffer(location.length());
+    for (IndexChunk current : found) {
+      if (offset >= current.getFirstOffset()
+          && current.getTimestamp(offset) == timestamp
+          && current.getLength(offset) == location.length()
+          && current.getPosition(offset) != location.position()
+          && current.getLocation(offset).readRecord(log, record)
+          && location.matchesRecord(record)) {
+        return record;
+      }
+    }
+    checkNotReleased(location.position());
+    damageListener.onDamagedRecord(partitionId, name, location);
+    return null;
+  }
+}
