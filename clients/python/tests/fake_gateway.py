@@ -94,8 +94,7 @@ class FakeCluster:
         self.cluster_id = 77
         self.history_id = b""
         self.credential = ""
-        # With None, WELCOME has no client id, as before data format 5.
-        self.client_id_salt: bytes | None = None
+        self.client_id_salt = b""
         self.commit_window_bytes = 8 << 20
         self.clock_offset_micros = 0
         self.credit_frame_count = 0
@@ -242,11 +241,10 @@ class FakeGateway(asyncio.Protocol):
         if reader.read_string() != cluster.credential:
             self.send_frame(wire.CONNECTION_ERROR, encode_error(ErrorCode.UNAUTHENTICATED))
             return
-        body = encode_varints(1, 0) + INT64.pack(cluster.cluster_id) + encode_varints(1)
+        body = encode_varints(wire.VERSION, 0) + INT64.pack(cluster.cluster_id) + encode_varints(1)
         body += INT64.pack(cluster.get_micros()) + encode_varints(cluster.commit_window_bytes)
         body += encode_addresses(cluster.addresses)
-        if cluster.client_id_salt is not None:
-            body += hashlib.sha256(cluster.client_id_salt + reader.read_bytes()).digest()[:8]
+        body += hashlib.sha256(cluster.client_id_salt + reader.read_bytes()).digest()[:8]
         self.send_frame(wire.WELCOME, body)
 
     def _on_follow_open(self, reader: Reader) -> None:

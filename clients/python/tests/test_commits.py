@@ -60,14 +60,6 @@ async def test_closes_instead_of_resending_under_another_client_id(cluster, clie
     await assert_error(client.commit(create_transaction("y")), ErrorCode.UNAUTHENTICATED)
 
 
-async def test_resends_to_an_upgraded_node_that_names_the_unsalted_client_id(cluster, client):
-    commit_texts(client, "x")
-    await cluster.take_commits(1)
-    cluster.client_id_salt = b""
-    cluster.gateway.transport.abort()
-    assert describe_commits(await cluster.take_commits(1)) == [("x", 1, 0)]
-
-
 async def test_adopts_another_client_id_while_no_commit_is_unanswered(cluster, client):
     cluster.client_id_salt = b"salt"
     cluster.gateway.transport.abort()

@@ -41,6 +41,20 @@ def test_encodes_hello(vector):
     assert body.hex() == vector["hex"]
 
 
+@parametrize_vectors("tagged_fields")
+def test_encodes_and_decodes_tagged_fields(vector):
+    values = {int(tag): bytes.fromhex(value) for tag, value in vector["values"].items()}
+    encoded = b"".join(wire.encode_tagged_field(*field) for field in values.items())
+    assert encoded.hex() == vector["hex"]
+    assert create_reader(vector).read_tagged_fields() == values
+
+
+@parametrize_vectors("malformed_tagged_fields")
+def test_rejects_malformed_tagged_fields(vector):
+    with pytest.raises(wire.DECODE_ERRORS):
+        create_reader(vector).read_tagged_fields()
+
+
 @parametrize_vectors("error_codes")
 def test_knows_each_error_code(vector):
     code = ErrorCode(vector["wire_code"])

@@ -228,6 +228,8 @@ class Client(Connection):
     def on_frame(self, frame_type: int, body: Decoder) -> None:
         if frame_type == FrameType.COMMIT_RESULT:
             self._handle_result(body)
+        elif frame_type == FrameType.TIMESTAMP:
+            self._seen_timestamp = max(self._seen_timestamp, body.read_i64())
         elif frame_type in FOLLOW_FRAME_TYPES:
             self._handle_follow_frame(frame_type, body)
 
@@ -256,5 +258,10 @@ class Client(Connection):
     async def trim_stream(self, stream: str, offset: int) -> None:
         trim = Trim(stream, offset, time.monotonic())
         self._history.trims.append(trim)
-        await self.send_request(FrameType.TRIM, encode_bytes(stream) + encode_var(offset))
+        body = encode_bytes(stream) + encode_var(offset) + struct.pack(">q", self._seen_timestamp)
+        await self.send_request(FrameType.TRIM, body)
         trim.end_time = time.monotonic()
+
+    async def delete_stream(self, stream: str) -> None:
+        body = encode_bytes(stream) + struct.pack(">q", self._seen_timestamp)
+        await self.send_request(FrameType.DELETE, body)

@@ -65,7 +65,7 @@ class Connection:
     def __init__(self, endpoint: Endpoint) -> None:
         self.identity = os.urandom(16)
         self.client_id = hashlib.sha256(self.identity).hexdigest()[:16]
-        """Replaced by the id in WELCOME, which earlier releases do not send."""
+        """Replaced by the id in WELCOME, which differs with a token."""
         self.address = ""
         self.commit_window_bytes = 0
         self.is_reading = True
@@ -129,8 +129,7 @@ class Connection:
             self.commit_window_bytes = welcome.read_var()
             for _ in range(welcome.read_var()):
                 welcome.read_string()
-            if not welcome.is_at_end():
-                self.client_id = welcome.read_raw(8).hex()
+            self.client_id = welcome.read_raw(8).hex()
             self._writer = writer
             for frame, _ in self._requests.values():
                 writer.write(frame)

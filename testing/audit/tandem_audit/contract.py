@@ -6,7 +6,7 @@ import time
 from .client import Client
 from .connection import Endpoint, stop_task
 from .history import COMMITTED, DUPLICATE, KEY_MISMATCH, Follow, History, Submission
-from .wire import RETRYABLE_ERRORS, FrameType, ServerError, encode_bytes
+from .wire import RETRYABLE_ERRORS, ServerError
 from .workload import wait_until
 
 MIB = 2**20
@@ -84,7 +84,7 @@ class ContractCheck:
         follow = Follow(stream, "tail", 0, 0)
         self._client.open_follow(follow)
         await wait_until("a follow opens", lambda: follow.start_offset is not None)
-        await self._client.send_request(FrameType.DELETE, encode_bytes(stream))
+        await self._client.delete_stream(stream)
         await wait_until("a delete ends a follow", lambda: bool(follow.end_error))
         self._expect_value("a follow of a deleted stream", follow.end_error, "STREAM_DELETED")
         for size, status in ((0, DUPLICATE), (1, KEY_MISMATCH)):
@@ -102,7 +102,7 @@ class ContractCheck:
     async def _check_unused_name(self) -> None:
         stream = self._prefix + "unused"
         try:
-            await self._client.send_request(FrameType.DELETE, encode_bytes(stream))
+            await self._client.delete_stream(stream)
             error = ""
         except ServerError as failure:
             error = failure.name
@@ -113,7 +113,7 @@ class ContractCheck:
         follow = Follow(stream, "earliest", 0, 0, record_limit=0)
         self._client.open_follow(follow)
         await wait_until("a follow opens", lambda: follow.start_offset is not None)
-        await self._client.send_request(FrameType.DELETE, encode_bytes(stream))
+        await self._client.delete_stream(stream)
         await wait_until("a delete ends a follow", lambda: bool(follow.end_error))
         self._expect_value("a follow that is behind a delete", follow.end_error, "OFFSET_TRIMMED")
 

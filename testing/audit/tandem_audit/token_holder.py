@@ -106,8 +106,9 @@ class TokenHolder:
         commit = encode_var(1, 0, 0) + self._administrator.get_cluster_micros().to_bytes(8)
         commit += bytes(8) + encode_transaction(Submission("", "revoked", stream, [stream], [1]))
         self._send_frame(FrameType.COMMIT, commit)
-        self._send_frame(FrameType.TRIM, encode_var(TRIM_ID) + encode_bytes(stream) + encode_var(1))
-        self._send_frame(FrameType.DELETE, encode_var(DELETE_ID) + encode_bytes(stream))
+        trim = encode_var(TRIM_ID) + encode_bytes(stream) + encode_var(1)
+        self._send_frame(FrameType.TRIM, trim + bytes(8))
+        self._send_frame(FrameType.DELETE, encode_var(DELETE_ID) + encode_bytes(stream) + bytes(8))
         arguments = create_token_arguments(self._new_token_name, generate_token())
         self._send_token_creation(json.dumps(arguments))
 

@@ -18,6 +18,7 @@ class FrameType(enum.IntEnum):
     PING = 4
     PONG = 5
     GOAWAY = 6
+    TIMESTAMP = 8
     COMMIT = 16
     COMMIT_RESULT = 17
     COMMIT_WINDOW = 18
@@ -94,7 +95,7 @@ def encode_frame(frame_type: FrameType, body: bytes) -> bytes:
 
 
 def encode_hello(credential: str, identity: bytes) -> bytes:
-    body = b"TNDM" + encode_var(1, 1, 0) + struct.pack(">Bq", 0, 0)
+    body = b"TNDM" + encode_var(2, 2, 0) + struct.pack(">Bq", 0, 0)
     return encode_frame(FrameType.HELLO, body + encode_bytes(credential) + encode_bytes(identity))
 
 
@@ -117,16 +118,15 @@ def encode_transaction(submission: Submission) -> bytes:
             part += b"\0" + encode_bytes(data)
         parts.append(part)
     prefix = encode_bytes(submission.key) + encode_bytes(submission.sender)
-    return prefix + encode_var(len(parts)) + b"".join(parts)
+    # pending_millis, repeat_millis and append_streams
+    key_fields = encode_var(0, 0, 0) if submission.key else b""
+    return prefix + encode_var(len(parts)) + b"".join(parts) + key_fields
 
 
 class Decoder:
     def __init__(self, data: bytes) -> None:
         self._data = data
         self._position = 0
-
-    def is_at_end(self) -> bool:
-        return self._position == len(self._data)
 
     def read_raw(self, length: int) -> bytes:
         end = self._position + length

@@ -12,7 +12,7 @@ another partition.
   pass.
 
 The trigger is a leader change by `node drain --leaders-only` and its `--cancel`, in turn. --control
-changes no leader. --old-client takes the Python client from OLD_RELEASE.
+changes no leader.
 """
 
 import asyncio

@@ -21,13 +21,11 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
-from client_selection import get_client_path
-
 sys.path.append(str(Path(__file__).parent.parent))
 from idempotency_keys import add_missing_key
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, get_client_path())
+sys.path.insert(0, "clients/python/src")
 TANDEM = str(Path(os.environ.get("TANDEM_HOME", ".")) / "bin/tandem")
 FIRST_PORT = int(os.environ.get("TEST_PORT", "12000"))
 HTTP_PORT_OFFSET = 10

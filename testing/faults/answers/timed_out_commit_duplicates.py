@@ -10,7 +10,7 @@ it.
   --case pause  Node 0 is paused. The caller closes its connection after 1 s.
 
 --control ends the fault within the key window. --native makes the first attempt with a pinned
-Python client instead, which --old-client takes from OLD_RELEASE.
+Python client instead.
 """
 
 import asyncio
@@ -19,10 +19,9 @@ import sys
 import time
 
 import netrig
-from client_selection import get_client_path
 
 netrig.enter_namespace()
-sys.path.insert(0, get_client_path())
+sys.path.insert(0, "clients/python/src")
 import tandemlog  # noqa: E402
 
 CASE = sys.argv[sys.argv.index("--case") + 1] if "--case" in sys.argv else "cut"

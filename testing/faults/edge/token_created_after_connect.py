@@ -4,8 +4,7 @@ A cluster with TLS is getting its secret, which node 2 still lacks. A client tha
 future token connects there. `token.create` then registers that token, and node 2 is killed while
 the client commits. The client may then close with UNAUTHENTICATED, but each stream must have
 exactly its acknowledged records, and at most one copy of a record whose outcome is unknown.
---control registers the token before the client connects, and allows no error. --old-client takes
-the Python client from OLD_RELEASE.
+--control registers the token before the client connects, and allows no error.
 """
 
 import asyncio
@@ -17,10 +16,7 @@ import sys
 
 from rig import IS_CONTROL, Cluster, run_scenario
 
-sys.path.append("testing/faults/answers")
-from client_selection import get_client_path
-
-sys.path.insert(0, get_client_path())
+sys.path.insert(0, "clients/python/src")
 import tandemlog
 
 OPEN_NODE = 2

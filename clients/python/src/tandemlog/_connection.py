@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import secrets
 import ssl
@@ -28,9 +27,7 @@ _STABLE_SECONDS = 5
 _CLOSE_TIMEOUT_SECONDS = 1
 _FAILURES_WITHOUT_BACKOFF = 2
 _ACCEPTS_MOVE_FEATURE = 1
-_SURVIVES_FAILURE_FEATURE = 2
-_ACCEPTS_TIMESTAMP_FEATURE = 4
-_ACCEPTS_ADDRESSES_FEATURE = 8
+_ACCEPTS_ADDRESSES_FEATURE = 2
 # A client that cannot reach the advertised addresses would lose a second with every move.
 _FAILED_MOVE_DELAY_SECONDS = 600
 _MAX_BATCH_BYTES = 256 << 10
@@ -93,9 +90,7 @@ class GatewayConnection:
             settings.check_host(parse_address(address)[0])
         self._tls_context = settings.create_tls_context()
         self._identity = secrets.token_bytes(16)
-        # A node from before data format 5 derives this id, and names none in WELCOME.
-        self._unsalted_client_id = Reader(hashlib.sha256(self._identity).digest()).read_int64()
-        self._client_id = self._unsalted_client_id
+        self._client_id = 0
         self._tick_seconds = settings.silence_timeout / TICKS_PER_TIMEOUT
         self._attempt: _Attempt | None = None
         self._output = bytearray()
@@ -282,7 +277,6 @@ class GatewayConnection:
         features = (
             0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE | _ACCEPTS_ADDRESSES_FEATURE
         )
-        features |= _SURVIVES_FAILURE_FEATURE | _ACCEPTS_TIMESTAMP_FEATURE
         credential = self._settings.credential
         hello = wire.encode_hello(self.cluster_id, credential, self._identity, features)
         self.send_frame(wire.HELLO, hello)
@@ -345,8 +339,7 @@ class GatewayConnection:
         cluster_id, _node_id = reader.read_int64(), reader.read_varint()
         cluster_micros, commit_window_bytes = reader.read_int64(), reader.read_varint()
         addresses = reader.read_strings()
-        has_client_id = reader.index < len(reader.data)
-        client_id = reader.read_int64() if has_client_id else self._unsalted_client_id
+        client_id = reader.read_int64()
         self._addresses.refusing.clear()
         if cluster_id == 0:
             reason = 'the node is starting, or belongs to no cluster; "tandem status" says which'

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from ._limits import MAX_FRAME_BYTES
 from .errors import ErrorCode, TandemError
 
+VERSION = 2
+
 HELLO = 1
 WELCOME = 2
 CONNECTION_ERROR = 3
@@ -77,9 +79,13 @@ def encode_string(value: str) -> bytes:
     return encode_bytes(value.encode())
 
 
+def encode_tagged_field(tag: int, value: bytes) -> bytes:
+    return bytes([tag]) + encode_bytes(value)
+
+
 def encode_hello(cluster_id: int, credential: str, identity: bytes, features: int = 0) -> bytes:
     # The fields are min_version, max_version, features and role.
-    fixed_fields = b"TNDM" + encode_varints(1, 1, features, 0) + INT64.pack(cluster_id)
+    fixed_fields = b"TNDM" + encode_varints(VERSION, VERSION, features, 0) + INT64.pack(cluster_id)
     return fixed_fields + encode_string(credential) + encode_bytes(identity)
 
 
@@ -134,6 +140,18 @@ class Reader:
 
     def read_varints(self) -> list[int]:
         return [self.read_varint() for _ in range(self.read_varint())]
+
+    def read_tagged_fields(self) -> dict[int, bytes]:
+        """Reads the rest of the body, and returns the values by tag."""
+        values = {}
+        previous_tag = 0
+        while self.index < len(self.data):
+            tag = self.read_byte()
+            if tag <= previous_tag:
+                raise MalformedFrameError(f"field tag is {tag}, expected over {previous_tag}")
+            values[tag] = self.read_bytes()
+            previous_tag = tag
+        return values
 
     def read_error(self) -> TandemError:
         code = ErrorCode(self.read_varint())

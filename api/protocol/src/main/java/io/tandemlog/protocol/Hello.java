@@ -1,9 +1,13 @@
 package io.tandemlog.protocol;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The first frame of every connection.
+ * The first frame of every connection. Its fixed fields are the same in every version, so that a
+ * node can name the reason for refusing any release.
  *
  * @param clusterId the cluster that the sender expects, or 0 if unknown
  * @param identity a client's 16 random bytes, or a peer's handshake fields
@@ -16,24 +20,22 @@ public record Hello(
     int role,
     long clusterId,
     String credential,
-    byte[] identity) {
+    byte[] identity,
+    TaggedFields fields) {
   /** The ASCII bytes {@code TNDM}. */
   public static final int MAGIC = 0x544E444D;
 
-  /** The protocol version that this build implements. */
-  public static final int VERSION = 1;
+  /** The only version of the client protocol that this build implements. */
+  public static final int VERSION = 2;
+
+  /** The version of a peer's HELLO. Its {@code identity} states the version of the messages. */
+  public static final int PEER_VERSION = 1;
 
   /** The feature bit of a client that takes MOVE frames. */
   public static final long ACCEPTS_MOVE = 1;
 
-  /** The feature bit of a client whose transactions survive a predecessor's final failure. */
-  public static final long SURVIVES_FAILURE = 2;
-
-  /** The feature bit of a client that takes TIMESTAMP frames. */
-  public static final long ACCEPTS_TIMESTAMP = 4;
-
   /** The feature bit of a client that takes ADDRESSES frames. */
-  public static final long ACCEPTS_ADDRESSES = 8;
+  public static final long ACCEPTS_ADDRESSES = 2;
 
   public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
@@ -41,20 +43,56 @@ public record Hello(
   /** A node that sends one command as a client, and then closes the connection. */
   public static final int ROLE_NODE_CALL = 2;
 
+  private static final Set<Integer> KNOWN_TAGS = Set.of();
+
   public static Hello ofClient(long clusterId, String credential, byte[] identity) {
-    return new Hello(VERSION, VERSION, 0, ROLE_CLIENT, clusterId, credential, identity);
+    return new Hello(
+        VERSION, VERSION, 0, ROLE_CLIENT, clusterId, credential, identity, TaggedFields.NONE);
   }
 
   public static Hello ofPeer(long clusterId, String credential, byte[] identity) {
-    return new Hello(VERSION, VERSION, 0, ROLE_PEER, clusterId, credential, identity);
+    return new Hello(
+        PEER_VERSION,
+        PEER_VERSION,
+        0,
+        ROLE_PEER,
+        clusterId,
+        credential,
+        identity,
+        TaggedFields.NONE);
   }
 
   public static Hello ofNodeCall(String credential, byte[] identity) {
-    return new Hello(VERSION, VERSION, 0, ROLE_NODE_CALL, 0, credential, identity);
+    return new Hello(
+        VERSION, VERSION, 0, ROLE_NODE_CALL, 0, credential, identity, TaggedFields.NONE);
   }
 
   public Hello withFeatures(long newFeatures) {
-    return new Hello(minVersion, maxVersion, newFeatures, role, clusterId, credential, identity);
+    return new Hello(
+        minVersion, maxVersion, newFeatures, role, clusterId, credential, identity, fields);
+  }
+
+  /** Adds a tagged field, whose {@code tag} must be the highest. */
+  public Hello withField(int tag, Consumer<ByteBuf> valueWriter) {
+    TaggedFields newFields = fields.withField(tag, valueWriter);
+    return new Hello(
+        minVersion, maxVersion, features, role, clusterId, credential, identity, newFields);
+  }
+
+  /** Returns the refusal of a sender that needs what this build does not implement, or null. */
+  public @Nullable ErrorDetail checkVersion() {
+    int version = role == ROLE_PEER ? PEER_VERSION : VERSION;
+    if (minVersion <= version && version <= maxVersion) {
+      return fields.checkRequiredTags(KNOWN_TAGS);
+    }
+    String remedy =
+        role == ROLE_CLIENT && maxVersion < version
+            ? "upgrade the client library or the tandem command"
+            : "upgrade all nodes of the cluster";
+    return ErrorDetail.of(
+        ErrorCode.UNSUPPORTED_VERSION,
+        "the node implements protocol version %d, and the caller versions %d to %d; %s"
+            .formatted(version, minVersion, maxVersion, remedy));
   }
 
   public boolean hasFeature(long feature) {
@@ -75,7 +113,8 @@ public record Hello(
         Wire.readUnsignedByte(body),
         Wire.readLong(body),
         Wire.readString(body),
-        Wire.readBytes(body));
+        Wire.readBytes(body),
+        TaggedFields.read(body));
   }
 
   /** Writes the whole frame, with its length and type. */
@@ -88,6 +127,7 @@ public record Hello(
     output.writeByte(role).writeLong(clusterId);
     Wire.writeString(output, credential);
     Wire.writeBytes(output, identity);
+    fields.write(output);
     Wire.endFrame(output, startIndex);
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
  *
  * @param clusterId 0 if the node belongs to no cluster yet
  * @param addresses advertised addresses of other gateways
- * @param clientId 0 from a node before data format 5, which derives every id without a salt
  */
 public record Welcome(
     int version,
@@ -34,7 +33,7 @@ public record Welcome(
         Wire.readLong(body),
         Wire.readVarintAsInt(body),
         readAddresses(body),
-        body.isReadable() ? Wire.readLong(body) : 0);
+        Wire.readLong(body));
   }
 
   /** Writes the whole frame, with its length and type. */

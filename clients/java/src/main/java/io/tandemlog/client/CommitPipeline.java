@@ -9,9 +9,11 @@ import io.tandemlog.client.PendingCommit.Waiter;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -119,8 +121,9 @@ final class CommitPipeline {
 
   void onWindow(ByteBuf body) {
     setWindow(Wire.readVarint(body));
-    if (body.isReadable()) {
-      retries.onPartitionAvailable(Wire.readVarint(body));
+    ByteBuf partition = TaggedFields.read(body).findValue(FieldTag.COMMIT_WINDOW_PARTITION);
+    if (partition != null) {
+      retries.onPartitionAvailable(Wire.readVarint(partition));
     }
   }
 

@@ -375,10 +375,7 @@ final class GatewayConnection {
       silentTickCount = 0;
       clock.onHelloSent();
       Hello.ofClient(clusterId, secret, identity)
-          .withFeatures(
-              Hello.SURVIVES_FAILURE
-                  | Hello.ACCEPTS_TIMESTAMP
-                  | (addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE | Hello.ACCEPTS_ADDRESSES))
+          .withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE | Hello.ACCEPTS_ADDRESSES)
           .writeFrame(getOutput());
     }
 
@@ -496,8 +493,7 @@ final class GatewayConnection {
             "its cluster id is %x, expected %x".formatted(welcome.clusterId(), clusterId));
         return;
       }
-      long newClientId =
-          welcome.clientId() != 0 ? welcome.clientId() : ClientIds.deriveClientId(identity);
+      long newClientId = welcome.clientId();
       if (newClientId != clientId && listener.hasUnresolvedCommits()) {
         // Under newClientId, a retransmission would be stored again, and a later transaction could
         // overtake a delayed transmission.

@@ -107,7 +107,7 @@ final class RequestSubmitter {
   /** A command's result or, if {@code mustRepeat}, the arguments with which to send it again. */
   private record AdminResult(String json, boolean mustRepeat) {
     static AdminResult read(ByteBuf input) {
-      return new AdminResult(Wire.readString(input), input.isReadable() && Wire.readBoolean(input));
+      return new AdminResult(Wire.readString(input), Wire.readBoolean(input));
     }
   }
 

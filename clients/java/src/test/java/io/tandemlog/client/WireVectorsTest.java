@@ -2,6 +2,7 @@ package io.tandemlog.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,7 +10,9 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -44,6 +47,26 @@ class WireVectorsTest {
       String credential = vector.get("credential").asString();
       Hello.ofClient(vector.get("cluster_id").asLong(), credential, identity).writeFrame(output);
       assertThat(output.skipBytes(FRAME_HEADER_BYTES)).isEqualTo(decodeHex(vector));
+    }
+  }
+
+  @Test
+  void encodesAndDecodesTaggedFields() {
+    for (JsonNode vector : getVectors("tagged_fields")) {
+      TaggedFields fields = TaggedFields.read(decodeHex(vector));
+      ByteBuf output = Unpooled.buffer();
+      for (var field : vector.get("values").properties()) {
+        int tag = Integer.parseInt(field.getKey());
+        byte[] bytes = ByteBufUtil.decodeHexDump(field.getValue().asString());
+        assertThat(fields.findValue(tag)).isEqualTo(Unpooled.wrappedBuffer(bytes));
+        TaggedFields.writeField(output, tag, value -> value.writeBytes(bytes));
+      }
+      assertThat(output).isEqualTo(decodeHex(vector));
+    }
+    for (JsonNode vector : getVectors("malformed_tagged_fields")) {
+      assertThatThrownBy(() -> TaggedFields.read(decodeHex(vector)))
+          .as(vector.get("name").asString())
+          .isInstanceOf(MalformedFrameException.class);
     }
   }
 

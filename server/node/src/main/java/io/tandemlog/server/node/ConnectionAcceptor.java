@@ -184,15 +184,9 @@ public final class ConnectionAcceptor {
           authenticator.authenticate(
               hello.credential(), requireNonNull(connection).hasNodeCertificate());
       ErrorDetail accessError = access == null ? null : access.findConnectionError();
-      if (hello.minVersion() > Hello.VERSION || hello.maxVersion() < Hello.VERSION) {
-        refuse(
-            ErrorCode.UNSUPPORTED_VERSION,
-            "protocol versions "
-                + hello.minVersion()
-                + " to "
-                + hello.maxVersion()
-                + " do not include version "
-                + Hello.VERSION);
+      ErrorDetail versionError = hello.checkVersion();
+      if (versionError != null) {
+        refuse(versionError);
       } else if (access == null) {
         resolveCredential(hello.credential(), this::refuse);
       } else if (accessError != null) {

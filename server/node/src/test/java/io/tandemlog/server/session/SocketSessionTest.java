@@ -13,6 +13,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
@@ -146,9 +147,22 @@ class SocketSessionTest {
 
   @Test
   void newerClientIsAcceptedIfItsVersionRangeOverlaps() throws Exception {
-    Hello hello = new Hello(1, 9, 0xFF, Hello.ROLE_CLIENT, 0, SECRET, IDENTITY);
+    Hello hello =
+        new Hello(1, 9, 0xFF, Hello.ROLE_CLIENT, 0, SECRET, IDENTITY, TaggedFields.NONE)
+            .withField(200, value -> value.writeLong(1));
 
     assertThat(readFrame(sendHello(hello)).readByte()).isEqualTo((byte) FrameType.WELCOME);
+  }
+
+  @Test
+  void clientOfProtocol1IsRefusedWithTheRemedy() throws Exception {
+    // The HELLO of release 0.2.0: versions 1 to 1, features 15, and no cluster id or credential.
+    String frame = "0000002301" + "544e444d01010f00" + "00".repeat(9) + "10" + "07".repeat(16);
+
+    assertRefused(
+        connect(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(frame))),
+        ErrorCode.UNSUPPORTED_VERSION,
+        "version 2, and the caller versions 1 to 1; upgrade the client library");
   }
 
   @Test
@@ -167,9 +181,13 @@ class SocketSessionTest {
         ErrorCode.INVALID_REQUEST,
         "node 2");
     assertRefused(
-        sendHello(new Hello(2, 3, 0, 0, 0, SECRET, IDENTITY)),
+        sendHello(new Hello(3, 4, 0, 0, 0, SECRET, IDENTITY, TaggedFields.NONE)),
         ErrorCode.UNSUPPORTED_VERSION,
-        "2 to 3");
+        "3 to 4; upgrade all nodes");
+    assertRefused(
+        sendHello(Hello.ofClient(0, SECRET, IDENTITY).withField(201, _ -> {})),
+        ErrorCode.UNSUPPORTED_VERSION,
+        "required field 201");
     assertRefused(
         sendHello(Hello.ofClient(0, SECRET, new byte[3])), ErrorCode.MALFORMED_FRAME, "3 bytes");
     assertRefused(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
@@ -27,9 +26,6 @@ final class SimulatedConnection implements Connection {
 
   /** Lower frame types belong to clients and to the handshake. */
   private static final int MIN_SESSION_FRAME_TYPE = 128;
-
-  /** The features follow the magic and two versions of one byte each. */
-  private static final int HELLO_FEATURES_INDEX = Integer.BYTES + 2;
 
   private static final int INVALID_FRAME_TYPE = 255;
 
@@ -336,10 +332,6 @@ final class SimulatedConnection implements Connection {
 
     @Override
     public void onFrame(int frameType, ByteBuf body) {
-      if (frameType == FrameType.HELLO && getRemoteHost().hiddenFeatures != 0) {
-        int index = body.readerIndex() + HELLO_FEATURES_INDEX;
-        body.setByte(index, (int) (body.getByte(index) & ~getRemoteHost().hiddenFeatures));
-      }
       network.getFrameObserver().onFrame(getRemoteHost(), getHost(), frameType, body);
       if (!isClosed && !isMoving) {
         boolean isCorrupted =

@@ -12,7 +12,6 @@ public final class SimulatedHost {
   boolean areReplicaFailuresAllowed;
   boolean isPoweredOn = true;
   double loopUtilization;
-  long hiddenFeatures;
 
   SimulatedHost(SimulatedNetwork network, int index, String name) {
     this.network = network;
@@ -54,11 +53,6 @@ public final class SimulatedHost {
   /** Sets the utilization that the host's loops report. Their tasks still take no time. */
   public void setLoopUtilization(double loopUtilization) {
     this.loopUtilization = loopUtilization;
-  }
-
-  /** Clears the bits {@code features} in every HELLO of this host, as if its client were older. */
-  public void hideFeatures(long features) {
-    hiddenFeatures = features;
   }
 
   @Override

@@ -18,7 +18,6 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.protocol.Hello;
 import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -261,9 +260,6 @@ public final class Workload {
 
   private RecordingClient createClient() {
     SimulatedClient client = cluster.addClient(this::configureClient);
-    if (generator.isChosen(Feature.RELEASED_CLIENTS, 2)) {
-      client.process().getHost().hideFeatures(Hello.SURVIVES_FAILURE);
-    }
     return new RecordingClient(client, cluster, history, generator, counts, initialEpochs);
   }
 

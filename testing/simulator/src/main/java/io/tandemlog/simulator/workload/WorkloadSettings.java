@@ -59,8 +59,6 @@ public record WorkloadSettings(
     DELETE(25),
     RETENTION(10),
     RETENTION_CHANGES(20),
-    /** Some clients lack the feature bit for final failures, as those of release 0.1.0 do. */
-    RELEASED_CLIENTS(40),
     /** Each node has a client that follows every stream, and stays when the node is deposed. */
     PINNED_FOLLOWERS(35),
     AGENTS(30),

@@ -11,7 +11,9 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import java.time.Duration;
 import java.util.Arrays;
@@ -343,7 +345,8 @@ class ClientCommitTest extends ScriptedClientFixture {
             FrameType.COMMIT_WINDOW,
             body -> {
               Wire.writeVarint(body, cluster.commitWindowBytes);
-              Wire.writeVarint(body, 7);
+              TaggedFields.writeField(
+                  body, FieldTag.COMMIT_WINDOW_PARTITION, value -> Wire.writeVarint(value, 7));
             });
     scheduler.runFor(10 * MILLISECOND);
     assertThat(senders).hasSize(1000);

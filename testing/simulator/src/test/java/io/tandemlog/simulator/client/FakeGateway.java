@@ -3,6 +3,7 @@ package io.tandemlog.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -90,7 +91,12 @@ final class FakeGateway implements ConnectionHandler {
       case FrameType.STAT -> onStat(body);
       case FrameType.TRIM, FrameType.DELETE -> unansweredRequestId = Wire.readVarint(body);
       case FrameType.ADMIN ->
-          respond(Wire.readVarint(body), result -> Wire.writeString(result, "{}"));
+          respond(
+              Wire.readVarint(body),
+              result -> {
+                Wire.writeString(result, "{}");
+                result.writeBoolean(false);
+              });
       default -> throw new AssertionError("unexpected frame type " + frameType);
     }
     deliver();
@@ -165,14 +171,14 @@ final class FakeGateway implements ConnectionHandler {
   private void onHello(Hello hello) {
     if (hello.credential().equals(cluster.secret)) {
       new Welcome(
-              1,
+              Hello.VERSION,
               0,
               cluster.clusterId,
               1,
               getClusterMicros(),
               cluster.commitWindowBytes,
               cluster.addresses,
-              0)
+              ClientIds.deriveClientId(hello.identity()))
           .writeFrame(getOutput());
     } else {
       send(

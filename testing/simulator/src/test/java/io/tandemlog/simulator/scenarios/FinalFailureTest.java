@@ -34,16 +34,6 @@ class FinalFailureTest extends TwoPartitionFixture {
   }
 
   @Test
-  void failureAbortsTheSuccessorOfAClientWithoutTheFeatureBit() {
-    createAndDelete(thirdStream);
-    RawClient releasedClient = new RawClient(scenario, gateway);
-    releasedClient.sendCommit(RawClient.Commit.of(1, "deleted", sender, thirdStream));
-
-    assertThat(releasedClient.commit(RawClient.Commit.of(2, "successor", sender).withPredecessor()))
-        .isEqualTo(RawClient.Result.ABORTED);
-  }
-
-  @Test
   void successorOfAFailureWaitsForTheEarlierTransactions() {
     createAndDelete(thirdStream);
     scenario.holdMessages(gateway, participant);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,18 +81,20 @@ class GatewayFuzzTargetTest {
       case 3 -> writeFields(body, FrameType.FOLLOW_CREDIT, "ivv");
       case 4 -> writeFields(body, FrameType.FOLLOW_CLOSE, "i");
       case 5 -> writeFields(body, FrameType.DELIVERY_CREDIT, "v");
-      case 6 -> writeFields(body, FrameType.STAT, "vb2ss");
-      case 7 -> writeFields(body, FrameType.LIST_STREAMS, "vssi");
-      case 8 -> writeFields(body, FrameType.TRIM, "vsv");
+      case 6 -> writeFields(body, FrameType.STAT, "vb2sst");
+      case 7 -> writeFields(body, FrameType.LIST_STREAMS, "vssit");
+      case 8 -> writeFields(body, FrameType.TRIM, "vsvlt");
       case 9 ->
-          writeFields(body, random.nextInt(4) == 0 ? FrameType.DELETE : FrameType.EXPLAIN, "vs");
+          random.nextInt(4) == 0
+              ? writeFields(body, FrameType.DELETE, "vslt")
+              : writeFields(body, FrameType.EXPLAIN, "vst");
       case 10 -> {
         Wire.writeString(body.writeByte(1), pickElement(ADMIN_COMMANDS));
         Wire.writeString(body, pickElement(ADMIN_ARGUMENTS));
         yield FrameType.ADMIN;
       }
       case 11, 12 ->
-          writeFields(body, FrameType.COMMIT, "ibblls" + "s2" + "sb1sbll10s" + "s0020s0s");
+          writeFields(body, FrameType.COMMIT, "ibblls" + "s2" + "sb1sbll10s" + "s0020s0s" + "vv0t");
       default -> {
         long sequence = 1L + random.nextInt(8);
         List<String> streams =
@@ -113,7 +116,10 @@ class GatewayFuzzTargetTest {
     };
   }
 
-  /** Writes a varint, an id, a byte, a long, a stream or a literal digit for each letter. */
+  /**
+   * Writes a varint, an id, a byte, a long, a stream, tagged fields or a literal digit for each
+   * letter.
+   */
   private int writeFields(ByteBuf body, int frameType, String fieldKinds) {
     for (int i = 0; i < fieldKinds.length(); i++) {
       switch (fieldKinds.charAt(i)) {
@@ -122,10 +128,17 @@ class GatewayFuzzTargetTest {
         case 'b' -> body.writeByte(random.nextInt(5));
         case 'l' -> body.writeLong(pickEdgeValue());
         case 's' -> Wire.writeString(body, pickElement(GatewayFuzzTarget.STREAMS));
+        case 't' -> writeTaggedFields(body);
         default -> body.writeByte(fieldKinds.charAt(i) - '0');
       }
     }
     return frameType;
+  }
+
+  private void writeTaggedFields(ByteBuf body) {
+    while (random.nextInt(4) == 0) {
+      TaggedFields.writeField(body, random.nextInt(8), value -> value.writeLong(pickEdgeValue()));
+    }
   }
 
   private long pickEdgeValue() {

@@ -35,6 +35,7 @@ final class RawClient {
   private final List<Integer> receivedFrameTypes = new ArrayList<>();
   private long submitMicros;
   private final Map<Long, Result> results = new HashMap<>();
+  private final List<ErrorDetail> errors = new ArrayList<>();
   private Connection connection;
   private boolean isAdminAwaited;
   private String adminJson;
@@ -83,6 +84,9 @@ final class RawClient {
         Wire.writeString(output, stream);
         // No expected offset, no cursor, one record, no header.
         Wire.writeString(output.writeBytes(new byte[] {0, 0, 1, 0}), text);
+      }
+      if (!key.isEmpty()) {
+        output.writeZero(3); // pending_millis, repeat_millis and append_streams
       }
     }
   }
@@ -158,11 +162,17 @@ final class RawClient {
         output -> {
           Wire.writeString(output.writeByte(2), stream);
           Wire.writeVarint(output, offset);
+          output.writeLong(0);
         });
   }
 
   void sendDelete(String stream) {
-    sendFrame(FrameType.DELETE, output -> Wire.writeString(output.writeByte(3), stream));
+    sendFrame(
+        FrameType.DELETE,
+        output -> {
+          Wire.writeString(output.writeByte(3), stream);
+          output.writeLong(0);
+        });
   }
 
   void sendAdmin(String command, String argumentsJson) {
@@ -232,6 +242,11 @@ final class RawClient {
     return receivedFrameTypes;
   }
 
+  /** Returns the errors of all responses, refused commits and connections so far. */
+  List<ErrorDetail> getErrors() {
+    return errors;
+  }
+
   void crash() {
     process.crash();
   }
@@ -253,12 +268,23 @@ final class RawClient {
       receivedFrameTypes.add(frameType);
       if (frameType == FrameType.WELCOME) {
         connection = opened;
-      } else if (frameType == FrameType.RESPONSE && isAdminAwaited) {
+      } else if (frameType == FrameType.CONNECTION_ERROR) {
+        errors.add(ErrorDetail.read(body));
+      } else if (frameType == FrameType.RESPONSE) {
         Wire.readVarint(body);
-        adminJson = body.readBoolean() ? ErrorDetail.read(body).message() : Wire.readString(body);
+        boolean isError = body.readBoolean();
+        if (isError) {
+          errors.add(ErrorDetail.read(body));
+        }
+        if (isAdminAwaited) {
+          adminJson = isError ? errors.getLast().message() : Wire.readString(body);
+        }
       } else if (frameType == FrameType.COMMIT_RESULT && opened.equals(connection)) {
         long sequence = Wire.readVarint(body);
         int status = body.readByte();
+        if (status == CommitStatus.REFUSED) {
+          errors.add(ErrorDetail.read(body));
+        }
         long[] offsets =
             status < CommitStatus.ABORTED
                 ? Wire.readVarints(body.skipBytes(Long.BYTES))

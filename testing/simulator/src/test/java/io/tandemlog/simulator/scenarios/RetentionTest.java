@@ -246,9 +246,8 @@ class RetentionTest {
 
     assertThat(setRule("{'prefix':'a','max_bytes':50000}"))
         .contains("\"max_age_s\":900,\"max_bytes\":50000", "keeps its limit max_age_s = 900");
-    assertRefused(
-        "{'prefix':'a','remove':false,'max_age_s':0,'max_bytes':60000,'max_stream_bytes':0}",
-        "would remove max_age_s = 900");
+    assertThat(setRule("{'prefix':'a','max_bytes':0}"))
+        .contains("\"max_age_s\":900,\"max_bytes\":0");
     assertThat(setRule("{'prefix':'a','max_bytes':60000,'replace':true}"))
         .contains("\"max_age_s\":0,\"max_bytes\":60000")
         .doesNotContain("notices");

@@ -113,25 +113,11 @@ final class RetentionChange {
       return null;
     }
 
-    RetentionRule rule =
-        new RetentionRule(
-            prefix,
-            TimeUnit.SECONDS.toMicros(computeLimit(Limit.MAX_AGE, oldRule)),
-            computeLimit(Limit.MAX_BYTES, oldRule),
-            computeLimit(Limit.MAX_STREAM_BYTES, oldRule));
-    // The command line of release 0.1.0 sends 0 for each limit that its user did not name.
-    for (Limit limit : Limit.values()) {
-      if (!isReplacement
-          && rule.hasLimit()
-          && limit.getValue(rule) == 0
-          && limit.getValue(oldRule) > 0) {
-        throw CommandException.ofInvalid(
-            ("this change would remove %s = %d from the rule for \"%s\"; repeat that limit to keep"
-                    + " it, or give all limits of the new rule with --replace (\"replace\": true)")
-                .formatted(limit.field, limit.getValue(oldRule), prefix));
-      }
-    }
-    return rule;
+    return new RetentionRule(
+        prefix,
+        TimeUnit.SECONDS.toMicros(computeLimit(Limit.MAX_AGE, oldRule)),
+        computeLimit(Limit.MAX_BYTES, oldRule),
+        computeLimit(Limit.MAX_STREAM_BYTES, oldRule));
   }
 
   /** Describes what the author of this change may not expect of the resulting {@code policy}. */

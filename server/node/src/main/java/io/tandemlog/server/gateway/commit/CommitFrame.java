@@ -132,6 +132,7 @@ public final class CommitFrame {
       byte[] scopedName = IdempotencyKey.createScopedName(sender, keyName);
       key = keyParser.parseKey(body, scopedName, contentIndex, listStreamRanges(), cursorCount > 0);
     }
+    InvalidRequestException.readTaggedFields(body, Set.of());
   }
 
   int getContentDigest() {
@@ -164,7 +165,7 @@ public final class CommitFrame {
   }
 
   /** Writes the PREPARE message for one of the partitions from {@link #listPartitions}. */
-  void writePrepare(ByteBuf output, int partitionId, boolean survivesFailure) {
+  void writePrepare(ByteBuf output, int partitionId) {
     int start = findFirstPart(partitionId);
     int end = findFirstPart(partitionId + 1);
     header.writeCount = end - start;
@@ -176,7 +177,7 @@ public final class CommitFrame {
       header.peerBytes -= part.endIndex - part.startIndex + part.payloadBytes;
     }
     if (partitionId == coordinator) {
-      startCoordinatorPrepare(survivesFailure);
+      startCoordinatorPrepare();
     } else {
       // With a predecessor, a withheld vote would make the sender's chain serial.
       header.flags = participantCount == 1 && previousDistance == 0 ? Prepare.VOTES_LAST_FLAG : 0;
@@ -200,11 +201,8 @@ public final class CommitFrame {
     }
   }
 
-  private void startCoordinatorPrepare(boolean survivesFailure) {
-    header.flags =
-        Prepare.COORDINATOR_FLAG
-            | (key == null ? 0 : Prepare.KEY_FLAG)
-            | (survivesFailure ? Prepare.SURVIVES_FAILURE_FLAG : 0);
+  private void startCoordinatorPrepare() {
+    header.flags = Prepare.COORDINATOR_FLAG | (key == null ? 0 : Prepare.KEY_FLAG);
     header.writeHeader(encodedPrepare.clear());
     Prepare.writeRouting(encodedPrepare, senderHash, previousDistance, routingHashes, streamCount);
     if (key != null) {

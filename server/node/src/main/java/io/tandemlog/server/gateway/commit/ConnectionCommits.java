@@ -6,9 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
@@ -52,7 +54,6 @@ public final class ConnectionCommits {
   private final FullPartitions fullPartitions;
   private final long startMicros;
   private final CommitFrame frame;
-  private final boolean survivesFailure;
   private final ClientOutput output;
   private final CommitBudget budget;
   private final long clientId;
@@ -88,10 +89,8 @@ public final class ConnectionCommits {
       ClientOutput output,
       CommitBudget budget,
       long clientId,
-      boolean survivesFailure,
       Access access) {
     this.frame = frame;
-    this.survivesFailure = survivesFailure;
     this.access = access;
     this.context = context;
     this.fullPartitions = fullPartitions;
@@ -212,7 +211,11 @@ public final class ConnectionCommits {
         awaitedPartitions.clear(partitionId);
         ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
         Wire.writeVarint(frame, grantedWindowBytes);
-        Wire.writeVarint(frame, partitionId);
+        int availablePartitionId = partitionId;
+        TaggedFields.writeField(
+            frame,
+            FieldTag.COMMIT_WINDOW_PARTITION,
+            value -> Wire.writeVarint(value, availablePartitionId));
         output.endFrame();
       }
     }
@@ -338,7 +341,7 @@ public final class ConnectionCommits {
       int nodeId = context.cluster().getLeader(partitionId);
       ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
       Wire.writeVarint(message.writeByte(context.loop().getIndex()), access.getTokenVersion());
-      frame.writePrepare(message, partitionId, survivesFailure);
+      frame.writePrepare(message, partitionId);
       messenger.end();
       touchedPartitions.set(partitionId);
     }

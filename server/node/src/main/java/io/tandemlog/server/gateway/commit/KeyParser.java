@@ -3,6 +3,7 @@ package io.tandemlog.server.gateway.commit;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
@@ -30,7 +31,7 @@ public final class KeyParser {
     graceMillis = TimeUnit.MILLISECONDS.convert(gracePeriod);
   }
 
-  /** Reads the optional fields after the streams. The content starts at {@code contentIndex}. */
+  /** Reads the key's fields after the streams. The content starts at {@code contentIndex}. */
   IdempotencyKey parseKey(
       ByteBuf body,
       byte[] scopedName,
@@ -40,6 +41,7 @@ public final class KeyParser {
       throws InvalidRequestException {
     long pendingMillis = readAge(body, graceMillis, "has been pending for");
     readAge(body, keyWindowMillis, "was committed again after");
+    long[] appendStreams = readAppendStreams(body);
     long frameDigest = computeDigest(body, contentIndex, streams, streams);
     if (!hasCursors && streams.stream().allMatch(stream -> stream.recordCount == 1)) {
       return new IdempotencyKey(
@@ -55,7 +57,7 @@ public final class KeyParser {
       streamRanks[canonical.get(rank).index] = rank;
     }
     long[] appendRanks =
-        Arrays.stream(readAppendStreams(body, streams))
+        Arrays.stream(resolveAppendOrder(appendStreams, streams))
             .map(index -> streamRanks[(int) index])
             .toArray();
     return new IdempotencyKey(
@@ -70,7 +72,7 @@ public final class KeyParser {
 
   private static long readAge(ByteBuf body, long limitMillis, String description)
       throws InvalidRequestException {
-    long ageMillis = body.isReadable() ? Wire.readVarint(body) : 0;
+    long ageMillis = Wire.readVarint(body);
     if (Long.compareUnsigned(ageMillis, limitMillis) > 0) {
       String message =
           "the transaction %s %s ms; past %d ms its idempotency key may be forgotten, so its outcome is unknown"
@@ -80,19 +82,25 @@ public final class KeyParser {
     return ageMillis;
   }
 
-  /** Reads {@code append_streams}. If it is empty, the appends are in the order of the frame. */
-  private static long[] readAppendStreams(ByteBuf body, List<StreamRange> streams)
+  private static long[] readAppendStreams(ByteBuf body) throws InvalidRequestException {
+    int count = Wire.readLength(body);
+    InvalidRequestException.checkLimit(
+        "the length of append_streams", count, Limits.MAX_TRANSACTION_RECORDS);
+    long[] appendStreams = new long[count];
+    Arrays.setAll(appendStreams, _ -> Wire.readVarint(body));
+    return appendStreams;
+  }
+
+  /** Returns each append's stream index. Empty {@code appendStreams} mean the frame's order. */
+  private static long[] resolveAppendOrder(long[] appendStreams, List<StreamRange> streams)
       throws InvalidRequestException {
     long[] frameOrder =
         streams.stream()
             .flatMapToLong(stream -> LongStream.range(0, stream.recordCount).map(_ -> stream.index))
             .toArray();
-    int appendCount = body.isReadable() ? Wire.readLength(body) : 0;
-    if (appendCount == 0) {
+    if (appendStreams.length == 0) {
       return frameOrder;
     }
-    long[] appendStreams = new long[Math.min(appendCount, frameOrder.length + 1)];
-    Arrays.setAll(appendStreams, _ -> Wire.readVarint(body));
     if (!Arrays.equals(Arrays.stream(appendStreams).sorted().toArray(), frameOrder)) {
       throw new InvalidRequestException("append_streams does not name the stream of each record");
     }

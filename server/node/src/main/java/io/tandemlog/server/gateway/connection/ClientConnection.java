@@ -95,7 +95,6 @@ final class ClientConnection implements ConnectionHandler {
                 output,
                 gateway.budget,
                 clientId,
-                hello.hasFeature(Hello.SURVIVES_FAILURE),
                 access);
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();

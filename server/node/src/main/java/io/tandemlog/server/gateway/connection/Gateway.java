@@ -121,7 +121,7 @@ public final class Gateway {
 
   public void acceptClient(Connection connection, Hello hello, Access access) {
     ClientConnection client = new ClientConnection(this, connection, hello, access);
-    if (services != null && hello.hasFeature(Hello.ACCEPTS_TIMESTAMP)) {
+    if (services != null) {
       client.output.setTimestampSource(services.requests().upstream()::getSeenTimestamp);
     }
     ClientConnection replaced = clients.get(client.clientId);

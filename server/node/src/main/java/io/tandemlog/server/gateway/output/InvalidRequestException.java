@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StreamName;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,14 @@ public final class InvalidRequestException extends Exception {
     StreamName name = readStreamName(body);
     throwIfPresent(access.checkStream(right, name.getBytes()));
     return name;
+  }
+
+  /** Reads the rest of a request, and refuses a required field that is not in {@code knownTags}. */
+  public static TaggedFields readTaggedFields(ByteBuf body, Set<Integer> knownTags)
+      throws InvalidRequestException {
+    TaggedFields fields = TaggedFields.read(body);
+    throwIfPresent(fields.checkRequiredTags(knownTags));
+    return fields;
   }
 
   /** Refuses a commit, a trim or a delete at a gateway that accepts no writes. */

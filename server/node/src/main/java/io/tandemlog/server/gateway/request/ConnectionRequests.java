@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway.request;
 
 import static io.tandemlog.server.gateway.output.InvalidRequestException.readStreamName;
+import static io.tandemlog.server.gateway.output.InvalidRequestException.readTaggedFields;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -105,7 +106,7 @@ public final class ConnectionRequests {
       } else if (!budget.canAdmit(estimateBytes(frameType, body))) {
         request.fail(ClientRequest.MEMORY_EXHAUSTED);
       } else if (frameType == FrameType.ADMIN) {
-        executeAdmin(request, Wire.readString(body), Wire.readString(body));
+        executeAdmin(request, body);
       } else {
         execute(request, frameType, body, requireServices());
       }
@@ -237,15 +238,22 @@ public final class ConnectionRequests {
     switch (frameType) {
       case FrameType.STAT -> new StatRequest(request, services, body, access).start();
       case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
-      case FrameType.EXPLAIN ->
-          services.explains().explain(request, readStreamName(body, access, Right.READ));
-      case FrameType.DELETE ->
-          deleteStream(
-              request, readStreamName(body, access, Right.MANAGE), readSeenTimestamp(body));
+      case FrameType.EXPLAIN -> {
+        StreamName name = readStreamName(body, access, Right.READ);
+        readTaggedFields(body, Set.of());
+        services.explains().explain(request, name);
+      }
+      case FrameType.DELETE -> {
+        StreamName name = readStreamName(body, access, Right.MANAGE);
+        long seenTimestamp = Wire.readLong(body);
+        readTaggedFields(body, Set.of());
+        deleteStream(request, name, seenTimestamp);
+      }
       case FrameType.TRIM -> {
         StreamName name = readStreamName(body, access, Right.MANAGE);
         long offset = Wire.readVarint(body);
-        long seenTimestamp = readSeenTimestamp(body);
+        long seenTimestamp = Wire.readLong(body);
+        readTaggedFields(body, Set.of());
         if (offset < 0) {
           throw new InvalidRequestException("the offset to trim to is negative: " + offset);
         }
@@ -258,11 +266,6 @@ public final class ConnectionRequests {
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
     }
-  }
-
-  /** Earlier clients omit the field. The loop has seen the results that it relayed to them. */
-  private long readSeenTimestamp(ByteBuf body) {
-    return body.isReadable() ? Wire.readLong(body) : getServices().upstream().getSeenTimestamp();
   }
 
   /**
@@ -305,7 +308,10 @@ public final class ConnectionRequests {
     request.fail(error);
   }
 
-  private void executeAdmin(ClientRequest request, String command, String argumentsJson) {
+  private void executeAdmin(ClientRequest request, ByteBuf body) throws InvalidRequestException {
+    String command = Wire.readString(body);
+    String argumentsJson = Wire.readString(body);
+    readTaggedFields(body, Set.of());
     ErrorDetail refusal = access.checkCommand(command);
     if (refusal != null) {
       failCommand(request, refusal);

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Merges one page of stream names from all partitions, asking a few of them at a time. */
@@ -41,6 +42,7 @@ final class ListRequest {
     byte[] prefix = Wire.readBytes(body);
     after = Wire.readBytes(body);
     limit = Wire.readVarintAsInt(body);
+    InvalidRequestException.readTaggedFields(body, Set.of());
     InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
     int nameBytes = Math.max(prefix.length, after.length);
     InvalidRequestException.checkLimit(

@@ -17,6 +17,7 @@ import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamName;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ final class StatRequest {
         "the request's stream count", count, Limits.MAX_STAT_STREAMS);
     names = new EncodedNames(body, count, access);
     request.setEndListener(names::release);
+    InvalidRequestException.readTaggedFields(body, Set.of());
     encodedStates = new byte[count][];
     historyIds = new byte[isSnapshot ? count : 0];
     timelineIds = new long[historyIds.length];

@@ -12,8 +12,7 @@ public class PrepareHeader {
   public static final int COORDINATOR_FLAG = 1;
   public static final int KEY_FLAG = 2;
 
-  /** A final failure of the predecessor does not abort this transaction. */
-  public static final int SURVIVES_FAILURE_FLAG = 4;
+  // Rows of data formats 4 and 5 can have the flag 4, which has no meaning once they are logged.
 
   /** This participant withholds its vote until it has the coordinator's. */
   public static final int VOTES_LAST_FLAG = 8;

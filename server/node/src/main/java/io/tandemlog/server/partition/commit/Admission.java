@@ -223,11 +223,14 @@ final class Admission {
     }
     TransactionResult result = overlay.state.getClients().findResult(previousId);
     return result != null
-        && (result.vote().value() != Vote.ABORT || survivesAbort(prepare, result.vote().reason()));
+        && (result.vote().value() != Vote.ABORT || survivesAbort(result.vote().reason()));
   }
 
-  private static boolean survivesAbort(Prepare successor, AbortReason reason) {
-    return reason.isFinal() && successor.hasFlag(Prepare.SURVIVES_FAILURE_FLAG);
+  /**
+   * Returns whether a transaction goes on after its predecessor has aborted with {@code reason}.
+   */
+  private static boolean survivesAbort(AbortReason reason) {
+    return reason.isFinal();
   }
 
   private void loadStreams(Candidate candidate) {
@@ -329,9 +332,7 @@ final class Admission {
   private @Nullable AbortReason findAbortReason(Candidate candidate) {
     Attempt attempt = candidate.attempt;
     Attempt predecessor = candidate.predecessor;
-    if (predecessor != null
-        && predecessor.isAborted()
-        && !survivesAbort(attempt.getPrepare(), predecessor.abortReason)) {
+    if (predecessor != null && predecessor.isAborted() && !survivesAbort(predecessor.abortReason)) {
       return PREDECESSOR_ABORTED;
     }
     if (overlay.state.getClients().isObsolete(attempt, attempt.submitMicros)) {
