@@ -26,11 +26,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -151,6 +154,15 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable String runId;
 
   @Option(
+      names = "--outage-nodes",
+      paramLabel = "ADDRESS",
+      split = ",",
+      description = "With --servers: nodes that will fail together, for the unaffected_* fields.")
+  private Set<String> outageAddresses = new HashSet<>();
+
+  private final AtomicReference<@Nullable Benchmark> unreportedRun = new AtomicReference<>();
+
+  @Option(
       names = "--partial-report",
       paramLabel = "FILE",
       description = "Write the input of 'bench merge' to FILE. Shard 0 writes that of all shards.")
@@ -169,8 +181,36 @@ public final class BenchCommand implements Callable<Integer> {
     Workload workload = readWorkload();
     output.checkWritable();
     ReportOutput.checkWritable("--partial-report", partialReportFile);
-    List<PartialReport> parts =
-        nodeCount == null ? runOnServers(workload) : List.of(runOnNewCluster(workload, nodeCount));
+    Thread shutdownHook =
+        new Thread(() -> writeIncompleteReport("the process was told to stop"), "bench-report");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    List<PartialReport> parts;
+    try {
+      parts =
+          nodeCount == null
+              ? runOnServers(workload)
+              : List.of(runOnNewCluster(workload, nodeCount));
+    } catch (IOException | RuntimeException e) {
+      writeIncompleteReport(String.valueOf(e.getMessage()));
+      throw e;
+    }
+    return unreportedRun.getAndSet(null) == null ? ExitCode.SOFTWARE : writeReport(parts);
+  }
+
+  private synchronized void writeIncompleteReport(String cause) {
+    Benchmark benchmark = unreportedRun.getAndSet(null);
+    PartialReport report = benchmark == null ? null : benchmark.createIncompleteReport(cause);
+    try {
+      if (report != null) {
+        writeReport(List.of(report));
+      }
+    } catch (IOException e) {
+      console.printNotice("cannot write the report: " + e.getMessage());
+    }
+  }
+
+  /** Writes the report and the partial reports, and returns the exit code. */
+  private synchronized int writeReport(List<PartialReport> parts) throws IOException {
     if (partialReportFile != null) {
       Files.write(partialReportFile, parts.stream().map(Json.MAPPER::writeValueAsString).toList());
     }
@@ -203,8 +243,8 @@ public final class BenchCommand implements Callable<Integer> {
   private PartialReport runOnNewCluster(Workload fileWorkload, int count)
       throws IOException, InterruptedException {
     checkUsage(
-        servers == null && shardText == null && runId == null,
-        "--nodes excludes --servers, --shard and --run-id");
+        servers == null && shardText == null && runId == null && outageAddresses.isEmpty(),
+        "--nodes excludes --servers, --shard, --run-id and --outage-nodes");
     checkUsage(
         count >= 1 && count <= LocalClusterOptions.MAX_NODE_COUNT,
         "--nodes is " + count + "; expected 1 to " + LocalClusterOptions.MAX_NODE_COUNT);
@@ -265,7 +305,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     TandemDriver.Endpoints endpoints =
         new TandemDriver.Endpoints(List.of(addresses.split(",", -1)), credentials, false);
-    return prepareBenchmark(workload).runOnServers(endpoints, shard, id + "/");
+    return prepareBenchmark(workload).runOnServers(endpoints, shard, id + "/", outageAddresses);
   }
 
   private Benchmark prepareBenchmark(Workload workload) throws IOException, InterruptedException {
@@ -274,11 +314,14 @@ public final class BenchCommand implements Callable<Integer> {
       CpuAffinity.pinProcess(loadCpus);
     }
     Duration defaultReread = workload.faults().isEmpty() ? REREAD_DURATION : FAULT_REREAD_DURATION;
-    return new Benchmark(
-        workload,
-        drainTimeout,
-        Objects.requireNonNullElse(rereadDuration, defaultReread),
-        console::printNotice);
+    Benchmark benchmark =
+        new Benchmark(
+            workload,
+            drainTimeout,
+            Objects.requireNonNullElse(rereadDuration, defaultReread),
+            console::printNotice);
+    unreportedRun.set(benchmark);
+    return benchmark;
   }
 
   static @Nullable CpuList parseCpus(@Nullable String text) {

@@ -64,7 +64,10 @@ final class SenderCommand implements Callable<Integer> {
           "--rate and --duration must be positive, and --warmup must not be negative");
     }
     try (DisposableCluster cluster =
-        new DisposableCluster(clusterOptions.createSettings(), false, console::printNotice)) {
+        new DisposableCluster(
+            clusterOptions.createSettings(),
+            DisposableCluster.ProxyMode.NONE,
+            console::printNotice)) {
       cluster.getNodes().start();
       ObjectNode report =
           Json.MAPPER.createObjectNode().put("scenario", scenario.name().toLowerCase(Locale.ROOT));

@@ -1,5 +1,7 @@
 package io.tandemlog.bench.driver;
 
+import java.io.IOException;
+import java.net.InetAddress;
 import java.util.Map;
 
 /** Creates the clients of one system under test. Thread-safe. */
@@ -19,6 +21,11 @@ public interface Driver extends AutoCloseable {
 
   /** Returns the clients' own counts of retries and recoveries so far, by name. */
   Map<String, Long> getRetryCounts();
+
+  /** Returns this machine's address on the route to the servers. */
+  default InetAddress findLocalAddress() throws IOException {
+    return InetAddress.getLoopbackAddress();
+  }
 
   /** Closes all clients. */
   @Override

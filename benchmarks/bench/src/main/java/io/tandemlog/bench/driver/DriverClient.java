@@ -56,6 +56,11 @@ public interface DriverClient extends AutoCloseable {
   /** Returns false if {@link #trySubmit} would refuse, so the caller need not create payloads. */
   boolean isWritable();
 
+  /** Returns whether under half of the buffer is in use. */
+  default boolean isMostlyEmpty() {
+    return isWritable();
+  }
+
   /** Submits one transaction, or returns false at once if the client's buffer is full. */
   boolean trySubmit(List<Append> appends, @Nullable String idempotencyKey, CommitListener listener);
 

@@ -5,6 +5,9 @@ import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.localcluster.ClientCredentials;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,6 +85,15 @@ public final class TandemDriver implements Driver {
     openClients.add(client);
     statistics.add(client.getStatistics());
     return client;
+  }
+
+  @Override
+  public InetAddress findLocalAddress() throws IOException {
+    // Connecting a datagram socket selects a route, and sends nothing.
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.connect(Addresses.parseAddress(endpoints.addresses().getFirst()));
+      return socket.getLocalAddress();
+    }
   }
 
   @Override

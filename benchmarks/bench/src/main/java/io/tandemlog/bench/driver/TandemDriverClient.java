@@ -83,6 +83,11 @@ public final class TandemDriverClient implements DriverClient {
   }
 
   @Override
+  public boolean isMostlyEmpty() {
+    return pendingBytes.get() < maxPendingBytes / 2;
+  }
+
+  @Override
   public boolean trySubmit(
       List<Append> appends, @Nullable String idempotencyKey, CommitListener listener) {
     if (!isWritable()) {

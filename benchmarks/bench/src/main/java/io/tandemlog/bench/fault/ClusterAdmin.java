@@ -8,7 +8,6 @@ import io.tandemlog.bench.report.PartialReport;
 import io.tandemlog.client.TandemException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -59,14 +58,15 @@ public final class ClusterAdmin {
         .toList();
   }
 
+  public Placement getPlacement(Duration timeout) throws IOException, InterruptedException {
+    return Placement.parseStatus(runCommand("status", "{}", timeout));
+  }
+
   /** Returns the addresses of the controller's members, its leader first. */
   List<String> getControllerAddresses(Duration timeout) throws IOException, InterruptedException {
     JsonNode status = runCommand("status", "{}", timeout);
     JsonNode controller = status.path("controller");
-    Map<JsonNode, String> addressesById = new HashMap<>();
-    for (JsonNode node : status.path("nodes")) {
-      addressesById.put(node.path("id"), node.path("address").asString());
-    }
+    Map<JsonNode, String> addressesById = Placement.getAddressesById(status);
     return Stream.concat(
             Stream.of(controller.path("leader")), controller.path("members").valueStream())
         .distinct()

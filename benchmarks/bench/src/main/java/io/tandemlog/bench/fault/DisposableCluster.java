@@ -3,6 +3,7 @@ package io.tandemlog.bench.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.bench.driver.Addresses;
 import io.tandemlog.bench.driver.TandemDriver;
 import io.tandemlog.bench.resources.ProcessFiles;
 import io.tandemlog.bench.resources.ServerProcess;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster in a new directory, which is removed at the end, also after Ctrl-C. */
@@ -39,28 +41,36 @@ public final class DisposableCluster implements AutoCloseable {
       boolean keepsFiles,
       boolean usesTls) {}
 
+  /** The connections that pass through a {@link FaultProxy}. */
+  public enum ProxyMode {
+    NONE,
+    PEERS,
+    PEERS_AND_CLIENTS
+  }
+
   private final Settings settings;
+  private final ProxyMode proxyMode;
   private final Consumer<String> progress;
   private final Path directory;
   private final LocalCluster nodes;
-  private final @Nullable IsolatingProxy proxy;
+  private final @Nullable FaultProxy proxy;
   private final Thread shutdownHook = new Thread(this::removeCluster, "bench-cleanup");
   private volatile boolean isRemoved;
 
-  /** With {@code needsProxy}, nodes reach each other through an {@link IsolatingProxy}. */
-  public DisposableCluster(Settings settings, boolean needsProxy, Consumer<String> progress)
+  public DisposableCluster(Settings settings, ProxyMode proxyMode, Consumer<String> progress)
       throws IOException {
-    this(settings, needsProxy, progress, _ -> {});
+    this(settings, proxyMode, progress, _ -> {});
   }
 
   /** {@code configurer} may add options of the nodes. */
   public DisposableCluster(
       Settings settings,
-      boolean needsProxy,
+      ProxyMode proxyMode,
       Consumer<String> progress,
       Consumer<LocalClusterOptions> configurer)
       throws IOException {
     this.settings = settings;
+    this.proxyMode = proxyMode;
     this.progress = progress;
     Path parent = settings.parentDirectory();
     directory =
@@ -77,14 +87,14 @@ public final class DisposableCluster implements AutoCloseable {
     if (settings.basePort() != 0) {
       options.basePort(settings.basePort());
     }
-    if (needsProxy) {
+    if (proxyMode != ProxyMode.NONE) {
       options.advertisedAddresses(node -> getProxy().getAddress(node));
     }
     configurer.accept(options);
     nodes = new LocalCluster(options);
     proxy =
-        needsProxy
-            ? new IsolatingProxy(settings.nodeCount(), nodes::getAddress, this::findDialingNode)
+        proxyMode != ProxyMode.NONE
+            ? new FaultProxy(settings.nodeCount(), nodes::getAddress, this::findDialingNode)
             : null;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
@@ -101,13 +111,22 @@ public final class DisposableCluster implements AutoCloseable {
     return isRemoved;
   }
 
-  IsolatingProxy getProxy() {
+  FaultProxy getProxy() {
     return requireNonNull(proxy, "the cluster was started without a proxy");
   }
 
-  /** Returns how clients reach the nodes: directly, even if their peers use the proxy. */
+  /**
+   * Returns how clients reach the nodes. Those that bypass the proxy ignore advertised addresses.
+   */
   public TandemDriver.Endpoints getEndpoints() {
-    return new TandemDriver.Endpoints(nodes.getAddresses(), nodes.getCredentials(), proxy != null);
+    List<String> addresses =
+        proxyMode == ProxyMode.PEERS_AND_CLIENTS
+            ? IntStream.range(0, nodes.getNodeCount())
+                .mapToObj(nodes::getAdvertisedAddress)
+                .toList()
+            : nodes.getAddresses();
+    return new TandemDriver.Endpoints(
+        addresses, nodes.getCredentials(), proxyMode == ProxyMode.PEERS);
   }
 
   public boolean isProxyPort(int localPort) {
@@ -127,7 +146,11 @@ public final class DisposableCluster implements AutoCloseable {
   }
 
   private int findDialingNode(int localPort) {
+    boolean isClient = false;
     for (TcpSocket socket : TcpSocket.readTable()) {
+      isClient |=
+          socket.localPort() == localPort
+              && ProcessFiles.ownsSocket(ProcessHandle.current().pid(), socket.inode());
       for (int node = 0; socket.localPort() == localPort && node < nodes.getNodeCount(); node++) {
         if (nodes.getPid(node).stream()
             .anyMatch(pid -> ProcessFiles.ownsSocket(pid, socket.inode()))) {
@@ -135,7 +158,7 @@ public final class DisposableCluster implements AutoCloseable {
         }
       }
     }
-    return -1;
+    return isClient ? FaultProxy.CLIENT : -1;
   }
 
   /** Passes the end of a node's log to the progress listener, because the log will be removed. */

@@ -1,5 +1,6 @@
 package io.tandemlog.bench.fault;
 
+import io.tandemlog.bench.load.Outage;
 import io.tandemlog.bench.load.RunClock;
 import io.tandemlog.bench.report.Metrics;
 import io.tandemlog.bench.report.PartialReport;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -36,6 +39,7 @@ public final class FaultInjector implements AutoCloseable {
   private final LocalCluster nodes;
   private final ServerMonitor monitor;
   private final TargetSelector selector;
+  private final OutageTracker outageTracker;
   private final Metrics metrics;
   private final Consumer<String> progress;
   private final ExecutorService executor =
@@ -52,12 +56,14 @@ public final class FaultInjector implements AutoCloseable {
       DisposableCluster cluster,
       ServerMonitor monitor,
       ClusterAdmin admin,
+      Outage outage,
       Metrics metrics,
       Consumer<String> progress) {
     this.cluster = cluster;
     this.nodes = cluster.getNodes();
     this.monitor = monitor;
     this.selector = new TargetSelector(nodes, monitor, admin);
+    this.outageTracker = new OutageTracker(nodes, admin, outage);
     this.metrics = metrics;
     this.progress = progress;
   }
@@ -70,7 +76,9 @@ public final class FaultInjector implements AutoCloseable {
         runningFaults.add(
             executor.submit(
                 () -> {
-                  clock.sleepUntil(fault.startMicros());
+                  boolean mayCauseOutage = fault.action().stopsReplicas() && fault.count() > 1;
+                  clock.sleepUntil(
+                      fault.startMicros() - (mayCauseOutage ? OutageTracker.NOTICE_MICROS : 0));
                   if (fault.target() == Fault.Target.EACH) {
                     runFaultOnEachNode(fault, clock, random, workload.getDurationMicros());
                   } else {
@@ -145,11 +153,16 @@ public final class FaultInjector implements AutoCloseable {
   private void runFault(
       Fault fault, List<Integer> targets, RunClock clock, Random random, List<String> notes)
       throws IOException, InterruptedException {
+    Runnable endOutage =
+        fault.action().stopsReplicas() ? outageTracker.addStoppedNodes(targets, notes) : () -> {};
+    if (!fault.isRandom()) {
+      clock.sleepUntil(fault.startMicros());
+    }
     if (fault.action().beginsWithExit()) {
       monitor.recordFinalTotals();
     }
     long startMicros = clock.getMicros();
-    applyToAll(targets, node -> beginFault(fault.action(), node, random, notes));
+    applyToAll(targets, node -> beginFault(fault, node, random, notes));
     PartialReport.FaultEvent event =
         PartialReport.FaultEvent.create(
             fault,
@@ -163,21 +176,38 @@ public final class FaultInjector implements AutoCloseable {
             .strip());
     // A slow copy must not use up the time in which the node moves past it.
     long baseMicros = fault.action() == Fault.Action.ROLLBACK ? clock.getMicros() : startMicros;
-    clock.sleepUntil(baseMicros + fault.durationMicros());
+    long endMicros = baseMicros + fault.durationMicros();
+    if (fault.action() == Fault.Action.STARVE) {
+      applyToAll(
+          targets,
+          node ->
+              CpuStarvation.starveProcess(
+                  ProcessHandle.of(nodes.getPid(node).orElseThrow()).orElseThrow(),
+                  fault.stoppedShare(),
+                  endMicros,
+                  clock,
+                  random));
+    }
+    clock.sleepUntil(endMicros);
     applyToAll(targets, node -> endFault(fault.action(), node));
+    endOutage.run();
     selector.releaseTargets(targets);
     if (!targets.isEmpty()) {
       progress.accept("fault ended: nodes " + targets + " run again");
     }
   }
 
-  private void beginFault(Fault.Action action, int node, Random random, List<String> notes)
+  private void beginFault(Fault fault, int node, Random random, List<String> notes)
       throws IOException, InterruptedException {
+    Fault.Action action = fault.action();
     switch (action) {
       case KILL -> nodes.killNode(node);
       case STOP -> nodes.stopNode(node);
       case PAUSE -> nodes.pauseNode(node);
       case ISOLATE -> cluster.getProxy().setIsolated(node, true);
+      case DELAY ->
+          cluster.getProxy().setDelay(node, Duration.of(fault.delayMicros(), ChronoUnit.MICROS));
+      case STARVE -> {}
       case WIPE -> nodes.wipeNode(node);
       case ROLLBACK -> {
         // A copy of a paused node is a state that a crash could have left.
@@ -198,6 +228,8 @@ public final class FaultInjector implements AutoCloseable {
       case KILL, STOP, WIPE, CORRUPT -> nodes.restartNode(node);
       case PAUSE -> nodes.resumeNode(node);
       case ISOLATE -> cluster.getProxy().setIsolated(node, false);
+      case DELAY -> cluster.getProxy().setDelay(node, Duration.ZERO);
+      case STARVE -> {}
       case ROLLBACK -> {
         monitor.recordFinalTotals();
         nodes.wipeNode(node);
@@ -265,9 +297,13 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  /** Waits until every fault has been undone, and returns them. */
-  public List<PartialReport.FaultEvent> awaitFaults() throws InterruptedException {
+  /** Waits until every fault has been undone. */
+  public void awaitFaults() throws InterruptedException {
     awaitAll(runningFaults);
+  }
+
+  /** Returns the faults that have begun. */
+  public List<PartialReport.FaultEvent> getEvents() {
     return List.copyOf(events);
   }
 

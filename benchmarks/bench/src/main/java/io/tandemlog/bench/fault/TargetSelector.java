@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** Chooses the nodes of each fault among those that have no other fault. Thread-safe. */
 final class TargetSelector {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   private final LocalCluster nodes;
   private final ServerMonitor monitor;
@@ -40,6 +40,9 @@ final class TargetSelector {
         List<String> members = admin.getControllerAddresses(STATUS_TIMEOUT).reversed();
         candidates.sort(
             Comparator.comparingInt(node -> -members.indexOf(nodes.getAdvertisedAddress(node))));
+      } else if (fault.target() == Fault.Target.REPLICA_SET) {
+        List<String> members = admin.getPlacement(STATUS_TIMEOUT).selectReplicaSet(random);
+        candidates.removeIf(node -> !members.contains(nodes.getAdvertisedAddress(node)));
       }
     } catch (IOException e) {
       notes.add("random target: " + e.getMessage());

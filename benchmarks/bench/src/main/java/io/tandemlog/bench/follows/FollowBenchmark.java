@@ -91,7 +91,7 @@ public final class FollowBenchmark {
     try (DisposableCluster cluster =
         new DisposableCluster(
             clusterSettings,
-            false,
+            DisposableCluster.ProxyMode.NONE,
             progress,
             options -> options.jvmOptions(JVM_OPTIONS).serverArguments(SERVER_ARGUMENTS))) {
       cluster.getNodes().start();

@@ -34,6 +34,7 @@ final class AgentHost {
   private final int clientIndex;
   private final boolean isCrashing;
   private final ExchangeSource source;
+  private final BlockedSenders blockedSenders;
   private final ArrayDeque<PendingExchange> submitted = new ArrayDeque<>();
   private final ArrayDeque<PendingExchange> lostInCrash = new ArrayDeque<>();
   private final PriorityQueue<Resubmission> resubmissions =
@@ -45,6 +46,7 @@ final class AgentHost {
   private @Nullable DriverClient lastUsedClient;
   private @Nullable Exchange nextExchange;
   private long lastRefusalMicros = Long.MIN_VALUE;
+  private long lastDeferralMicros = Long.MIN_VALUE;
   private int pruneSize = MIN_PRUNE_SIZE;
 
   AgentHost(RunContext context, int clientIndex) {
@@ -52,6 +54,7 @@ final class AgentHost {
     this.clientIndex = clientIndex;
     isCrashing = context.isCrashingClient(clientIndex);
     source = new ExchangeSource(context.population, clientIndex);
+    blockedSenders = new BlockedSenders(context);
     nextExchange = source.createNextExchange();
     client = context.driver.createClient(false);
     lastUsedClient = client;
@@ -104,7 +107,7 @@ final class AgentHost {
       lastRefusalMicros = nowMicros;
       nextMicros = nowMicros + RETRY_MICROS;
     } else if (submitsNewExchanges) {
-      nextMicros = submitNew(current, nowMicros);
+      nextMicros = Math.min(submitNew(current, nowMicros), submitDeferred(current, nowMicros));
     }
     Resubmission nextResubmission = resubmissions.peek();
     if (nextResubmission != null) {
@@ -136,24 +139,58 @@ final class AgentHost {
       if (intendedMicros > nowMicros || count == MAX_BATCH_SIZE) {
         return intendedMicros;
       }
-      PendingExchange pending = new PendingExchange(context, this, exchange);
-      if (!trySubmit(pending, current, true)) {
+      if (!blockedSenders.deferIfAffected(exchange)
+          && submitExchange(exchange, current, nowMicros, lastRefusalMicros) == null) {
         lastRefusalMicros = nowMicros;
         return nowMicros + RETRY_MICROS;
-      }
-      submitted.addLast(pending);
-      boolean isRefused = intendedMicros <= lastRefusalMicros;
-      context.metrics.recordOffered(intendedMicros, isRefused);
-      if (!isRefused && !isCrashing) {
-        context.metrics.recordLatency(
-            Latency.GENERATOR_LAG, intendedMicros, context.clock.getMicros());
-      }
-      if (exchange.isResubmitted()) {
-        resubmissions.add(new Resubmission(nowMicros + exchange.getResubmitDelayMicros(), pending));
       }
       nextExchange = source.createNextExchange();
     }
     return Long.MAX_VALUE;
+  }
+
+  /** Exchanges that wait for an outage leave half of the client's buffer to the other senders. */
+  private long submitDeferred(DriverClient current, long nowMicros) {
+    for (int count = 0; count < MAX_BATCH_SIZE; count++) {
+      Exchange exchange = blockedSenders.peekFirst();
+      if (exchange == null) {
+        return Long.MAX_VALUE;
+      }
+      PendingExchange pending =
+          current.isMostlyEmpty()
+              ? submitExchange(
+                  exchange, current, nowMicros, Math.max(lastRefusalMicros, lastDeferralMicros))
+              : null;
+      if (pending == null) {
+        lastDeferralMicros = nowMicros;
+        return nowMicros + RETRY_MICROS;
+      }
+      blockedSenders.removeFirst(pending);
+    }
+    return nowMicros;
+  }
+
+  /**
+   * Returns null if the client is full. The exchange counts as refused if it was due by {@code
+   * refusalMicros}.
+   */
+  private @Nullable PendingExchange submitExchange(
+      Exchange exchange, DriverClient current, long nowMicros, long refusalMicros) {
+    PendingExchange pending = new PendingExchange(context, this, exchange);
+    if (!trySubmit(pending, current, true)) {
+      return null;
+    }
+    submitted.addLast(pending);
+    boolean isRefused = exchange.getIntendedMicros() <= refusalMicros;
+    context.metrics.recordOffered(exchange.getResultId(), isRefused);
+    if (!isRefused && !isCrashing) {
+      context.metrics.recordLatency(
+          Latency.GENERATOR_LAG, exchange.getIntendedMicros(), context.clock.getMicros());
+    }
+    if (exchange.isResubmitted()) {
+      resubmissions.add(new Resubmission(nowMicros + exchange.getResubmitDelayMicros(), pending));
+    }
+    return pending;
   }
 
   private boolean submitResubmissions(DriverClient resubmissionClient, long nowMicros) {
@@ -223,15 +260,23 @@ final class AgentHost {
             .forEach(unknownStreamListener);
       }
     }
-    for (; nextExchange != null; nextExchange = source.createNextExchange()) {
-      context.metrics.add(Counter.NEVER_SUBMITTED, 1);
-      context.metrics.recordOffered(nextExchange.getIntendedMicros(), true);
-      recordUnfinishedLatency(nextExchange, nowMicros);
+    for (Exchange exchange; (exchange = blockedSenders.peekFirst()) != null; ) {
+      recordNeverSubmitted(exchange, nowMicros);
+      blockedSenders.removeFirst(null);
     }
+    for (; nextExchange != null; nextExchange = source.createNextExchange()) {
+      recordNeverSubmitted(nextExchange, nowMicros);
+    }
+  }
+
+  private void recordNeverSubmitted(Exchange exchange, long nowMicros) {
+    context.metrics.add(Counter.NEVER_SUBMITTED, 1);
+    context.metrics.recordOffered(exchange.getResultId(), true);
+    recordUnfinishedLatency(exchange, nowMicros);
   }
 
   private void recordUnfinishedLatency(Exchange exchange, long nowMicros) {
     context.metrics.recordLatency(Latency.ACK, exchange.getIntendedMicros(), nowMicros);
-    context.metrics.recordLatency(Latency.DELIVERY, exchange.getIntendedMicros(), nowMicros);
+    context.metrics.recordDelivery(exchange.getResultId(), nowMicros);
   }
 }

@@ -3,7 +3,6 @@ package io.tandemlog.bench.load;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.bench.driver.DriverClient;
-import io.tandemlog.bench.report.Latency;
 import io.tandemlog.bench.report.PartialReport;
 import io.tandemlog.bench.workload.Fault;
 import io.tandemlog.bench.workload.Workload;
@@ -73,8 +72,7 @@ final class Agents {
     if (!RecordIds.isReceipt(recordId)
         && !host.isCrashing()
         && !context.isCrashingClient(RecordIds.getClientIndex(recordId))) {
-      context.metrics.recordLatency(
-          Latency.DELIVERY, RecordIds.getIntendedMicros(recordId), context.clock.getMicros());
+      context.metrics.recordDelivery(recordId, context.clock.getMicros());
     }
   }
 

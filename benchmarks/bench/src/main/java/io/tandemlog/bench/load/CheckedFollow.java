@@ -23,7 +23,8 @@ final class CheckedFollow {
 
   CheckedFollow(RunContext context, int stream, RecordListener recordListener) {
     this.context = context;
-    this.check = new FollowCheck(stream, context.violations);
+    this.check =
+        new FollowCheck(stream, context.workload.transactions().payloads(), context.violations);
     this.recordListener = recordListener;
   }
 

@@ -134,11 +134,24 @@ public final class Load implements AutoCloseable {
   public PartialReport.CheckResult verify() throws InterruptedException {
     requireNonNull(verification).compareStreams();
     digest.addAcknowledged(context.acknowledged, stream -> wholeStreamObserverCounts[stream]);
+    return createCheckResult(digest, true);
+  }
+
+  /** Returns the violations found so far, with no stream compared. Any thread may call it. */
+  public PartialReport.CheckResult getIncompleteCheck() {
+    int streamCount = context.population.getStreamCount();
+    RunDigest emptyDigest = new RunDigest(streamCount, bucketCount);
+    IntStream.range(0, streamCount).forEach(emptyDigest::excludeUnknown);
+    return createCheckResult(emptyDigest, false);
+  }
+
+  private PartialReport.CheckResult createCheckResult(RunDigest result, boolean isComplete) {
     return new PartialReport.CheckResult(
         context.violations.getCountsByKind(),
         context.violations.getExamples(),
         bucketCount,
-        Base64.getEncoder().encodeToString(digest.encode()));
+        Base64.getEncoder().encodeToString(result.encode()),
+        isComplete);
   }
 
   public PartialReport.RunIdentity getRunIdentity() {

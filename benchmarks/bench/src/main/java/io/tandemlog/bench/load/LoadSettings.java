@@ -16,4 +16,5 @@ public record LoadSettings(
     String streamPrefix,
     Duration drainTimeout,
     Duration rereadDuration,
-    boolean allowsTrimming) {}
+    boolean allowsTrimming,
+    Outage outage) {}

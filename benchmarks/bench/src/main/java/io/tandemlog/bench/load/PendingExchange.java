@@ -52,7 +52,8 @@ final class PendingExchange implements DriverClient.CommitListener {
     for (int i = 0; i < exchange.getAppendCount(); i++) {
       appends.add(
           new DriverClient.Append(
-              context.getStreamName(exchange.getStream(i)), exchange.createPayload(i)));
+              context.getStreamName(exchange.getStream(i)),
+              exchange.createPayload(context.workload.transactions().payloads(), i)));
     }
     boolean hasKey = context.workload.transactions().hasKeys() || !hasOneSubmitter();
     return client.trySubmit(appends, hasKey ? exchange.getIdempotencyKey() : null, listener);
@@ -71,7 +72,7 @@ final class PendingExchange implements DriverClient.CommitListener {
 
   private void recordFirstResult(Acknowledgement result) {
     long nowMicros = context.clock.getMicros();
-    context.metrics.recordAcknowledged(exchange.getIntendedMicros(), nowMicros);
+    context.metrics.recordAcknowledged(exchange.getResultId(), nowMicros);
     if (!host.isCrashing()) {
       context.metrics.recordLatency(Latency.ACK, exchange.getIntendedMicros(), nowMicros);
     }

@@ -83,7 +83,13 @@ final class Rereader {
       this.stream = stream;
       this.range = range;
       this.keepsResult = keepsResult;
-      check = new RereadCheck(stream, range.firstOffset(), follows, context.violations);
+      check =
+          new RereadCheck(
+              stream,
+              range.firstOffset(),
+              follows,
+              context.workload.transactions().payloads(),
+              context.violations);
     }
 
     synchronized void setHandle(DriverClient.FollowHandle handle) {

@@ -12,13 +12,20 @@ public final class RunClock {
 
   private volatile long startNanos = System.nanoTime() + TimeUnit.DAYS.toNanos(1);
 
-  /** Sets the {@link System#nanoTime} at which the first phase starts. */
+  private volatile long offsetNanos;
+
+  /** Sets shard 0's {@link System#nanoTime} minus this process's. */
+  public void setOffsetNanos(long offsetNanos) {
+    this.offsetNanos = offsetNanos;
+  }
+
+  /** Sets shard 0's {@link System#nanoTime} at which the first phase starts. */
   public void setStartNanos(long startNanos) {
     this.startNanos = startNanos;
   }
 
   public long getMicros() {
-    return Math.floorDiv(System.nanoTime() - startNanos, 1000);
+    return Math.floorDiv(System.nanoTime() + offsetNanos - startNanos, 1000);
   }
 
   public double getSeconds() {

@@ -3,6 +3,7 @@ package io.tandemlog.bench.report;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.bench.workload.Workload;
+import io.tandemlog.checker.digest.RecordIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -43,10 +44,13 @@ public final class Metrics {
   }
 
   /** Counts an exchange. {@code isRefused} means that it waited for capacity in its client. */
-  public void recordOffered(long intendedMicros, boolean isRefused) {
+  public void recordOffered(long resultId, boolean isRefused) {
     add(Counter.OFFERED, 1);
-    Window window = findWindow(intendedMicros);
+    Window window = findWindow(RecordIds.getIntendedMicros(resultId));
     window.offeredCount.increment();
+    if (RecordIds.isAffected(resultId)) {
+      window.affectedOfferedCount.increment();
+    }
     if (isRefused) {
       window.refusedCount.increment();
     }
@@ -57,14 +61,30 @@ public final class Metrics {
     findWindow(micros).refusedCount.add(count);
   }
 
-  public void recordAcknowledged(long intendedMicros, long nowMicros) {
+  public void recordAcknowledged(long resultId, long nowMicros) {
+    long intendedMicros = RecordIds.getIntendedMicros(resultId);
     add(Counter.ACKNOWLEDGED, 1);
     findWindow(intendedMicros).committedCount.increment();
+    if (RecordIds.isAffected(resultId)) {
+      findWindow(intendedMicros).affectedCommittedCount.increment();
+    }
     if (nowMicros < endMicros) {
       findWindow(nowMicros).acknowledgementCount.increment();
     }
     if ((intendedMicros & PROGRESS_SAMPLE_MASK) == 0) {
       recentAckMicros.recordValue(Math.max(0, nowMicros - intendedMicros));
+    }
+  }
+
+  /** Records that a receiver's own follow has the result {@code resultId}. */
+  public void recordDelivery(long resultId, long nowMicros) {
+    long intendedMicros = RecordIds.getIntendedMicros(resultId);
+    recordLatency(Latency.DELIVERY, intendedMicros, nowMicros);
+    if (RecordIds.isAffected(resultId)) {
+      recordLatency(Latency.AFFECTED_DELIVERY, intendedMicros, nowMicros);
+    }
+    if (RecordIds.isLarge(resultId)) {
+      recordLatency(Latency.LARGE_DELIVERY, intendedMicros, nowMicros);
     }
   }
 
@@ -96,8 +116,12 @@ public final class Metrics {
     return counts;
   }
 
-  public List<WindowSummary> summarizeWindows() {
-    return windows.stream().map(Window::summarize).toList();
+  /** Returns the windows that have ended by {@code nowMicros}. */
+  public List<WindowSummary> summarizeWindows(long nowMicros) {
+    return windows.stream()
+        .filter(window -> window.endMicros <= nowMicros)
+        .map(Window::summarize)
+        .toList();
   }
 
   private Window findWindow(long micros) {

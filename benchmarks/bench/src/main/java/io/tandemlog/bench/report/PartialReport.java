@@ -30,9 +30,17 @@ public record PartialReport(
   public record RunIdentity(
       String workloadName, long seed, String streamPrefix, int shardCount, int streamCount) {}
 
-  /** The violations found locally, and the Base64 digest that is verified after merging. */
+  /**
+   * The violations found locally, and the Base64 digest that is verified after merging.
+   *
+   * @param isComplete false if the run ended before its streams were compared
+   */
   public record CheckResult(
-      Map<String, Long> violationCounts, List<String> examples, int bucketCount, String digest) {}
+      Map<String, Long> violationCounts,
+      List<String> examples,
+      int bucketCount,
+      String digest,
+      boolean isComplete) {}
 
   /**
    * The metrics of the load process itself.

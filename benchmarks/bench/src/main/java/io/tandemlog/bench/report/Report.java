@@ -38,7 +38,8 @@ public final class Report {
    * Merges the parts of one run.
    *
    * @param serverLogs the logs of server machines, in addition to those in the parts
-   * @throws IllegalArgumentException unless there is exactly one part for each shard of one run
+   * @throws IllegalArgumentException unless there is exactly one part for each shard of one run, or
+   *     the run ended early
    */
   public Report(List<PartialReport> unsortedParts, List<ResourceLog> serverLogs) {
     parts =
@@ -47,7 +48,8 @@ public final class Report {
     first = parts.getFirst();
     errors = parts.stream().flatMap(part -> part.errors().stream()).distinct().toList();
     scoredTotal = new Window(0, 0, false);
-    for (int i = 0; i < first.windows().size(); i++) {
+    int windowCount = parts.stream().mapToInt(part -> part.windows().size()).min().orElseThrow();
+    for (int i = 0; i < windowCount; i++) {
       WindowSummary bounds = first.windows().get(i);
       windows.add(new Window(bounds.startMicros(), bounds.endMicros(), bounds.isWarmup()));
       for (PartialReport part : parts) {
@@ -84,7 +86,8 @@ public final class Report {
       throw new IllegalArgumentException("expected the partial reports of exactly one run");
     }
     int shardCount = parts.getFirst().run().shardCount();
-    if (!shardIndexes.equals(IntStream.range(0, shardCount).boxed().toList())) {
+    boolean isComplete = parts.stream().allMatch(part -> part.check().isComplete());
+    if (isComplete && !shardIndexes.equals(IntStream.range(0, shardCount).boxed().toList())) {
       throw new IllegalArgumentException(
           "got the shards "
               + shardIndexes
@@ -139,6 +142,7 @@ public final class Report {
       }
       double seconds = window.getDurationSeconds();
       Histogram delivery = window.getHistogram(Latency.DELIVERY);
+      Histogram unaffected = window.getDeliveriesExcept(Latency.AFFECTED_DELIVERY);
       row.put("committed_per_s", getRate(window.committedCount, seconds))
           .put("delivery_p99_ms", getMillis(delivery, 99))
           .put("delivery_max_ms", getMillis(delivery, 100))
@@ -148,6 +152,17 @@ public final class Report {
           .put("offered_per_s", getRate(window.offeredCount, seconds))
           .put("acknowledged_per_s", getRate(window.acknowledgementCount, seconds))
           .put("refused", window.refusedCount.sum())
+          .put(
+              "unaffected_offered_per_s",
+              getRate(window.offeredCount.sum() - window.affectedOfferedCount.sum(), seconds))
+          .put(
+              "unaffected_committed_per_s",
+              getRate(window.committedCount.sum() - window.affectedCommittedCount.sum(), seconds))
+          .put("unaffected_delivery_p99_ms", getMillis(unaffected, 99))
+          .put("unaffected_within_100_ms_percent", getPercentWithin(unaffected, 100_000))
+          .put(
+              "small_delivery_p99_ms",
+              getMillis(window.getDeliveriesExcept(Latency.LARGE_DELIVERY), 99))
           .put("generator_lag_max_ms", getMillis(window.getHistogram(Latency.GENERATOR_LAG), 100));
       servers.putWindow(row, window);
     }
@@ -204,7 +219,18 @@ public final class Report {
   }
 
   private static long getRate(LongAdder count, double seconds) {
-    return Math.round((double) count.sum() / seconds);
+    return getRate(count.sum(), seconds);
+  }
+
+  private static long getRate(long count, double seconds) {
+    return Math.round((double) count / seconds);
+  }
+
+  private static double getPercentWithin(Histogram histogram, long maxMicros) {
+    return round(
+        100.0
+            * (double) histogram.getCountBetweenValues(0, maxMicros)
+            / (double) Math.max(1, histogram.getTotalCount()));
   }
 
   private static double getMillis(Histogram histogram, double percentile) {

@@ -28,6 +28,8 @@ public final class Window {
   final LongAdder refusedCount = new LongAdder();
   final LongAdder committedCount = new LongAdder();
   final LongAdder acknowledgementCount = new LongAdder();
+  final LongAdder affectedOfferedCount = new LongAdder();
+  final LongAdder affectedCommittedCount = new LongAdder();
   private final Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
 
   Window(long startMicros, long endMicros, boolean isWarmup) {
@@ -66,19 +68,27 @@ public final class Window {
     return requireNonNull(histograms.get(latency));
   }
 
+  /** Returns the delivery latencies that are not in {@code subset}. */
+  Histogram getDeliveriesExcept(Latency subset) {
+    Histogram rest = getHistogram(Latency.DELIVERY).copy();
+    rest.subtract(getHistogram(subset));
+    return rest;
+  }
+
   double getDurationSeconds() {
     return (double) (endMicros - startMicros) / Workload.MICROS_PER_SECOND;
   }
 
   WindowSummary summarize() {
     Map<Latency, String> encoded = new EnumMap<>(Latency.class);
-    histograms.forEach(
-        (latency, histogram) -> {
-          ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-          int length = histogram.encodeIntoCompressedByteBuffer(buffer);
-          encoded.put(
-              latency, Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length)));
-        });
+    // In reverse order, a subset of DELIVERY stays a subset while the load still records values.
+    for (Latency latency : List.of(Latency.values()).reversed()) {
+      Histogram histogram = getHistogram(latency).copy();
+      ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+      int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+      encoded.put(
+          latency, Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length)));
+    }
     return new WindowSummary(
         startMicros,
         endMicros,
@@ -87,6 +97,8 @@ public final class Window {
         refusedCount.sum(),
         committedCount.sum(),
         acknowledgementCount.sum(),
+        affectedOfferedCount.sum(),
+        affectedCommittedCount.sum(),
         encoded);
   }
 
@@ -95,6 +107,8 @@ public final class Window {
     refusedCount.add(summary.refusedCount());
     committedCount.add(summary.committedCount());
     acknowledgementCount.add(summary.acknowledgementCount());
+    affectedOfferedCount.add(summary.affectedOfferedCount());
+    affectedCommittedCount.add(summary.affectedCommittedCount());
     summary.histograms().forEach((latency, text) -> getHistogram(latency).add(decode(text)));
   }
 

@@ -7,6 +7,7 @@ import java.util.Map;
  *
  * @param committedCount how many of them were acknowledged, at any time
  * @param acknowledgementCount how many acknowledgements of any exchange arrived in the interval
+ * @param affectedOfferedCount how many of them had to wait for an unavailable partition
  * @param histograms compressed histograms of microseconds, in Base64
  */
 public record WindowSummary(
@@ -17,4 +18,6 @@ public record WindowSummary(
     long refusedCount,
     long committedCount,
     long acknowledgementCount,
+    long affectedOfferedCount,
+    long affectedCommittedCount,
     Map<Latency, String> histograms) {}

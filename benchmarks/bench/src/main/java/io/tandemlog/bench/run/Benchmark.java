@@ -1,12 +1,14 @@
 package io.tandemlog.bench.run;
 
+import io.tandemlog.bench.driver.Addresses;
 import io.tandemlog.bench.driver.TandemDriver;
 import io.tandemlog.bench.driver.TandemDriverClient;
-import io.tandemlog.bench.fault.Addresses;
 import io.tandemlog.bench.fault.ClusterAdmin;
 import io.tandemlog.bench.fault.DisposableCluster;
+import io.tandemlog.bench.fault.DisposableCluster.ProxyMode;
 import io.tandemlog.bench.fault.FaultInjector;
 import io.tandemlog.bench.load.LoadSettings;
+import io.tandemlog.bench.load.Outage;
 import io.tandemlog.bench.load.Shard;
 import io.tandemlog.bench.report.Metrics;
 import io.tandemlog.bench.report.PartialReport;
@@ -21,6 +23,7 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,8 @@ public final class Benchmark {
   private final Duration rereadDuration;
   private final Consumer<String> progress;
   private final Metrics metrics;
+  private final Outage outage = new Outage();
+  private volatile @Nullable ShardRun run;
 
   /** {@link LoadSettings} describes the durations. {@code progress} may be called by any thread. */
   public Benchmark(
@@ -61,8 +66,11 @@ public final class Benchmark {
    */
   public PartialReport runOnNewCluster(DisposableCluster.Settings settings, long retentionBytes)
       throws IOException, InterruptedException {
-    boolean needsProxy = workload.hasFault(Fault.Action.ISOLATE);
-    try (DisposableCluster cluster = new DisposableCluster(settings, needsProxy, progress)) {
+    ProxyMode proxyMode =
+        workload.hasFault(Fault.Action.DELAY)
+            ? ProxyMode.PEERS_AND_CLIENTS
+            : workload.hasFault(Fault.Action.ISOLATE) ? ProxyMode.PEERS : ProxyMode.NONE;
+    try (DisposableCluster cluster = new DisposableCluster(settings, proxyMode, progress)) {
       long maxBytes = retentionBytes > 0 ? retentionBytes : chooseRetentionBytes(cluster);
       cluster.getNodes().start();
       ServerMonitor monitor = new ServerMonitor(cluster::listProcesses);
@@ -73,7 +81,7 @@ public final class Benchmark {
           admin.setSizeRetention(maxBytes, ADMIN_TIMEOUT);
         }
         try (FaultInjector injector =
-            new FaultInjector(cluster, monitor, admin, metrics, progress)) {
+            new FaultInjector(cluster, monitor, admin, outage, metrics, progress)) {
           return createRun(Shard.SINGLE, "", maxBytes > 0)
               .runLoad(driver, new ShardRun.Servers(monitor, injector, admin, cluster::isProxyPort))
               .getFirst();
@@ -82,13 +90,26 @@ public final class Benchmark {
     }
   }
 
-  /** Runs one shard on the streams under {@code streamPrefix}; see {@link ShardRun#runLoad}. */
+  /**
+   * Runs one shard on the streams under {@code streamPrefix}; see {@link ShardRun#runLoad}.
+   *
+   * @param outageAddresses the advertised addresses of nodes that will fail together during the run
+   */
   public List<PartialReport> runOnServers(
-      TandemDriver.Endpoints endpoints, Shard shard, String streamPrefix)
+      TandemDriver.Endpoints endpoints,
+      Shard shard,
+      String streamPrefix,
+      Set<String> outageAddresses)
       throws IOException, InterruptedException {
     try (TandemDriver driver = createDriver(endpoints, shard)) {
       TandemDriverClient client = driver.createClient(false);
       client.whenConnected().join();
+      if (!outageAddresses.isEmpty()) {
+        outage.addStreams(
+            new ClusterAdmin(client)
+                .getPlacement(ADMIN_TIMEOUT)
+                .selectUnavailableStreams(outageAddresses));
+      }
       ClusterAdmin admin = shard.index() == 0 ? new ClusterAdmin(client) : null;
       if (admin == null) {
         client.close();
@@ -100,10 +121,18 @@ public final class Benchmark {
     }
   }
 
+  /** See {@link ShardRun#createIncompleteReport}. */
+  public @Nullable PartialReport createIncompleteReport(String cause) {
+    ShardRun current = run;
+    return current == null ? null : current.createIncompleteReport(cause);
+  }
+
   private ShardRun createRun(Shard shard, String streamPrefix, boolean allowsTrimming) {
     LoadSettings settings =
-        new LoadSettings(shard, streamPrefix, drainTimeout, rereadDuration, allowsTrimming);
-    return new ShardRun(workload, settings, metrics, progress);
+        new LoadSettings(shard, streamPrefix, drainTimeout, rereadDuration, allowsTrimming, outage);
+    ShardRun created = new ShardRun(workload, settings, metrics, progress);
+    run = created;
+    return created;
   }
 
   private TandemDriver createDriver(TandemDriver.Endpoints endpoints, Shard shard) {

@@ -38,13 +38,16 @@ final class ControlChannel {
   private final DriverClient client;
   private final Shard shard;
   private final String streamPrefix;
+  private final String clockAddress;
   private final BlockingQueue<Message> inbox = new LinkedBlockingQueue<>();
 
-  ControlChannel(DriverClient client, Shard shard, String streamPrefix)
+  /** Shard 0 names {@code clockAddress}, that of its {@link ClockSync}, in each clock reply. */
+  ControlChannel(DriverClient client, Shard shard, String streamPrefix, String clockAddress)
       throws IOException, InterruptedException {
     this.client = client;
     this.shard = shard;
     this.streamPrefix = streamPrefix;
+    this.clockAddress = clockAddress;
     // Until this shard has sent something, nothing is written to the stream checked here.
     String unusedStream = getStream(shard.index() == 0 ? BROADCAST : shard.index());
     try {
@@ -77,7 +80,7 @@ final class ControlChannel {
           public void onRecord(DeliveredRecord record) {
             Message message = Json.MAPPER.readValue(record.data(), Message.class);
             if (message.kind() == Kind.CLOCK_REQUEST) {
-              sendMessage(message.senderIndex(), Kind.CLOCK_REPLY, System.nanoTime(), "");
+              sendMessage(message.senderIndex(), Kind.CLOCK_REPLY, System.nanoTime(), clockAddress);
             } else {
               inbox.add(message);
             }

@@ -24,36 +24,34 @@ final class Rendezvous {
   private static final int CLOCK_SAMPLE_COUNT = 32;
   private static final int REPORT_CHUNK_CHARS = 256 << 10;
 
-  /** Shard 0's clock minus this one's, and the bound of that figure's error. */
-  private record ClockOffset(long nanos, long errorNanos) {}
-
   private final ControlChannel channel;
+  private final ClockSync clockSync;
   private final Shard shard;
   private final String fingerprint;
-  private ClockOffset initialOffset = new ClockOffset(0, 0);
+  private String clockAddress = "";
 
-  Rendezvous(ControlChannel channel, Shard shard, Workload workload) {
+  Rendezvous(ControlChannel channel, ClockSync clockSync, Shard shard, Workload workload) {
+    this.clockSync = clockSync;
     this.channel = channel;
     this.shard = shard;
     fingerprint = shard.count() + "/" + Integer.toHexString(workload.toString().hashCode());
   }
 
-  /** Waits for all shards, and returns the start of the first phase in local nanoTime. */
+  /** Waits for all shards, and returns the start of the first phase on shard 0's clock. */
   long agreeOnStart() throws IOException, InterruptedException {
-    initialOffset = measureClockOffset();
-    return awaitAllShards() - initialOffset.nanos();
+    if (shard.index() != 0) {
+      OffsetBounds bounds = measureClockOffset();
+      clockSync.startClient(clockAddress, bounds);
+    }
+    return awaitAllShards();
   }
 
-  /**
-   * Waits until all shards have drained, and returns the bound of the clock's error during the run,
-   * in milliseconds. A second measurement shows how far the clock has drifted.
-   */
-  double awaitDrained() throws IOException, InterruptedException {
+  /** Waits until all shards have drained. A last measurement bounds the drift even without UDP. */
+  void awaitDrained() throws IOException, InterruptedException {
     awaitAllShards();
-    ClockOffset finalOffset = measureClockOffset();
-    long driftNanos = Math.abs(finalOffset.nanos() - initialOffset.nanos());
-    return (double) Math.max(initialOffset.errorNanos(), driftNanos + finalOffset.errorNanos())
-        / 1e6;
+    if (shard.index() != 0) {
+      clockSync.correctClock(clockSync.narrowBounds(measureClockOffset()));
+    }
   }
 
   /** Returns all partial reports on shard 0. The other shards send theirs and return only that. */
@@ -81,19 +79,16 @@ final class Rendezvous {
     return reports;
   }
 
-  // Shard 0 read its clock at some time within the round trip, so the fastest one bounds the error.
-  private ClockOffset measureClockOffset() throws IOException, InterruptedException {
-    ClockOffset best = new ClockOffset(0, shard.index() == 0 ? 0 : Long.MAX_VALUE);
-    for (int sample = 0; shard.index() != 0 && sample < CLOCK_SAMPLE_COUNT; sample++) {
+  private OffsetBounds measureClockOffset() throws IOException, InterruptedException {
+    OffsetBounds bounds = OffsetBounds.UNKNOWN;
+    for (int sample = 0; sample < CLOCK_SAMPLE_COUNT; sample++) {
       long sentNanos = System.nanoTime();
       channel.sendMessage(0, Kind.CLOCK_REQUEST, 0, "");
-      long remoteNanos = channel.receiveMessage().nanos();
-      long errorNanos = (System.nanoTime() - sentNanos) / 2;
-      if (errorNanos < best.errorNanos()) {
-        best = new ClockOffset(remoteNanos - sentNanos - errorNanos, errorNanos);
-      }
+      Message reply = channel.receiveMessage();
+      bounds = bounds.addSample(sentNanos, reply.nanos(), System.nanoTime());
+      clockAddress = reply.text();
     }
-    return best;
+    return bounds;
   }
 
   /** Returns a time shortly after the last shard arrived, on shard 0's clock. */

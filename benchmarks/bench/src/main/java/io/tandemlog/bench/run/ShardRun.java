@@ -48,6 +48,16 @@ public final class ShardRun {
   private final Metrics metrics;
   private final Consumer<String> progress;
   private final RunClock clock = new RunClock();
+  private volatile @Nullable StartedLoad startedLoad;
+
+  private record StartedLoad(
+      Load load,
+      Driver driver,
+      Servers servers,
+      GeneratorMonitor monitor,
+      ClockSync clockSync,
+      double openSeconds,
+      long startEpochMillis) {}
 
   public ShardRun(
       Workload workload, LoadSettings settings, Metrics metrics, Consumer<String> progress) {
@@ -60,7 +70,31 @@ public final class ShardRun {
   /** Returns this shard's partial report, and on shard 0 those of all others too. */
   public List<PartialReport> runLoad(Driver driver, Servers servers)
       throws IOException, InterruptedException {
-    Rendezvous rendezvous = settings.shard().count() == 1 ? null : createRendezvous(driver);
+    try (ClockSync clockSync = new ClockSync(settings.shard().count(), clock)) {
+      Rendezvous rendezvous =
+          settings.shard().count() == 1 ? null : createRendezvous(driver, clockSync);
+      PartialReport report = runOwnLoad(driver, servers, clockSync, rendezvous);
+      return rendezvous == null ? List.of(report) : rendezvous.gatherReports(report);
+    }
+  }
+
+  /**
+   * Returns what a run that ends early has measured, or null before its load. Any thread may call
+   * it.
+   */
+  public @Nullable PartialReport createIncompleteReport(String cause) {
+    StartedLoad started = startedLoad;
+    if (started == null) {
+      return null;
+    }
+    List<String> errors = new ArrayList<>(metrics.getErrors());
+    errors.addFirst("the run ended early: " + cause);
+    return createReport(started, started.load().getIncompleteCheck(), 0, errors, null);
+  }
+
+  private PartialReport runOwnLoad(
+      Driver driver, Servers servers, ClockSync clockSync, @Nullable Rendezvous rendezvous)
+      throws IOException, InterruptedException {
     GeneratorMonitor generatorMonitor =
         new GeneratorMonitor(driver::getOpenClientCount, servers.isProxyPort());
     FaultInjector injector = servers.injector();
@@ -75,38 +109,63 @@ public final class ShardRun {
       generatorMonitor.takeSample();
       clock.setStartNanos(
           rendezvous == null ? System.nanoTime() + START_DELAY_NANOS : rendezvous.agreeOnStart());
-      long startEpochMillis = clock.getStartEpochMillis();
-      List<PartialReport.FaultEvent> faults = runPhases(load, driver, servers, generatorMonitor);
+      StartedLoad started =
+          new StartedLoad(
+              load,
+              driver,
+              servers,
+              generatorMonitor,
+              clockSync,
+              openSeconds,
+              clock.getStartEpochMillis());
+      startedLoad = started;
+      runPhases(load, driver, servers, generatorMonitor);
       double drainSeconds =
           clock.getSeconds() - (double) workload.getDurationMicros() / Workload.MICROS_PER_SECOND;
-      double clockErrorMillis = rendezvous == null ? 0 : rendezvous.awaitDrained();
+      if (rendezvous != null) {
+        rendezvous.awaitDrained();
+      }
       load.drainFollows();
       progress.accept("comparing acknowledged, delivered and stored records");
       PartialReport.CheckResult check = load.verify();
       if (injector != null) {
         injector.reportExitedNodes();
       }
-      PartialReport report =
-          new PartialReport(
-              load.getRunIdentity(),
-              settings.shard().index(),
-              metrics.summarizeWindows(),
-              metrics.getCounts(),
-              check,
-              new PartialReport.Generator(
-                  startEpochMillis,
-                  clockErrorMillis,
-                  openSeconds,
-                  drainSeconds,
-                  generatorMonitor.getConnectionsPerClientMax(),
-                  driver.getRetryCounts(),
-                  generatorMonitor.getLog()),
-              faults,
-              metrics.getErrors(),
-              servers.monitor() == null ? null : servers.monitor().getLog(),
-              getClusterState(servers.admin()));
-      return rendezvous == null ? List.of(report) : rendezvous.gatherReports(report);
+      return createReport(
+          started, check, drainSeconds, metrics.getErrors(), getClusterState(servers.admin()));
     }
+  }
+
+  private PartialReport createReport(
+      StartedLoad started,
+      PartialReport.CheckResult check,
+      double drainSeconds,
+      List<String> errors,
+      PartialReport.@Nullable ClusterState clusterState) {
+    Servers servers = started.servers();
+    List<PartialReport.FaultEvent> faults = new ArrayList<>(started.load().getCrashEvents());
+    if (servers.injector() != null) {
+      faults.addAll(servers.injector().getEvents());
+    }
+    faults.sort(Comparator.comparingDouble(PartialReport.FaultEvent::atS));
+    return new PartialReport(
+        started.load().getRunIdentity(),
+        settings.shard().index(),
+        metrics.summarizeWindows(clock.getMicros()),
+        metrics.getCounts(),
+        check,
+        new PartialReport.Generator(
+            started.startEpochMillis(),
+            started.clockSync().getErrorMillis(),
+            started.openSeconds(),
+            drainSeconds,
+            started.monitor().getConnectionsPerClientMax(),
+            started.driver().getRetryCounts(),
+            started.monitor().getLog()),
+        faults,
+        errors,
+        servers.monitor() == null ? null : servers.monitor().getLog(),
+        clusterState);
   }
 
   private PartialReport.@Nullable ClusterState getClusterState(@Nullable ClusterAdmin admin)
@@ -119,16 +178,20 @@ public final class ShardRun {
     }
   }
 
-  private Rendezvous createRendezvous(Driver driver) throws IOException, InterruptedException {
+  private Rendezvous createRendezvous(Driver driver, ClockSync clockSync)
+      throws IOException, InterruptedException {
     Shard shard = settings.shard();
     progress.accept("shard " + shard.index() + " starts once all " + shard.count() + " are ready");
+    String clockAddress =
+        shard.index() == 0 ? clockSync.startServer(driver.findLocalAddress()) : "";
     ControlChannel channel =
-        new ControlChannel(driver.createClient(false), shard, settings.streamPrefix());
-    return new Rendezvous(channel, shard, workload);
+        new ControlChannel(
+            driver.createClient(false), shard, settings.streamPrefix(), clockAddress);
+    return new Rendezvous(channel, clockSync, shard, workload);
   }
 
-  /** Runs the phases and the faults until they have drained, and returns the faults. */
-  private List<PartialReport.FaultEvent> runPhases(
+  /** Runs the phases and the faults until they have drained. */
+  private void runPhases(
       Load load, Driver driver, Servers servers, GeneratorMonitor generatorMonitor)
       throws InterruptedException {
     FaultInjector injector = servers.injector();
@@ -137,7 +200,7 @@ public final class ShardRun {
       samplers.add(servers.monitor()::takeSample);
     }
     samplers.add(generatorMonitor::takeSample);
-    List<PartialReport.FaultEvent> faults = new ArrayList<>();
+
     try (RunMonitor monitor = new RunMonitor(workload, clock, metrics, driver, progress)) {
       if (injector != null) {
         samplers.add(injector::reportExitedNodes);
@@ -147,12 +210,9 @@ public final class ShardRun {
       monitor.start(samplers, load::getViolationCount);
       load.start();
       if (injector != null) {
-        faults.addAll(injector.awaitFaults());
+        injector.awaitFaults();
       }
       load.drain();
     }
-    faults.addAll(load.getCrashEvents());
-    faults.sort(Comparator.comparingDouble(PartialReport.FaultEvent::atS));
-    return faults;
   }
 }

@@ -29,6 +29,19 @@ public final class Exchange {
     return RecordIds.isResubmitted(resultId);
   }
 
+  /** Returns a copy that counts as affected by an outage. */
+  public Exchange markAffected() {
+    return new Exchange(RecordIds.markAffected(resultId), streams, lengths, resubmitDelayMicros);
+  }
+
+  public long getResultId() {
+    return resultId;
+  }
+
+  public int getSender() {
+    return streams[0];
+  }
+
   public long getResubmitDelayMicros() {
     return resubmitDelayMicros;
   }
@@ -49,8 +62,8 @@ public final class Exchange {
     return appendIndex == 0 ? RecordIds.toReceiptId(resultId) : resultId;
   }
 
-  public byte[] createPayload(int appendIndex) {
-    return Payloads.createPayload(
+  public byte[] createPayload(Payloads payloads, int appendIndex) {
+    return payloads.createPayload(
         getRecordId(appendIndex), streams[appendIndex], lengths[appendIndex]);
   }
 

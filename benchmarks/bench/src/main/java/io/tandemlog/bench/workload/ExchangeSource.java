@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExchangeSource {
   private static final long MAX_RESUBMIT_DELAY_MICROS = 2_000_000;
+  private static final int MAX_SMALL_RESULT_BYTES = 16 << 10;
   private static final int MAX_RECEIVER_DRAWS = 16;
   private static final int MAX_LINEAR_SEARCH_SLOTS = 16;
 
@@ -64,12 +65,19 @@ public final class ExchangeSource {
     for (int i = 1; i < appendCount; i++) {
       streams[i] = population.getStream(sampleUnusedReceiver(usedSlots, micros), micros);
       int maxLength = remainingBytes - (appendCount - 1 - i) * Payloads.MIN_LENGTH;
-      lengths[i] = Math.min(transactions.resultSize().sampleLength(random), maxLength);
+      lengths[i] =
+          transactions.payloads().hasTexts()
+              ? transactions
+                  .payloads()
+                  .getResultLength(RecordIds.createResultId(micros, clientIndex, false), streams[i])
+              : Math.min(transactions.resultSize().sampleLength(random), maxLength);
       remainingBytes -= lengths[i];
     }
     boolean isResubmitted = random.nextDouble() < transactions.duplicateShare();
+    long resultId = RecordIds.createResultId(micros, clientIndex, isResubmitted);
+    boolean isSmall = appendCount == 2 && lengths[1] <= MAX_SMALL_RESULT_BYTES;
     return new Exchange(
-        RecordIds.createResultId(micros, clientIndex, isResubmitted),
+        isSmall ? resultId : RecordIds.markLarge(resultId),
         streams,
         lengths,
         isResubmitted ? random.nextLong(MAX_RESUBMIT_DELAY_MICROS) : 0);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the fields of one JSON object. Errors name the field's path; null means absent. */
@@ -116,11 +117,11 @@ final class JsonFields {
     return elements;
   }
 
-  /** Rejects fields that have no meaning for the chosen {@code distribution}. */
-  void rejectFields(String distribution, String... names) {
+  /** Rejects fields that have no meaning for {@code choice}, such as "the action kill". */
+  void rejectFields(String choice, String... names) {
     for (String name : names) {
       if (has(name)) {
-        throw createError(name, "no such field with the distribution " + distribution);
+        throw createError(name, "no such field with " + choice);
       }
     }
   }
@@ -135,6 +136,11 @@ final class JsonFields {
   IllegalArgumentException createError(String name, String expectation) {
     return new IllegalArgumentException(
         pathPrefix + name + " is " + object.get(name) + "; expected " + expectation);
+  }
+
+  static String describeSyntaxError(JacksonException error) {
+    String line = error.getLocation() == null ? "" : " at line " + error.getLocation().getLineNr();
+    return "invalid JSON" + line + ": " + error.getOriginalMessage();
   }
 
   private static String format(double value) {

@@ -54,6 +54,8 @@ public final class RandomFaults {
               action,
               TARGETS.get(random.nextInt(TARGETS.size())),
               isMultiNode ? 1 + random.nextInt(nodeCount) : 1,
+              0,
+              0,
               true);
       faults.add(fault);
       startMicros = fault.getEndMicros() + random.nextLong(MIN_GAP_MICROS, MAX_GAP_MICROS);

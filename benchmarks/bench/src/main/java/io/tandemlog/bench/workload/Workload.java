@@ -33,6 +33,7 @@ public record Workload(
 
   /** The content of the exchanges. */
   public record Transactions(
+      Payloads payloads,
       Size resultSize,
       Size receiptSize,
       List<ReceiverCount> receiverCounts,

@@ -7,8 +7,10 @@ import io.tandemlog.bench.workload.Workload.Popularity;
 import io.tandemlog.bench.workload.Workload.ReceiverCount;
 import io.tandemlog.bench.workload.Workload.Size;
 import io.tandemlog.bench.workload.Workload.Transactions;
+import io.tandemlog.checker.digest.Payloads;
 import io.tandemlog.checker.digest.RecordIds;
 import io.tandemlog.protocol.Limits;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JacksonException;
@@ -24,6 +26,7 @@ public final class WorkloadParser {
   private static final double MAX_SECONDS = 7 * 86_400;
   private static final double MIN_INTERVAL_SECONDS = 0.001;
   private static final double DEFAULT_FAULT_SECONDS = 5;
+  private static final double MAX_DELAY_MILLIS = 60_000;
   private static final JsonMapper MAPPER =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -39,8 +42,7 @@ public final class WorkloadParser {
     try {
       tree = MAPPER.readTree(json);
     } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-      throw new IllegalArgumentException("invalid JSON" + line + ": " + e.getOriginalMessage(), e);
+      throw new IllegalArgumentException(JsonFields.describeSyntaxError(e), e);
     }
     JsonFields root =
         new JsonFields(
@@ -53,6 +55,7 @@ public final class WorkloadParser {
             "agents_follow_own_stream",
             "sender",
             "receiver",
+            "payload_file",
             "result_bytes",
             "receipt_bytes",
             "receivers_per_transaction",
@@ -110,7 +113,7 @@ public final class WorkloadParser {
     JsonFields fields = root.getObject(name, knownNames);
     boolean isZipf = fields.getChoice("distribution", "uniform", "zipf").equals("zipf");
     if (!isZipf) {
-      fields.rejectFields("uniform", "exponent");
+      fields.rejectFields("the distribution uniform", "exponent");
     }
     double hotShare =
         fields.getInt("hot_streams", 0, agentCount, 0) > 0
@@ -136,9 +139,29 @@ public final class WorkloadParser {
     } else if (receiverCounts.stream().noneMatch(choice -> choice.weight() > 0)) {
       throw root.createError("receivers_per_transaction", "at least one positive weight");
     }
+    Size resultSize = parseSize(root, "result_bytes", 2048);
+    Size receiptSize = parseSize(root, "receipt_bytes", 64);
+    Payloads payloads = Payloads.RANDOM;
+    if (root.has("payload_file")) {
+      int resultCount = receiverCounts.stream().mapToInt(ReceiverCount::count).max().orElseThrow();
+      int availableBytes =
+          Limits.MAX_TRANSACTION_BYTES - Math.max(Payloads.MIN_LENGTH, receiptSize.max());
+      int maxLength = Math.min(Limits.MAX_RECORD_DATA_BYTES, availableBytes / resultCount);
+      List<byte[]> texts =
+          PayloadFile.readTexts(
+              Path.of(root.getText("payload_file")), maxLength - Payloads.MIN_LENGTH);
+      double meanLength =
+          texts.stream()
+              .mapToInt(text -> Payloads.MIN_LENGTH + text.length)
+              .average()
+              .orElseThrow();
+      payloads = new Payloads(texts);
+      resultSize = new Size(meanLength, 0, maxLength, 0);
+    }
     return new Transactions(
-        parseSize(root, "result_bytes", 2048),
-        parseSize(root, "receipt_bytes", 64),
+        payloads,
+        resultSize,
+        receiptSize,
         List.copyOf(receiverCounts),
         root.getBoolean("idempotency_keys", false),
         root.getNumber("duplicate_submit_share", 0, 1, 0));
@@ -152,11 +175,11 @@ public final class WorkloadParser {
     JsonFields fields =
         root.getObject(name, "distribution", "value", "median", "sigma", "max", "max_share");
     if (fields.getChoice("distribution", "fixed", "lognormal").equals("fixed")) {
-      fields.rejectFields("fixed", "median", "sigma", "max", "max_share");
+      fields.rejectFields("the distribution fixed", "median", "sigma", "max", "max_share");
       int length = fields.getInt("value", 0, limit);
       return new Size(length, 0, length, 0);
     }
-    fields.rejectFields("lognormal", "value");
+    fields.rejectFields("the distribution lognormal", "value");
     return new Size(
         fields.getNumber("median", 1, limit),
         fields.getNumber("sigma", 0, 10),
@@ -220,15 +243,28 @@ public final class WorkloadParser {
   private static List<Fault> parseFaults(JsonFields root) {
     List<Fault> faults = new ArrayList<>();
     for (JsonFields fault :
-        root.getObjects("faults", "at_s", "for_s", "count", "target", "action")) {
+        root.getObjects(
+            "faults", "at_s", "for_s", "count", "target", "action", "delay_ms", "stopped_share")) {
       fault.getRequired("action");
+      Fault.Action action = fault.getEnum("action", Fault.Action.class);
+      String choice = "the action " + fault.getText("action");
+      if (action != Fault.Action.DELAY) {
+        fault.rejectFields(choice, "delay_ms");
+      }
+      if (action != Fault.Action.STARVE) {
+        fault.rejectFields(choice, "stopped_share");
+      }
       faults.add(
           new Fault(
               getRequiredMicros(fault, "at_s", 0),
               getMicros(fault, "for_s", DEFAULT_FAULT_SECONDS),
-              fault.getEnum("action", Fault.Action.class),
+              action,
               fault.getEnum("target", Fault.Target.class),
               fault.getInt("count", 1, RecordIds.MAX_CLIENT_COUNT, 1),
+              action == Fault.Action.DELAY
+                  ? Math.round(fault.getNumber("delay_ms", 0, MAX_DELAY_MILLIS) * 1000)
+                  : 0,
+              action == Fault.Action.STARVE ? fault.getNumber("stopped_share", 0, 1) : 0,
               false));
     }
     return List.copyOf(faults);

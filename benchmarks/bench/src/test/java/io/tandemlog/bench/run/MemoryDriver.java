@@ -8,12 +8,15 @@ import io.tandemlog.bench.driver.DriverClient.FollowListener;
 import io.tandemlog.checker.digest.DeliveredRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** A stream log in memory, on one thread, with an optional defect. */
 final class MemoryDriver implements Driver {
@@ -40,11 +43,39 @@ final class MemoryDriver implements Driver {
   private final Map<String, List<Subscription>> subscriptionsByStream = new HashMap<>();
   private final Map<String, Acknowledgement> resultsByKey = new HashMap<>();
   private long lastTimestamp;
+  private final List<Runnable> heldCommits = new ArrayList<>();
+  private final Set<String> blockedSenders = new HashSet<>();
+  private Predicate<String> unavailableStreams = _ -> false;
 
   /** A client refuses submissions while {@code maxPendingCount} have no result. */
   MemoryDriver(Defect defect, int maxPendingCount) {
     this.defect = defect;
     this.maxPendingCount = maxPendingCount;
+  }
+
+  /** Holds the commits to {@code streams}, and their senders' later ones, until the next call. */
+  void setUnavailableStreams(Predicate<String> streams) {
+    executor.execute(
+        () -> {
+          unavailableStreams = streams;
+          blockedSenders.clear();
+          heldCommits.forEach(Runnable::run);
+          heldCommits.clear();
+        });
+  }
+
+  private void runWhenAvailable(List<Append> appends, Runnable commit) {
+    executor.execute(
+        () -> {
+          String sender = appends.getFirst().stream();
+          if (blockedSenders.contains(sender)
+              || appends.stream().map(Append::stream).anyMatch(unavailableStreams)) {
+            blockedSenders.add(sender);
+            heldCommits.add(commit);
+          } else {
+            commit.run();
+          }
+        });
   }
 
   private Acknowledgement storeRecords(List<Append> appends) {
@@ -151,9 +182,15 @@ final class MemoryDriver implements Driver {
     }
 
     @Override
+    public boolean isMostlyEmpty() {
+      return pendingCount.get() < maxPendingCount / 2;
+    }
+
+    @Override
     public boolean trySubmit(List<Append> appends, String idempotencyKey, CommitListener listener) {
       pendingCount.incrementAndGet();
-      executor.execute(
+      runWhenAvailable(
+          appends,
           () -> {
             Acknowledgement result = commitTransaction(appends, idempotencyKey);
             pendingCount.decrementAndGet();

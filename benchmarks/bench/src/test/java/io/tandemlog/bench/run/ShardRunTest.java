@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.bench.driver.Driver;
 import io.tandemlog.bench.load.LoadSettings;
+import io.tandemlog.bench.load.Outage;
 import io.tandemlog.bench.load.Shard;
 import io.tandemlog.bench.report.Counter;
 import io.tandemlog.bench.report.Json;
@@ -12,15 +13,25 @@ import io.tandemlog.bench.report.Metrics;
 import io.tandemlog.bench.report.PartialReport;
 import io.tandemlog.bench.report.Report;
 import io.tandemlog.bench.run.MemoryDriver.Defect;
+import io.tandemlog.bench.workload.Exchange;
+import io.tandemlog.bench.workload.ExchangeSource;
+import io.tandemlog.bench.workload.Population;
 import io.tandemlog.bench.workload.Workload;
 import io.tandemlog.bench.workload.WorkloadParser;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -108,16 +119,94 @@ class ShardRunTest {
         .isEqualTo(single.getCount(Counter.RECORDS_STORED));
   }
 
+  @ParameterizedTest
+  @CsvSource({"NONE, false", "DAMAGED_ON_DISK, true"})
+  void checksResultsFromAPayloadFile(
+      Defect defect, boolean expectsViolation, @TempDir Path directory) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("results.jsonl"), "{\"text\":\"one\"}\n{\"text\":\"the other\"}\n");
+    String fields = SHORT_PHASE + ",'payload_file':'" + file + "'";
+    Report report = runWorkload(fields, new MemoryDriver(defect, 1000), 1, TIMEOUT);
+    assertThat(report.getProblems().isEmpty()).isEqualTo(!expectsViolation);
+    assertThat(
+            report.getProblems().stream()
+                .anyMatch(problem -> problem.matches("content.* the (11|17) bytes .*")))
+        .isEqualTo(expectsViolation);
+  }
+
+  @Test
+  @Timeout(120)
+  void submitsOtherSendersExchangesDuringAnOutage() throws Exception {
+    Workload workload = parseWorkload(SHORT_PHASE);
+    Set<Integer> blockedSenders = new HashSet<>();
+    long unaffectedCount = 0;
+    for (int clientIndex = 0; clientIndex < workload.agents().clientCount(); clientIndex++) {
+      ExchangeSource source = new ExchangeSource(new Population(workload), clientIndex);
+      for (Exchange exchange; (exchange = source.createNextExchange()) != null; ) {
+        if (exchange.getSender() % 10 == 7 || exchange.getStream(1) % 10 == 7) {
+          blockedSenders.add(exchange.getSender());
+        }
+        unaffectedCount += blockedSenders.contains(exchange.getSender()) ? 0 : 1;
+      }
+    }
+    Predicate<String> unavailableStreams = name -> name.endsWith("7");
+    Outage outage = new Outage();
+    outage.addStreams(unavailableStreams);
+    Metrics metrics = new Metrics(workload);
+    ShardRun run =
+        new ShardRun(
+            workload,
+            new LoadSettings(Shard.SINGLE, "", TIMEOUT, TIMEOUT, false, outage),
+            metrics,
+            _ -> {});
+    assertThat(run.createIncompleteReport("too early")).isNull();
+
+    try (MemoryDriver driver = new MemoryDriver(Defect.NONE, 8);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      driver.setUnavailableStreams(unavailableStreams);
+      Future<List<PartialReport>> parts =
+          executor.submit(
+              () -> run.runLoad(driver, new ShardRun.Servers(null, null, null, _ -> false)));
+      while (metrics.getCount(Counter.ACKNOWLEDGED) < unaffectedCount) {
+        Thread.sleep(10);
+      }
+      Report incomplete = new Report(List.of(run.createIncompleteReport("a signal")), List.of());
+      assertThat(incomplete.getCount(Counter.ACKNOWLEDGED)).isEqualTo(unaffectedCount);
+      assertThat(incomplete.getProblems()).containsExactly("the run ended early: a signal");
+      assertThat(
+              Json.MAPPER
+                  .readTree(incomplete.formatJson())
+                  .at("/check/buckets_not_compared")
+                  .asInt())
+          .isEqualTo(200);
+
+      driver.setUnavailableStreams(_ -> false);
+      Report report = new Report(parts.get(), List.of());
+      JsonNode window = Json.MAPPER.readTree(report.formatJson()).at("/windows/0");
+      assertThat(report.getProblems()).isEmpty();
+      assertThat(window.at("/unaffected_offered_per_s").asLong())
+          .isEqualTo(5 * unaffectedCount)
+          .isEqualTo(window.at("/unaffected_committed_per_s").asLong())
+          .isLessThan(window.at("/committed_per_s").asLong());
+    }
+  }
+
+  private static Workload parseWorkload(String fields) {
+    String json = "{'name':'w','seed':1,'agents':200,'clients':4," + fields + "}";
+    return WorkloadParser.parseWorkload(json.replace('\'', '"').getBytes(UTF_8));
+  }
+
   private static Report runWorkload(
       String fields, Driver driver, int shardCount, Duration drainTimeout) throws Exception {
-    String json = "{'name':'w','seed':1,'agents':200,'clients':4," + fields + "}";
-    Workload workload = WorkloadParser.parseWorkload(json.replace('\'', '"').getBytes(UTF_8));
+    Workload workload = parseWorkload(fields);
     try (driver;
         ExecutorService executor = Executors.newCachedThreadPool()) {
       List<Future<List<PartialReport>>> results = new ArrayList<>();
       for (int index = 0; index < shardCount; index++) {
         LoadSettings settings =
-            new LoadSettings(new Shard(index, shardCount), "", drainTimeout, TIMEOUT, false);
+            new LoadSettings(
+                new Shard(index, shardCount), "", drainTimeout, TIMEOUT, false, new Outage());
         ShardRun run = new ShardRun(workload, settings, new Metrics(workload), _ -> {});
         results.add(
             executor.submit(

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadParserTest {
   private static final String REQUIRED_FIELDS =
@@ -72,13 +75,35 @@ class WorkloadParserTest {
           'receivers_per_transaction':[]                        | at least one positive weight
           'observers':{}                                        | expected an array
           'observers':[{'follows':1,'stalled_follows':2}]       | observers[0].stalled_follows
-          'faults':[{'at_s':1,'action':'explode'}]              | one of kill, stop, pause, isolate, wipe
+          'faults':[{'at_s':1,'action':'explode'}]              | one of kill, stop, pause, isolate, delay
+          'faults':[{'at_s':1,'action':'delay'}]                | missing field faults[0].delay_ms
+          'faults':[{'at_s':1,'action':'kill','delay_ms':1}]    | no such field with the action kill
+          'faults':[{'at_s':1,'action':'starve'}]               | missing field faults[0].stopped_share
+          'payload_file':'absent.jsonl'                         | absent.jsonl does not exist
           'faults':[{'at_s':1}]                                 | missing field faults[0].action
           """)
   void namesTheInvalidField(String field, String expectedMessage) {
     assertThatThrownBy(() -> parseFields(REQUIRED_FIELDS + "," + field))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void readsPayloadFileWithByteOrderMarkAndBlankLines(Charset charset, @TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("results.jsonl");
+    Files.write(file, "\ufeff{\"text\":\"é\",\"kind\":1}\r\n\r\n{\"text\":\"\"}".getBytes(charset));
+    assertThat(PayloadFile.readTexts(file, 2)).containsExactly("é".getBytes(UTF_8), new byte[0]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"text\":\"abc\"}", "{\"text\":1}", "{}", "null", "text"})
+  void namesTheInvalidLineOfAPayloadFile(String line, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("results.jsonl"), "{\"text\":\"ab\"}\n" + line);
+    assertThatThrownBy(() -> PayloadFile.readTexts(file, 2))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("line 2");
   }
 
   @Test

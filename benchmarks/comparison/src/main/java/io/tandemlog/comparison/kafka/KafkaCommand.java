@@ -1,6 +1,7 @@
 package io.tandemlog.comparison.kafka;
 
 import io.tandemlog.bench.load.LoadSettings;
+import io.tandemlog.bench.load.Outage;
 import io.tandemlog.bench.load.Shard;
 import io.tandemlog.bench.report.Json;
 import io.tandemlog.bench.report.Metrics;
@@ -158,7 +159,8 @@ public final class KafkaCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Metrics metrics = new Metrics(workload);
     // Kafka cannot read one key, so there is no second read.
-    LoadSettings settings = new LoadSettings(Shard.SINGLE, "", DRAIN_TIMEOUT, Duration.ZERO, false);
+    LoadSettings settings =
+        new LoadSettings(Shard.SINGLE, "", DRAIN_TIMEOUT, Duration.ZERO, false, new Outage());
     try (KafkaDriver driver = new KafkaDriver(servers, topic, clientOptions, metrics::addError)) {
       return new ShardRun(workload, settings, metrics, System.err::println)
           .runLoad(driver, new ShardRun.Servers(monitor, null, null, _ -> false))

@@ -6,6 +6,7 @@ package io.tandemlog.checker.digest;
  */
 public final class FollowCheck {
   private final int stream;
+  private final Payloads payloads;
   private final Violations violations;
   private long startOffset = -1;
   private long nextOffset = -1;
@@ -16,8 +17,9 @@ public final class FollowCheck {
   private long lastSequence;
   private long lastReceiptMicros = -1;
 
-  public FollowCheck(int stream, Violations violations) {
+  public FollowCheck(int stream, Payloads payloads, Violations violations) {
     this.stream = stream;
+    this.payloads = payloads;
     this.violations = violations;
   }
 
@@ -61,7 +63,7 @@ public final class FollowCheck {
     }
     byte[] data = record.data();
     long recordId = Payloads.readRecordId(data, stream);
-    if (Payloads.isIntact(data, recordId, stream)) {
+    if (payloads.isIntact(data, recordId, stream)) {
       checkSenderOrder(offset, recordId);
     } else {
       addViolation(

@@ -2,15 +2,17 @@ package io.tandemlog.checker.digest;
 
 /**
  * The 64-bit identity that each payload carries: the intended send time, the sender's client, and
- * two flags. A client never uses one microsecond twice, so the identity is unique in a stream.
+ * four flags. A client never uses one microsecond twice, so the identity is unique in a stream.
  */
 public final class RecordIds {
   public static final int MAX_CLIENT_COUNT = 1 << 18;
 
   private static final long RECEIPT_FLAG = 1;
   private static final long RESUBMITTED_FLAG = 2;
-  private static final int CLIENT_SHIFT = 2;
-  private static final int TIME_SHIFT = 20;
+  private static final long LARGE_FLAG = 4;
+  private static final long AFFECTED_FLAG = 8;
+  private static final int CLIENT_SHIFT = 4;
+  private static final int TIME_SHIFT = 22;
 
   private RecordIds() {}
 
@@ -28,6 +30,29 @@ public final class RecordIds {
 
   public static long toReceiptId(long resultId) {
     return resultId | RECEIPT_FLAG;
+  }
+
+  /** Returns {@code recordId} for an exchange with several receivers or a large result. */
+  public static long markLarge(long recordId) {
+    return recordId | LARGE_FLAG;
+  }
+
+  /** Returns {@code recordId} for an exchange that must wait for an unavailable partition. */
+  public static long markAffected(long recordId) {
+    return recordId | AFFECTED_FLAG;
+  }
+
+  public static boolean isLarge(long recordId) {
+    return (recordId & LARGE_FLAG) != 0;
+  }
+
+  public static boolean isAffected(long recordId) {
+    return (recordId & AFFECTED_FLAG) != 0;
+  }
+
+  /** Returns the part of {@code recordId} that no flag changes. */
+  static long getExchangeId(long recordId) {
+    return recordId >>> CLIENT_SHIFT;
   }
 
   public static long getIntendedMicros(long recordId) {

@@ -17,8 +17,12 @@ public final class RereadCheck {
    * @param follows the earlier follows of {@code stream}, which receive no further record
    */
   public RereadCheck(
-      int stream, long firstOffset, List<FollowCheck> follows, Violations violations) {
-    this.reread = new FollowCheck(stream, violations);
+      int stream,
+      long firstOffset,
+      List<FollowCheck> follows,
+      Payloads payloads,
+      Violations violations) {
+    this.reread = new FollowCheck(stream, payloads, violations);
     this.follows = follows;
     this.rangeSums = new long[follows.size()];
     reread.checkOpened(firstOffset, firstOffset, firstOffset);

@@ -35,8 +35,8 @@ class DigestCheckTest {
       long resultId = RecordIds.createResultId(index, 3, false);
       long receiptId = RecordIds.toReceiptId(resultId);
       long timestamp = 1000 + 10L * index;
-      receipts.add(new Stored(timestamp, Payloads.createPayload(receiptId, SENDER, LENGTH)));
-      results.add(new Stored(timestamp, Payloads.createPayload(resultId, RECEIVER, LENGTH)));
+      receipts.add(new Stored(timestamp, Payloads.RANDOM.createPayload(receiptId, SENDER, LENGTH)));
+      results.add(new Stored(timestamp, Payloads.RANDOM.createPayload(resultId, RECEIVER, LENGTH)));
       acknowledged.addRecord(SENDER, index, timestamp, receiptId, LENGTH);
       acknowledged.addRecord(RECEIVER, index, timestamp, resultId, LENGTH);
     }
@@ -71,7 +71,7 @@ class DigestCheckTest {
   @Test
   void catchesHalfOfUnacknowledgedTransaction() {
     long resultId = RecordIds.createResultId(99, 3, false);
-    results.add(new Stored(2000, Payloads.createPayload(resultId, RECEIVER, LENGTH)));
+    results.add(new Stored(2000, Payloads.RANDOM.createPayload(resultId, RECEIVER, LENGTH)));
     assertThat(verifyStreams()).containsExactly("extra_record");
   }
 
@@ -138,7 +138,8 @@ class DigestCheckTest {
     FollowCheck before = followStream(RECEIVER, results, 0, 4);
     FollowCheck across = followStream(RECEIVER, results, 3, 7);
     results.set(4, new Stored(1041, results.get(4).data()));
-    RereadCheck reread = new RereadCheck(RECEIVER, 0, List.of(before, across), violations);
+    RereadCheck reread =
+        new RereadCheck(RECEIVER, 0, List.of(before, across), Payloads.RANDOM, violations);
     IntStream.range(0, EXCHANGE_COUNT).forEach(i -> reread.checkRecord(deliverRecord(results, i)));
     assertThat(violations.getExamples()).singleElement().asString().contains("from offset 3");
   }
@@ -146,10 +147,12 @@ class DigestCheckTest {
   @Test
   void comparesLastRecordAfterTrim() {
     FollowCheck owner = followStream(RECEIVER, results, 0, EXCHANGE_COUNT);
-    new RereadCheck(RECEIVER, 9, List.of(owner), violations).checkRecord(deliverRecord(results, 9));
+    new RereadCheck(RECEIVER, 9, List.of(owner), Payloads.RANDOM, violations)
+        .checkRecord(deliverRecord(results, 9));
     assertThat(violations.getTotalCount()).isZero();
     results.set(9, new Stored(5000, results.get(9).data()));
-    new RereadCheck(RECEIVER, 9, List.of(owner), violations).checkRecord(deliverRecord(results, 9));
+    new RereadCheck(RECEIVER, 9, List.of(owner), Payloads.RANDOM, violations)
+        .checkRecord(deliverRecord(results, 9));
     assertThat(violations.getCountsByKind()).containsOnlyKeys("mismatch");
   }
 
@@ -181,7 +184,8 @@ class DigestCheckTest {
   void createsIncompressiblePayloads() {
     ByteBuffer payloads = ByteBuffer.allocate(100 * 2048);
     for (int index = 0; payloads.hasRemaining(); index++) {
-      payloads.put(Payloads.createPayload(RecordIds.createResultId(index, 0, false), 7, 2048));
+      payloads.put(
+          Payloads.RANDOM.createPayload(RecordIds.createResultId(index, 0, false), 7, 2048));
     }
     java.util.zip.Deflater deflater = new java.util.zip.Deflater(9);
     deflater.setInput(payloads.array());
@@ -212,7 +216,7 @@ class DigestCheckTest {
   }
 
   private FollowCheck followStream(int stream, List<Stored> records, int start, int end) {
-    FollowCheck follow = new FollowCheck(stream, violations);
+    FollowCheck follow = new FollowCheck(stream, Payloads.RANDOM, violations);
     follow.checkOpened(start, start, start);
     IntStream.range(start, end)
         .forEach(offset -> follow.checkRecord(deliverRecord(records, offset)));

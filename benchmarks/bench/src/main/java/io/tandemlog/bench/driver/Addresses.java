@@ -1,4 +1,4 @@
-package io.tandemlog.bench.fault;
+package io.tandemlog.bench.driver;
 
 import java.net.InetSocketAddress;
 

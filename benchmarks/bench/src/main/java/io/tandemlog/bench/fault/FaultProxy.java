@@ -1,45 +1,53 @@
 package io.tandemlog.bench.fault;
 
+import io.tandemlog.bench.driver.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 
 /**
- * A TCP proxy in front of each node, which can cut nodes from their peers without root. Nodes
- * advertise the proxy's addresses, and clients connect to the nodes directly. Thread-safe.
+ * A TCP proxy in front of each node, which can cut nodes from their peers, or delay what they send,
+ * without root. Nodes advertise the proxy's addresses. Thread-safe.
  *
  * <p>A cut connection forwards nothing, not even its end, until the cut is healed. To a node that
  * looks like packet loss, except that its kernel still completes handshakes and sends a few MB.
  */
-public final class IsolatingProxy implements AutoCloseable {
+public final class FaultProxy implements AutoCloseable {
+  /** The source of a connection that a client has dialed. No cut applies to it. */
+  public static final int CLIENT = -2;
+
   private static final int BUFFER_BYTES = 128 << 10;
   private static final int ACCEPT_BACKLOG = 1024;
   private static final long CUT_POLL_MILLIS = 5;
-  private static final int UNRESOLVED = -2;
 
   private final IntFunction<String> nodeAddresses;
   private final IntUnaryOperator nodeByLocalPort;
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final Set<Socket> upstreamSockets = ConcurrentHashMap.newKeySet();
   private final Set<Integer> isolatedNodes = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> delayNanosByNode = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   /**
    * Starts to listen on one free loopback port for each node.
    *
    * @param nodeAddresses the {@code HOST:PORT} that a node really listens on
-   * @param nodeByLocalPort the node that dialed from a port, or -1
+   * @param nodeByLocalPort the node that dialed from a port, {@link #CLIENT}, or -1 if unknown
    */
-  public IsolatingProxy(
+  public FaultProxy(
       int nodeCount, IntFunction<String> nodeAddresses, IntUnaryOperator nodeByLocalPort)
       throws IOException {
     this.nodeAddresses = nodeAddresses;
@@ -71,6 +79,11 @@ public final class IsolatingProxy implements AutoCloseable {
     }
   }
 
+  /** Adds {@code delay} to everything that {@code node} sends from now on. */
+  public void setDelay(int node, Duration delay) {
+    delayNanosByNode.put(node, delay.toNanos());
+  }
+
   private void acceptConnections(ServerSocket listener, int targetNode) {
     try {
       while (true) {
@@ -97,11 +110,14 @@ public final class IsolatingProxy implements AutoCloseable {
     private final Socket downstream;
     private final Socket upstream = new Socket();
     private final int targetNode;
-    private int sourceNode = UNRESOLVED;
+    private final CompletableFuture<Integer> sourceNode;
 
     Link(Socket downstream, int targetNode) {
       this.downstream = downstream;
       this.targetNode = targetNode;
+      // The lookup reads /proc, so only a link with a fault waits for it.
+      int port = downstream.getPort();
+      sourceNode = CompletableFuture.supplyAsync(() -> nodeByLocalPort.applyAsInt(port));
     }
 
     void forwardUntilClosed() {
@@ -113,8 +129,8 @@ public final class IsolatingProxy implements AutoCloseable {
         upstream.connect(Addresses.parseAddress(address));
         upstream.setTcpNoDelay(true);
         downstream.setTcpNoDelay(true);
-        Thread.startVirtualThread(() -> copyBytes(upstream, downstream));
-        copyBytes(downstream, upstream);
+        Thread.startVirtualThread(() -> copyBytes(upstream, downstream, () -> targetNode));
+        copyBytes(downstream, upstream, sourceNode::join);
       } catch (IOException e) {
         // The node is down, which the dialer learns from the closed connection.
       } finally {
@@ -122,13 +138,17 @@ public final class IsolatingProxy implements AutoCloseable {
       }
     }
 
-    private void copyBytes(Socket source, Socket destination) {
+    private void copyBytes(Socket source, Socket destination, IntSupplier sendingNode) {
       byte[] buffer = new byte[BUFFER_BYTES];
       try (destination) {
-        try {
+        try (DelayLine output = new DelayLine(destination.getOutputStream())) {
           for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
             awaitHealed();
-            destination.getOutputStream().write(buffer, 0, length);
+            long delayNanos =
+                delayNanosByNode.isEmpty()
+                    ? 0
+                    : delayNanosByNode.getOrDefault(sendingNode.getAsInt(), 0L);
+            output.write(buffer, length, delayNanos);
           }
         } finally {
           awaitHealed();
@@ -144,13 +164,11 @@ public final class IsolatingProxy implements AutoCloseable {
       }
     }
 
-    // The lookup reads /proc, so it waits until a cut makes it necessary.
-    private synchronized boolean isCut() {
-      if (sourceNode == UNRESOLVED) {
-        sourceNode = nodeByLocalPort.applyAsInt(downstream.getPort());
-      }
-      return sourceNode != targetNode
-          && (isolatedNodes.contains(targetNode) || isolatedNodes.contains(sourceNode));
+    private boolean isCut() {
+      int source = sourceNode.join();
+      return source != targetNode
+          && source != CLIENT
+          && (isolatedNodes.contains(targetNode) || isolatedNodes.contains(source));
     }
   }
 }
