@@ -1,5 +1,7 @@
 # HTTP libraries that resend a commit
 
+Superseded by [http-commits-need-keys.md](http-commits-need-keys.md).
+
 ## Problem
 
 libcurl resends any request whose reused connection closes before a response. After a node's crash, a commit without an idempotency key is then
@@ -31,7 +33,7 @@ Each client, with its defaults, sent two `POST` requests to a mock server, which
 | Keep it for the `User-Agent` values that never resend | Safety would depend on a list of library versions. |
 | Close after every response, unless the caller promises keys (chosen) | It is ordinary HTTP, so every client above keeps working. |
 
-With the last, `kill-under-curl` had no duplicate. [The docs](../../docs/guide/http.md#reusing-connections) list the callers that can still resend. Their rows on OkHttp with several
+With the last, `kill-under-curl` had no duplicate. The docs list the callers that can still resend. Their rows on OkHttp with several
 addresses, on connections that a browser opens in advance, and on proxies were not staged.
 
 ## Cost

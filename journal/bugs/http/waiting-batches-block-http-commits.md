@@ -9,7 +9,7 @@ Then 10 of 10 batches for a healthy stream failed, because the memory for reques
 
 Releasing the whole charge when the caller leaves was rejected, because the results stay in the heap until the last line ends, and it would not help while callers wait.
 
-**Still open.** Each line stays charged 512 bytes for its result and its part of the response, so about 35,000 lines in waiting batches still fill the quota of a 400 MB node. The offsets of lines with many appends count too.
+**Left open, and [closed later](../../decisions/http-batch-results.md).** Each line stays charged 512 bytes for its result and its part of the response, so about 35,000 lines in waiting batches still fill the quota of a 400 MB node. The offsets of lines with many appends count too.
 Freeing that memory needs a response that is sent line by line, with the results after a waiting line kept in a compact form. That was not attempted. `clients/waiting_batches_block_http_commits.py --small-lines` shows it.
 
 **Tests.** `clients/waiting_batches_block_http_commits.py` and `MemoryLimitTest.waitingBatchReleasesItsBodyAndTheChargeOfFinishedLines`, which also fails if the charge is released while the body stays in the heap.

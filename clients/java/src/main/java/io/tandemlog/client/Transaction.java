@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,17 @@ public final class Transaction {
 
     public Transaction build() {
       return new Transaction(encoder.encode());
+    }
+
+    /**
+     * Like {@link #build}, but an ordered transaction joins the series that {@code seriesBySender}
+     * returns for its sender.
+     */
+    public Transaction buildInSeries(Function<String, TransactionSeries> seriesBySender) {
+      if (encoder.isOrdered) {
+        series(seriesBySender.apply(encoder.getSender()));
+      }
+      return build();
     }
   }
 }

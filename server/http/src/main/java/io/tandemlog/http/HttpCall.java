@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -27,8 +28,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.http.bridge.BridgedClient;
 import io.tandemlog.http.bridge.Quota;
+import io.tandemlog.json.FailureOutcome;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -54,13 +58,13 @@ final class HttpCall {
   private final HttpConnection connection;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private final String path;
+  private final List<Runnable> endListeners = new ArrayList<>();
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private long reservedBytes;
   private int pendingOperationCount;
   private @Nullable Route route;
   private @Nullable BridgedClient client;
-  private @Nullable CommitRefusal refusal;
-  private @Nullable Runnable endListener;
+  private long receivedBodyBytes;
   private boolean isKeepAlive;
   private boolean isAdmitted;
   private boolean isRequestRead;
@@ -73,14 +77,7 @@ final class HttpCall {
     channel = connection.channel;
     services = connection.services;
     path = createUriDecoder().rawPath();
-    isKeepAlive = connection.reuse.registerRequest(request);
-  }
-
-  /** Returns why each transaction of this request needs an idempotency key, or null. */
-  @Nullable String findKeyRequirement() {
-    return connection.reuse.requiresKeys()
-        ? "on a connection that uses " + ConnectionReuse.HEADER
-        : ResendingCallers.findReason(request);
+    isKeepAlive = HttpUtil.isKeepAlive(request);
   }
 
   boolean isComplete() {
@@ -102,7 +99,10 @@ final class HttpCall {
       responseHeaders.add(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, SeenTimestamp.HEADER);
     }
     route = Route.find(path);
-    if (!route.methods().contains(request.method())) {
+    boolean isPreflight =
+        request.method().equals(HttpMethod.OPTIONS)
+            && headers.contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD);
+    if (isPreflight || !route.methods().contains(request.method())) {
       sendAllowedMethods(route);
     } else if (route.clientUse() == Route.ClientUse.NONE) {
       admit();
@@ -128,17 +128,12 @@ final class HttpCall {
   }
 
   void onContent(HttpContent content) {
-    if (!isResponseStarted && refusal == null) {
+    if (!isResponseStarted) {
       runStep(() -> appendToBody(content.content()));
     }
     isRequestRead = content instanceof LastHttpContent;
     if (isResponseStarted) {
       closeIfFinished();
-    } else if (refusal != null) {
-      refusal.scanBody(content.content());
-      if (isRequestRead || refusal.isDecided()) {
-        sendRefusal(refusal);
-      }
     } else if (isRequestRead && channel.isActive()) {
       connection.cancelTimeout();
       requireNonNull(route).handler().accept(this);
@@ -212,7 +207,7 @@ final class HttpCall {
     return body;
   }
 
-  /** Drops the reference to the body. Its charge remains until {@link #releaseMemory}. */
+  /** Drops the reference to the body. Its charge remains until {@link #replaceMemory}. */
   void discardBody() {
     body = Unpooled.EMPTY_BUFFER;
   }
@@ -244,11 +239,12 @@ final class HttpCall {
     reservedBytes += byteCount;
   }
 
-  /** Releases {@code byteCount} of this call's charge, unless the call has released all of it. */
-  void releaseMemory(long byteCount) {
-    long releasedBytes = Math.min(byteCount, reservedBytes);
-    reservedBytes -= releasedBytes;
-    services.requestBytes().release(releasedBytes);
+  /**
+   * Releases {@code oldBytes} of the charge, and charges {@code newBytes} whatever the limit is.
+   */
+  void replaceMemory(long oldBytes, long newBytes) {
+    reservedBytes += newBytes - oldBytes;
+    services.requestBytes().forceAcquire(newBytes - oldBytes);
   }
 
   /** Keeps a later call from taking this call's client, because the response has started. */
@@ -261,6 +257,11 @@ final class HttpCall {
   /** Closes the connection if the end of the response has not left in time. */
   void restartTimeout() {
     connection.restartTimeout();
+  }
+
+  /** A retry on a new connection lets a TCP load balancer choose another node. */
+  void closeAfterServerError(HttpResponseStatus status) {
+    isKeepAlive &= status.codeClass() != HttpStatusClass.SERVER_ERROR;
   }
 
   boolean isResponseStarted() {
@@ -308,8 +309,18 @@ final class HttpCall {
     }
   }
 
-  boolean supportsChunks() {
+  private boolean supportsChunks() {
     return !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+  }
+
+  /** Starts a response of JSON lines whose length is unknown, unless it has started. */
+  void beginJsonLines() {
+    if (!isResponseStarted) {
+      if (!supportsChunks()) {
+        channel.pipeline().addLast(new TruncationGuard());
+      }
+      beginChunkedResponse(JSON_LINES);
+    }
   }
 
   /** Starts a response of unknown length, which {@link #finishResponse} ends. */
@@ -359,19 +370,18 @@ final class HttpCall {
   }
 
   /** Runs {@code listener} once, when the response has left or the connection has closed. */
-  void setEndListener(Runnable listener) {
-    endListener = listener;
+  void addEndListener(Runnable listener) {
+    endListeners.add(listener);
   }
 
   void releaseResources() {
-    if (endListener != null) {
-      endListener.run();
-      endListener = null;
+    while (!endListeners.isEmpty()) {
+      endListeners.removeLast().run();
     }
     discardBody();
     // An operation holds its memory until it ends, also if the caller has left.
     if (pendingOperationCount == 0) {
-      releaseMemory(reservedBytes);
+      replaceMemory(reservedBytes, 0);
     }
     BridgedClient released = client;
     client = null;
@@ -392,26 +402,20 @@ final class HttpCall {
         && path.equals(CommitEndpoint.PATH);
   }
 
+  /** An earlier copy of the request may have committed, unless its body fits on no node. */
   private void refuseCommit(HttpError error) {
-    refusal = new CommitRefusal(request, error);
-    refusal.scanBody(body);
+    long bodyBytes = Math.max(receivedBodyBytes, HttpUtil.getContentLength(request, 0L));
+    FailureOutcome outcome =
+        bodyBytes > HttpSettings.MAX_BODY_BYTES
+            ? FailureOutcome.FAILED
+            : FailureOutcome.UNKNOWN_WITH_KEY;
     releaseResources();
-    boolean isBodyWithheld = !isAdmitted && HttpUtil.is100ContinueExpected(request);
-    if (isRequestRead
-        || refusal.isDecided()
-        || (isBodyWithheld && !error.getCode().isRetryable())) {
-      sendRefusal(refusal);
-    } else if (!isAdmitted) {
-      startReadingBody();
-    }
-  }
-
-  private void sendRefusal(CommitRefusal decided) {
-    sendJson(decided.error.getStatus(), json -> decided.writeFields(json, isRequestRead));
+    sendJson(error.getStatus(), json -> error.writeFields(json, outcome));
   }
 
   private void appendToBody(ByteBuf part) {
-    growBody((long) body.readableBytes() + part.readableBytes());
+    receivedBodyBytes += part.readableBytes();
+    growBody(receivedBodyBytes);
     body.writeBytes(part);
   }
 
@@ -443,7 +447,7 @@ final class HttpCall {
     }
   }
 
-  /** Answers a CORS preflight, or refuses a method. */
+  /** Answers a CORS preflight, or refuses a method. An allowed origin may send any header. */
   private void sendAllowedMethods(Route target) {
     String methods =
         target.methods().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
@@ -458,8 +462,7 @@ final class HttpCall {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, methods)
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "Authorization, Content-Type, Idempotency-Key, Last-Event-ID, "
-                + ConnectionReuse.HEADER)
+            request.headers().get(HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS, ""))
         .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     sendBody(HttpResponseStatus.OK, "text/plain", Unpooled.EMPTY_BUFFER);
   }
@@ -469,6 +472,7 @@ final class HttpCall {
     preventPreemption();
     // A caller that was not told to continue may or may not send its body.
     isKeepAlive &= isAdmitted || !HttpUtil.is100ContinueExpected(request);
+    closeAfterServerError(response.status());
     // The exit could otherwise close the connection just as the caller sends its next request.
     isKeepAlive &= !services.runningCommits().isStopping();
     HttpHeaders headers =

@@ -40,21 +40,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   final Channel channel;
   final HttpServices services;
   final ClientPool pool;
-  final ConnectionReuse reuse = new ConnectionReuse();
+  private final IdleConnections idleConnections;
   private final Queue<HttpObject> input = new ArrayDeque<>();
   private final DecoderGate gate = new DecoderGate(input::isEmpty);
   private @Nullable HttpCall call;
   private @Nullable Future<?> timeout;
   private boolean isDraining;
 
-  private HttpConnection(Channel channel, HttpServices services, ClientPool pool) {
+  private HttpConnection(
+      Channel channel, HttpServices services, ClientPool pool, IdleConnections idleConnections) {
     this.channel = channel;
     this.services = services;
     this.pool = pool;
+    this.idleConnections = idleConnections;
   }
 
-  static void install(Channel channel, HttpServices services, ClientPool pool) {
-    HttpConnection connection = new HttpConnection(channel, services, pool);
+  static void install(
+      Channel channel, HttpServices services, ClientPool pool, IdleConnections idleConnections) {
+    HttpConnection connection = new HttpConnection(channel, services, pool, idleConnections);
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
@@ -86,6 +89,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     cancelTimeout();
+    idleConnections.removeChannel(channel);
     input.forEach(ReferenceCountUtil::release);
     input.clear();
     if (call != null) {
@@ -146,12 +150,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       isDraining = false;
     }
+    if (call != null && call.isComplete() && channel.isActive()) {
+      idleConnections.addChannel(channel);
+    }
     gate.forwardInput();
     channel.config().setAutoRead(input.isEmpty());
   }
 
   private void handlePart(HttpObject part) {
     if (part instanceof HttpRequest request) {
+      idleConnections.removeChannel(channel);
       call = new HttpCall(this, request);
     }
     HttpCall current = requireNonNull(call);

@@ -43,6 +43,7 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup threads;
   private final Map<EventExecutor, ClientPool> pools = new ConcurrentHashMap<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+  private final IdleConnections idleConnections = new IdleConnections();
   private int port;
 
   private HttpServer(Server server, HttpSettings settings) {
@@ -169,12 +170,21 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
-      if (services.connections().tryAcquire(1)) {
+      if (services.connections().tryAcquire(1) || replaceIdleConnection()) {
         channel.closeFuture().addListener(_ -> services.connections().release(1));
         context.fireChannelRead(channel);
       } else {
         channel.unsafe().closeForcibly();
       }
+    }
+
+    private boolean replaceIdleConnection() {
+      Channel idle = idleConnections.pollOldest();
+      if (idle != null) {
+        services.connections().forceAcquire(1);
+        var _ = idle.close();
+      }
+      return idle != null;
     }
   }
 
@@ -201,7 +211,7 @@ public final class HttpServer implements AutoCloseable {
       if (tls != null) {
         channel.pipeline().addLast(tls.getHttpsContext().newHandler(channel.alloc()));
       }
-      HttpConnection.install(channel, services, pool);
+      HttpConnection.install(channel, services, pool, idleConnections);
     }
   }
 }

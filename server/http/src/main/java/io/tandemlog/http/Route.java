@@ -26,6 +26,10 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
   private static final List<HttpMethod> GET_OR_HEAD = List.of(HttpMethod.GET, HttpMethod.HEAD);
   private static final List<HttpMethod> GET_OR_POST = List.of(HttpMethod.GET, HttpMethod.POST);
 
+  /** HAProxy's default health check uses OPTIONS. */
+  private static final List<HttpMethod> HEALTH_CHECK_METHODS =
+      List.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
+
   private static final Map<String, Route> ROUTES_BY_PATH =
       Map.ofEntries(
           Map.entry(
@@ -44,7 +48,9 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           Map.entry("/v1/status", new Route(GET, ClientUse.SHARED, MonitorEndpoints::sendStatus)),
           Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),
           Map.entry("/metrics", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendMetrics)),
-          Map.entry("/ready", new Route(GET_OR_HEAD, ClientUse.NONE, MonitorEndpoints::sendReady)),
+          Map.entry(
+              "/ready",
+              new Route(HEALTH_CHECK_METHODS, ClientUse.NONE, MonitorEndpoints::sendReady)),
           Map.entry("/", createFileRoute("status.html", "text/html; charset=utf-8")),
           Map.entry("/status.js", createFileRoute("status.js", "text/javascript; charset=utf-8")),
           Map.entry("/status.css", createFileRoute("status.css", "text/css; charset=utf-8")),

@@ -73,12 +73,7 @@ final class StreamEndpoints {
 
   /** The response starts with the first record, so that an early error gets its own status. */
   private static void writeRecord(HttpCall call, BatchedOutput output, StreamRecord record) {
-    if (!call.isResponseStarted()) {
-      if (!call.supportsChunks()) {
-        call.channel.pipeline().addLast(new TruncationGuard());
-      }
-      call.beginChunkedResponse(HttpCall.JSON_LINES);
-    }
+    call.beginJsonLines();
     output.writeItem(
         buffer -> JsonOutput.writeLine(buffer, json -> JsonOutput.writeRecord(json, record)));
   }

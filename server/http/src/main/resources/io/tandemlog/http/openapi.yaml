@@ -16,12 +16,8 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: The idempotency_key of a single transaction, without enclosing quotation marks.
+          description: The idempotency_key of a single transaction, without enclosing quotation marks. Every transaction needs this header or that field.
           schema: { type: string, minLength: 1 }
-        - name: Tandem-Keep-Alive
-          in: header
-          description: On any request, keeps the connection open. Every transaction on it then needs an idempotency key. So does every transaction from wget, OkHttp, HttpURLConnection, a browser or a proxy.
-          schema: { type: boolean, default: false }
         - name: seen_timestamp
           in: query
           description: Orders the transactions after a record's timestamp, or after the Tandem-Timestamp header of a response from another node.
@@ -46,9 +42,6 @@ paths:
                 oneOf:
                   - $ref: "#/components/schemas/CommitResult"
                   - $ref: "#/components/schemas/Error"
-        "424":
-          $ref: "#/components/responses/Error"
-          description: The transaction has no key and may have been written, so the request must not be repeated.
         default: &error
           $ref: "#/components/responses/Error"
   /v1/read:

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,11 +93,15 @@ class BrowserTest {
     assertThat(browser.evaluate("document.title").asString()).isEqualTo("Tandem");
 
     try (ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor()) {
-      HttpRequest commit =
-          cluster.createRequest("/v1/commit", HttpCluster.formatAppend("load", "x"));
+      Supplier<HttpRequest> commit =
+          () -> cluster.createRequest("/v1/commit", HttpCluster.formatAppend("load", "x"));
       var _ =
           load.scheduleWithFixedDelay(
-              () -> cluster.http.sendAsync(commit, HttpResponse.BodyHandlers.discarding()).join(),
+              () ->
+                  cluster
+                      .http
+                      .sendAsync(commit.get(), HttpResponse.BodyHandlers.discarding())
+                      .join(),
               0,
               10,
               TimeUnit.MILLISECONDS);

@@ -1,6 +1,7 @@
 package io.tandemlog.http;
 
 import static io.tandemlog.http.HttpCluster.JSON;
+import static io.tandemlog.http.HttpCluster.addKey;
 import static io.tandemlog.http.HttpCluster.formatAppend;
 import static io.tandemlog.http.HttpCluster.parseLines;
 import static io.tandemlog.http.HttpCluster.waitUntil;
@@ -20,25 +21,23 @@ import tools.jackson.databind.JsonNode;
 /** What a response says about a commit that did not succeed, and what a stop does to commits. */
 @Timeout(120)
 class CommitOutcomeTest {
-  private static final String KEYLESS = formatAppend("s", "x");
-  private static final String KEYED = KEYLESS.replaceFirst("}$", ",\"idempotency_key\":\"k\"}");
+  private static final String FIRST = formatAppend("s", "x");
+  private static final String SECOND = formatAppend("s", "x");
   private static final String[] JSON_LINES = {"Content-Type", "application/x-ndjson"};
 
   @TempDir Path directory;
 
   @Test
-  void unknownOutcomeIsRetryableOnlyWithAKey() throws Exception {
+  void timeoutIsUnknownAndRetryable() throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 1, false, 24 << 20).initialize()) {
-      waitUntil(() -> cluster.send("/v1/commit", KEYLESS).statusCode() == 200);
+      waitUntil(() -> cluster.send("/v1/commit", FIRST).statusCode() == 200);
       CompletableFuture<Void> resumption = cluster.pauseLoops();
       try {
         String path = "/v1/commit?timeout_ms=200";
-        assertThat(describeError(cluster.send(path, KEYLESS)))
-            .isEqualTo("424 unknown TIMEOUT false");
-        assertThat(parseLines(cluster.send(path, KEYLESS + "\n" + KEYED, JSON_LINES).body()))
+        assertThat(parseLines(cluster.send(path, FIRST + "\n" + SECOND, JSON_LINES).body()))
             .extracting(CommitOutcomeTest::describeError)
-            .containsExactly("unknown TIMEOUT false", "unknown TIMEOUT true");
-        assertThat(describeError(cluster.send(path, KEYED))).isEqualTo("504 unknown TIMEOUT true");
+            .containsExactly("unknown TIMEOUT true", "unknown TIMEOUT true");
+        assertThat(describeError(cluster.send(path, SECOND))).isEqualTo("504 unknown TIMEOUT true");
       } finally {
         resumption.complete(null);
       }
@@ -49,51 +48,42 @@ class CommitOutcomeTest {
   void changedClientIdDuplicatesNoCommitAndRefusesNoLaterOne() throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 2, true, 24 << 20, true).initialize(1)) {
       String[] headers = {"Authorization", "Bearer tdm_late"};
-      waitUntil(() -> cluster.send("/v1/commit", KEYED, headers).statusCode() == 200);
+      waitUntil(() -> cluster.send("/v1/commit", SECOND, headers).statusCode() == 200);
       cluster.registerToken("late", "tdm_late", "append,sender:");
       CompletableFuture<Void> resumption = cluster.pauseLoops();
       try {
         // The node's own client reconnects after 5 s of silence.
-        assertThat(describeError(cluster.send("/v1/commit?timeout_ms=7000", KEYLESS, headers)))
+        assertThat(describeError(cluster.send("/v1/commit?timeout_ms=7000", FIRST, headers)))
             .contains("unknown");
       } finally {
         resumption.complete(null);
       }
 
-      // This duplicate is ordered after any retransmission of KEYLESS.
-      waitUntil(() -> cluster.send("/v1/commit", KEYED, headers).statusCode() == 200);
+      // This duplicate is ordered after any retransmission of FIRST.
+      waitUntil(() -> cluster.send("/v1/commit", SECOND, headers).statusCode() == 200);
       assertThat(cluster.client.stat("s").join().nextOffset()).isLessThanOrEqualTo(2);
     }
   }
 
   @Test
-  void refusalIsFailedOnlyWithoutAKey() throws Exception {
+  void refusalOfARequestIsUnknown() throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 1, false, 24 << 20)) {
       String path = "/v1/commit";
-      assertThat(describeError(cluster.send(path, KEYLESS)))
-          .isEqualTo("503 failed NOT_INITIALIZED true");
-      assertThat(describeError(cluster.send(path, KEYED)))
+      assertThat(describeError(cluster.send(path, FIRST)))
           .isEqualTo("503 unknown NOT_INITIALIZED true")
-          .isEqualTo(describeError(cluster.send(path, KEYLESS, "Idempotency-Key", "k")))
-          .isEqualTo(describeError(cluster.send(path, KEYLESS + "\n" + KEYED, JSON_LINES)));
+          .isEqualTo(describeError(cluster.send(path, FIRST + "\n" + SECOND, JSON_LINES)));
 
       // An earlier copy may have had a valid timeout_ms.
-      assertThat(describeError(cluster.send(path + "?timeout_ms=0", KEYED)))
+      assertThat(describeError(cluster.send(path + "?timeout_ms=0", FIRST)))
           .isEqualTo("400 unknown INVALID_REQUEST false");
-      assertThat(describeError(cluster.send(path + "?timeout_ms=0", KEYLESS)))
-          .isEqualTo("400 failed INVALID_REQUEST false");
 
       // These are refused before their bodies are read.
-      assertThat(describeError(cluster.send(path, KEYLESS, "Authorization", "Basic eA==")))
-          .isEqualTo("401 failed UNAUTHENTICATED false");
-      assertThat(describeError(cluster.send(path, KEYED, "Authorization", "Basic eA==")))
+      assertThat(describeError(cluster.send(path, FIRST, "Authorization", "Basic eA==")))
           .isEqualTo("401 unknown UNAUTHENTICATED false");
       String padding = " ".repeat(1_500_000);
       try (var _ = cluster.sendRaw("POST /v1/commit HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n")) {
         waitUntil(() -> cluster.getMetric("tandem_http_used{resource=\"request_bytes\"}") > 0);
-        assertThat(describeError(cluster.send(path, padding + KEYLESS)))
-            .isEqualTo("503 failed OVERLOADED true");
-        assertThat(describeError(cluster.send(path, padding + KEYED)))
+        assertThat(describeError(cluster.send(path, padding + SECOND)))
             .isEqualTo("503 unknown OVERLOADED true");
       }
     }
@@ -102,10 +92,10 @@ class CommitOutcomeTest {
   @Test
   void stoppingNodeFinishesItsCommitsAndRefusesNewOnes() throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 1, false, 24 << 20).initialize()) {
-      waitUntil(() -> cluster.send("/v1/commit", KEYLESS).statusCode() == 200);
+      waitUntil(() -> cluster.send("/v1/commit", FIRST).statusCode() == 200);
       CompletableFuture<Void> resumption = cluster.pauseLoops();
       String head = "POST /v1/commit HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: ";
-      try (Socket running = cluster.sendRaw(head + KEYLESS.length() + "\r\n\r\n" + KEYLESS)) {
+      try (Socket running = cluster.sendRaw(head + SECOND.length() + "\r\n\r\n" + SECOND)) {
         assertThat(new String(running.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
         // The one HTTP thread has submitted the commit when it answers a later request.
         cluster.send("/openapi.yaml", null);
@@ -114,12 +104,12 @@ class CommitOutcomeTest {
         waitUntil(
             () ->
                 cluster
-                    .send("/openapi.yaml", null, ConnectionReuse.HEADER, "true")
+                    .send("/openapi.yaml", null)
                     .headers()
                     .allValues("connection")
                     .contains("close"));
-        assertThat(describeError(cluster.send("/v1/commit", KEYLESS)))
-            .isEqualTo("503 failed UNAVAILABLE true");
+        assertThat(describeError(cluster.send("/v1/commit", FIRST)))
+            .isEqualTo("503 unknown UNAVAILABLE true");
 
         resumption.complete(null);
         assertThat(new String(running.getInputStream().readAllBytes(), UTF_8))
@@ -139,11 +129,11 @@ class CommitOutcomeTest {
           {"cursors": [{"stream": "s", "name": "a", "set": 9007199254740991},
                        {"stream": "s", "name": "b", "set": 9007199254740992},
                        {"stream": "s", "name": "c", "set": "-9223372036854775808"}]}""";
-      waitUntil(() -> cluster.send("/v1/commit", setCursors).statusCode() != 503);
+      waitUntil(() -> cluster.send("/v1/commit", addKey(setCursors)).statusCode() != 503);
       assertThat(cluster.send("/v1/stat?stream=s", null).body())
           .contains(
               "{\"a\":9007199254740991,\"b\":\"9007199254740992\",\"c\":\"-9223372036854775808\"}");
-      String check = "{\"cursors\":[{\"stream\":\"s\",\"name\":\"b\",\"expect\":\"%s\"}]}";
+      String check = addKey("{\"cursors\":[{\"stream\":\"s\",\"name\":\"b\",\"expect\":\"%s\"}]}");
       assertThat(cluster.send("/v1/commit", check.formatted("9007199254740993")).body())
           .contains("\"actual\":\"9007199254740992\"");
       assertThat(cluster.send("/v1/commit", check.formatted("9007199254740992")).statusCode())

@@ -53,7 +53,7 @@ class CredentialTest {
       delimiter = '|',
       textBlock =
           """
-      /v1/commit             | {"appends":[{"stream":"a/2","data":"x"}]} | 403
+      /v1/commit | {"appends":[{"stream":"a/2","data":"x"}],"idempotency_key":"k"} | 403
       /v1/read?stream=a/1    |                                           | 403
       /v1/read               | {"streams":["a/1"]}                       | 403
       /v1/stat?stream=a/1    |                                           | 403

@@ -37,6 +37,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.databind.JsonNode;
@@ -47,6 +49,7 @@ final class HttpCluster implements AutoCloseable {
   static final String SECRET = "secret-of-the-test-cluster";
   static final String ALLOWED_ORIGIN = "https://dashboard.example";
   static final JsonMapper JSON = new JsonMapper();
+  private static final AtomicInteger KEY_COUNT = new AtomicInteger();
 
   final List<Server> servers = new ArrayList<>();
   final TandemClient client;
@@ -158,13 +161,33 @@ final class HttpCluster implements AutoCloseable {
     return program.toString();
   }
 
+  /** Returns a transaction with a new idempotency key. */
   static String formatAppend(String stream, String data) {
+    return addKey(formatKeylessAppend(stream, data));
+  }
+
+  static String addKey(String transaction) {
+    return "{\"idempotency_key\":\"%09d\",%s"
+        .formatted(KEY_COUNT.incrementAndGet(), transaction.substring(1));
+  }
+
+  static String formatKeylessAppend(String stream, String data) {
     return JSON.writeValueAsString(
         Map.of("appends", List.of(Map.of("stream", stream, "data", data))));
   }
 
   static List<JsonNode> parseLines(String text) {
     return text.lines().map(JSON::readTree).toList();
+  }
+
+  String findStreamLedBy(int nodeIndex) {
+    int nodeId = servers.get(nodeIndex).getNode().getNodeId();
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> "stream-" + index)
+        .filter(
+            stream -> JSON.readTree(client.explain(stream).join()).path("leader").asInt() == nodeId)
+        .findFirst()
+        .orElseThrow();
   }
 
   void stopHttpServer(int nodeIndex) {
@@ -225,6 +248,13 @@ final class HttpCluster implements AutoCloseable {
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), getPort(0)));
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
+  }
+
+  /** Returns all that the node sends for {@code request} until it closes the connection. */
+  String exchangeRaw(String request) throws IOException {
+    try (Socket socket = sendRaw(request)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   double getMetric(String series) throws Exception {

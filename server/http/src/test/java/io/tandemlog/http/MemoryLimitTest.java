@@ -96,7 +96,7 @@ class MemoryLimitTest {
     try {
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body).body()).contains("unknown");
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body, otherCaller).body())
-          .contains("failed", "OVERLOADED");
+          .contains("OVERLOADED");
     } finally {
       resumption.complete(null);
     }
@@ -125,9 +125,7 @@ class MemoryLimitTest {
   void waitingBatchReleasesItsBodyAndTheChargeOfFinishedLines() throws Exception {
     String pendingLine = formatAppend("s", "");
     String body = formatAppend("$", "x".repeat(1_000_000)) + "\n" + pendingLine;
-    String request =
-        "POST /v1/commit?timeout_ms=600000 HTTP/1.1\r\nContent-Type: application/x-ndjson\r\n"
-            + ("Content-Length: " + body.length() + "\r\n\r\n" + body);
+    String request = formatWaitingBatch(body);
     long startBytes = measureLiveHeapBytes();
     var resumption = cluster.pauseLoops();
     try {
@@ -144,6 +142,48 @@ class MemoryLimitTest {
     for (Socket socket : sockets) {
       assertThat(readUntil(socket, "committed")).contains("INVALID_REQUEST");
     }
+  }
+
+  @Test
+  void waitingBatchHoldsFewBytesPerLineAndNoneOnceItsCallerHasLeft(@TempDir Path directory)
+      throws Exception {
+    try (HttpCluster three =
+        new HttpCluster(directory, 3, false, HTTP_MEMORY_BYTES).initialize(1)) {
+      String healthyStream = three.findStreamLedBy(0);
+      String waitingLine = formatAppend(three.findStreamLedBy(1), "");
+      int lineCount = 2000;
+      StringBuilder body = new StringBuilder(waitingLine);
+      for (int index = 0; index < lineCount; index++) {
+        body.append('\n').append(formatAppend(healthyStream, ""));
+      }
+      three.servers.get(1).kill();
+      HttpServices services = three.getServices();
+
+      try (var _ = three.sendRaw(formatWaitingBatch(body.toString()))) {
+        waitUntil(
+            () ->
+                services.commitBytes().getUsedAmount()
+                    == waitingLine.length() + Limits.COMMIT_OVERHEAD_BYTES);
+        assertThat(three.send("/v1/stat?stream=" + healthyStream, null).body())
+            .contains("\"next_offset\":" + lineCount);
+        assertThat(services.requestBytes().getUsedAmount()).isBetween(1L, 32L * lineCount);
+      }
+      waitUntil(() -> services.requestBytes().getUsedAmount() == 0);
+    }
+  }
+
+  private static String formatWaitingBatch(String body) {
+    return "POST /v1/commit?timeout_ms=600000 HTTP/1.1\r\nContent-Type: application/x-ndjson\r\n"
+        + ("Content-Length: " + body.length() + "\r\n\r\n" + body);
+  }
+
+  @Test
+  void newConnectionReplacesAnIdleOneAtTheLimit() throws Exception {
+    for (int index = 0; index <= cluster.getServices().connections().getLimit(); index++) {
+      sockets.add(cluster.sendRaw("GET /ready HTTP/1.1\r\n\r\n"));
+      assertThat(readUntil(sockets.getLast(), "}\n")).contains(" 200 ");
+    }
+    assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
   }
 
   @Test
@@ -205,11 +245,9 @@ class MemoryLimitTest {
 
   @Test
   void waitingInputIsNotDecoded() throws Exception {
-    String head = " HTTP/1.1\r\nTandem-Keep-Alive: true\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String head = " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
     String requests =
-        "GET /ready HTTP/1.1\r\nTandem-Keep-Alive: true\r\n\r\nPOST /nowhere"
-            + head
-            + "1\r\nx\r\n".repeat(10_000);
+        "GET /ready HTTP/1.1\r\n\r\nPOST /nowhere" + head + "1\r\nx\r\n".repeat(10_000);
     for (int index = 0; index < 100; index++) {
       // A large body makes the connection's later reads large.
       sockets.add(

@@ -1,20 +1,21 @@
 package io.tandemlog.http;
 
 import static io.tandemlog.http.HttpCluster.JSON;
+import static io.tandemlog.http.HttpCluster.addKey;
 import static io.tandemlog.http.HttpCluster.formatAppend;
+import static io.tandemlog.http.HttpCluster.formatKeylessAppend;
 import static io.tandemlog.http.HttpCluster.parseLines;
 import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Transaction;
-import java.io.IOException;
-import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -60,14 +61,14 @@ class RequestTest {
   @Test
   void longTextIsStoredExactly() throws Exception {
     String text = "a\u00e9\u2019\ud83d\ude00\n\"".repeat(20_000);
-    String body = formatAppend("long-text", text);
+    String body = formatKeylessAppend("long-text", text);
     String longHeader = "\"headers\":{\"" + "h".repeat(200) + "\":\"v\"},\"data\"";
     for (String variant :
         List.of(
             body,
             body.replace("\ud83d\ude00", "\\ud83d\\ude00"),
             body.replace("\"data\"", longHeader))) {
-      cluster.send("/v1/commit", variant);
+      cluster.send("/v1/commit", addKey(variant));
     }
     assertThat(HttpCluster.parseLines(cluster.send("/v1/read?stream=long-text", null).body()))
         .extracting(line -> line.path("data").asString().equals(text))
@@ -80,7 +81,7 @@ class RequestTest {
       two.servers.getLast().kill();
       var responses =
           Stream.of(
-                  two.createRequest("/v1/commit", formatAppend("s", "x"), "Idempotency-Key", "k"),
+                  two.createRequest("/v1/commit", formatAppend("s", "x")),
                   two.createRequest("/v1/stat", "{\"streams\":[\"s\"]}"))
               .map(request -> two.http.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
               .toList();
@@ -104,7 +105,8 @@ class RequestTest {
         {"appends": [{"stream": "é/a b", "data": "x\\ny", "headers": {"trace": "1"}},
                      {"stream": "é/c", "data_base64": "/w=="}],
          "cursors": [{"stream": "é/c", "name": "read", "set": 7}]}""";
-    assertThat(cluster.send("/v1/commit", transaction).body()).contains("\"offsets\":[0,0]");
+    assertThat(cluster.send("/v1/commit", addKey(transaction)).body())
+        .contains("\"offsets\":[0,0]");
     List<JsonNode> records =
         parseLines(
             cluster.send("/v1/read?stream=%C3%A9/a+b&stream=%C3%A9/c&stream=none", null).body());
@@ -141,7 +143,7 @@ class RequestTest {
 
   @Test
   void idempotencyKeyCommitsOnce() throws Exception {
-    String body = formatAppend("keyed", "x");
+    String body = formatKeylessAppend("keyed", "x");
     assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "k").body())
         .contains("\"duplicate\":false");
     assertThat(cluster.send("/v1/commit", body, "Idempotency-Key", "\"k\"").body())
@@ -150,7 +152,7 @@ class RequestTest {
         .contains("\"duplicate\":true");
     assertThat(
             cluster
-                .send("/v1/commit", formatAppend("keyed", "y"), "Idempotency-Key", "k")
+                .send("/v1/commit", formatKeylessAppend("keyed", "y"), "Idempotency-Key", "k")
                 .statusCode())
         .isEqualTo(422);
     assertThat(
@@ -190,8 +192,8 @@ class RequestTest {
       /nowhere                       |                     | 404 | does not exist
       /v1/commit                     |                     | 405 | expected POST
       /v1/commit                     | {"append":[]}       | 400 | append is an unknown field
-      /v1/commit?timeout_ms=0        | {}                  | 400 | at least 1
-      /v1/commit | {"appends":[{"stream":"c","data":"","expected_offset":5}]} | 409 | "actual":0
+      /v1/commit | {"appends":[{"stream":"c","data":""}]} | 400 | send the header Idempotency-Key
+      /v1/commit | {"appends":[{"stream":"c","data":"","expected_offset":5}],"idempotency_key":"k"} | 409 | "actual":0
       /v1/read                       |                     | 400 | expected stream=NAME
       /v1/read?stream=a&form=1       |                     | 400 | form is unknown
       /v1/read?stream=a&from=soon    |                     | 400 | is not an offset
@@ -250,12 +252,9 @@ class RequestTest {
   @Test
   void pipelinedRequestsAreAnsweredInOrder() throws Exception {
     String body = formatAppend("pipelined", "x");
-    String head =
-        " HTTP/1.1\r\nTandem-Keep-Alive: true\r\nIdempotency-Key: pipelined\r\nContent-Length: "
-            + body.length()
-            + "\r\n\r\n";
+    String head = " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n";
     assertThat(
-            exchangeRaw(
+            cluster.exchangeRaw(
                 "POST /nowhere"
                     + head
                     + body
@@ -269,13 +268,15 @@ class RequestTest {
 
   @Test
   void malformedHttpEndsItsConnection() throws Exception {
-    assertThat(exchangeRaw("nonsense\r\n\r\n")).contains(" 400 ");
-    assertThat(exchangeRaw("POST /v1/commit HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+    assertThat(cluster.exchangeRaw("nonsense\r\n\r\n")).contains(" 400 ");
+    assertThat(
+            cluster.exchangeRaw(
+                "POST /v1/commit HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
         .contains(" 400 ");
-    assertThat(exchangeRaw("GET /v1/read?stream=%zz HTTP/1.0\r\n\r\n"))
+    assertThat(cluster.exchangeRaw("GET /v1/read?stream=%zz HTTP/1.0\r\n\r\n"))
         .contains("invalid query string");
     assertThat(
-            exchangeRaw(
+            cluster.exchangeRaw(
                 "POST /v1/commit HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
         .contains(" 413 ");
   }
@@ -295,10 +296,10 @@ class RequestTest {
       localhost:1     | Sec-Fetch-Site: cross-site         | 403
       """)
   void hostAndOriginAreChecked(String host, String header, int expectedStatus) throws Exception {
-    String body = formatAppend("origin", "x");
+    String body = formatKeylessAppend("origin", "x");
     long offset = cluster.client.stat("origin").join().nextOffset();
     assertThat(
-            exchangeRaw(
+            cluster.exchangeRaw(
                 "POST /v1/commit HTTP/1.0\r\nIdempotency-Key: "
                     + offset
                     + "\r\nHost: "
@@ -317,10 +318,11 @@ class RequestTest {
   @Test
   void allowedOriginPassesThePreflight() throws Exception {
     assertThat(
-            exchangeRaw(
+            cluster.exchangeRaw(
                 "OPTIONS /v1/commit HTTP/1.0\r\nOrigin: "
                     + HttpCluster.ALLOWED_ORIGIN
-                    + "\r\n\r\n"))
+                    + "\r\nAccess-Control-Request-Method: POST"
+                    + "\r\nAccess-Control-Request-Headers: Idempotency-Key\r\n\r\n"))
         .contains(
             " 200 ",
             "access-control-allow-origin: " + HttpCluster.ALLOWED_ORIGIN,
@@ -381,6 +383,11 @@ class RequestTest {
   void nodeWithoutClusterIsNotReady(@TempDir Path directory) throws Exception {
     try (HttpCluster empty = new HttpCluster(directory, 1, false, HTTP_MEMORY_BYTES)) {
       assertThat(empty.send("/ready", null).statusCode()).isEqualTo(503);
+      String healthCheck = "OPTIONS /ready HTTP/1.0\r\n";
+      assertThat(empty.exchangeRaw(healthCheck + "\r\n")).contains(" 503 ");
+      assertThat(empty.exchangeRaw(healthCheck + "Access-Control-Request-Method: GET\r\n\r\n"))
+          .contains(" 200 ", "access-control-allow-methods");
+      assertThat(cluster.exchangeRaw(healthCheck + "\r\n")).contains(" 200 ");
       assertThat(empty.send("/v1/commit", formatAppend("a", "x")).body())
           .contains("NOT_INITIALIZED");
       assertThat(empty.getMetric("tandem_ready")).isZero();
@@ -389,9 +396,34 @@ class RequestTest {
     }
   }
 
-  private static String exchangeRaw(String request) throws IOException {
-    try (Socket socket = cluster.sendRaw(request)) {
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  @ParameterizedTest
+  @CsvSource({"0, HTTP/1.1", "2000, HTTP/1.1", "2000, HTTP/1.0"})
+  void batchResponseHasEveryLineAndTheirHighestTimestamp(int lineCount, String version)
+      throws Exception {
+    String body =
+        Stream.generate(() -> formatAppend(version, "x") + "\n")
+            .limit(lineCount)
+            .collect(Collectors.joining());
+    String response =
+        cluster.exchangeRaw(
+            "POST /v1/commit %s\r\nConnection: close\r\nContent-Type: application/x-ndjson\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(version, body.length(), body));
+
+    String header =
+        response
+            .lines()
+            .filter(line -> line.startsWith(SeenTimestamp.HEADER))
+            .findFirst()
+            .orElseThrow();
+    long seenTimestamp = Long.parseLong(header.replaceAll("\\D", ""));
+    List<JsonNode> results =
+        response.lines().filter(line -> line.startsWith("{")).map(JSON::readTree).toList();
+    assertThat(results).hasSize(lineCount);
+    for (int index = 0; index < lineCount; index++) {
+      JsonNode result = results.get(index);
+      assertThat(result.path("line").asInt()).isEqualTo(index + 1);
+      assertThat(result.at("/offsets/0").asInt()).isEqualTo(index);
+      assertThat(Long.parseLong(result.path("timestamp").asString())).isBetween(1L, seenTimestamp);
     }
   }
 

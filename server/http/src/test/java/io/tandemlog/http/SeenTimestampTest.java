@@ -14,8 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Responses report a timestamp, and commits are ordered after the one that their caller passes. */
 @Timeout(120)
 class SeenTimestampTest {
-  private static final String APPEND = formatAppend("s", "x");
-
   @Test
   void commitFollowsThePassedTimestampUnlessThatIsFarAhead(@TempDir Path directory)
       throws Exception {
@@ -25,7 +23,8 @@ class SeenTimestampTest {
           cluster.servers.getFirst().getNode().getSessionLayer().getClusterTime().readMicros()
               + ClusterTime.MAX_TIMESTAMP_LEAD_MICROS;
       long timestamp =
-          getCommitTimestamp(cluster.send("/v1/commit?seen_timestamp=" + seenTimestamp, APPEND));
+          getCommitTimestamp(
+              cluster.send("/v1/commit?seen_timestamp=" + seenTimestamp, formatAppend("s", "x")));
       assertThat(timestamp).isGreaterThan(seenTimestamp);
       for (String path : new String[] {"/v1/read", "/v1/stat"}) {
         var headers = cluster.send(path, "{\"streams\":[\"s\"]}").headers();
@@ -34,10 +33,10 @@ class SeenTimestampTest {
       }
 
       var refusal =
-          cluster.send(
-              "/v1/commit?seen_timestamp=" + Long.MAX_VALUE, APPEND, "Idempotency-Key", "k");
+          cluster.send("/v1/commit?seen_timestamp=" + Long.MAX_VALUE, formatAppend("s", "x"));
       assertThat(refusal.body()).contains("UNAVAILABLE", "seen_timestamp", "far ahead");
-      assertThat(getCommitTimestamp(cluster.send("/v1/commit", APPEND))).isGreaterThan(timestamp);
+      assertThat(getCommitTimestamp(cluster.send("/v1/commit", formatAppend("s", "x"))))
+          .isGreaterThan(timestamp);
     }
   }
 

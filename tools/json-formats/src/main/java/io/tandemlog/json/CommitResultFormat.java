@@ -11,9 +11,14 @@ public final class CommitResultFormat {
   private CommitResultFormat() {}
 
   public static void writeCommitted(JsonGenerator json, CommitResult result) {
+    writeCommitted(json, result.isDuplicate(), result.getTimestamp(), result.getOffsets());
+  }
+
+  public static void writeCommitted(
+      JsonGenerator json, boolean isDuplicate, long timestamp, long[] offsets) {
     json.writeStringProperty("status", "committed");
-    json.writeBooleanProperty("duplicate", result.isDuplicate());
-    writePosition(json, result);
+    json.writeBooleanProperty("duplicate", isDuplicate);
+    writePosition(json, timestamp, offsets);
   }
 
   public static void writeFailure(
@@ -35,7 +40,7 @@ public final class CommitResultFormat {
     CommitResult original = error.getOriginalResult();
     if (original != null) {
       json.writeObjectPropertyStart("original");
-      writePosition(json, original);
+      writePosition(json, original.getTimestamp(), original.getOffsets());
       json.writeEndObject();
     }
   }
@@ -54,9 +59,8 @@ public final class CommitResultFormat {
         && !error.getMessage().contains(Long.toString(ErrorDetail.HIDDEN_VALUE));
   }
 
-  private static void writePosition(JsonGenerator json, CommitResult result) {
-    json.writeStringProperty("timestamp", Long.toString(result.getTimestamp()));
-    long[] offsets = result.getOffsets();
+  private static void writePosition(JsonGenerator json, long timestamp, long[] offsets) {
+    json.writeStringProperty("timestamp", Long.toString(timestamp));
     json.writeName("offsets");
     json.writeArray(offsets, 0, offsets.length);
   }

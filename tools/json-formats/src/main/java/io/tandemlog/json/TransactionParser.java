@@ -73,11 +73,11 @@ public final class TransactionParser {
 
   public static Transaction parseLine(byte[] bytes, int offset, int length)
       throws MalformedLineException {
-    return parseLine(bytes, offset, length, null);
+    return parseBuilder(bytes, offset, length, null).build();
   }
 
   /** Parses a transaction whose idempotency key, if it has one, must equal {@code externalKey}. */
-  public static Transaction parseLine(
+  public static Transaction.Builder parseBuilder(
       byte[] bytes, int offset, int length, @Nullable String externalKey)
       throws MalformedLineException {
     if (!Utf8.isValid(bytes, offset, length)) {
@@ -104,7 +104,8 @@ public final class TransactionParser {
     }
   }
 
-  private Transaction parseTransaction(@Nullable String externalKey) throws MalformedLineException {
+  private Transaction.Builder parseTransaction(@Nullable String externalKey)
+      throws MalformedLineException {
     String key = externalKey;
     json.nextToken();
     checkToken(JsonToken.START_OBJECT, "the line", "a JSON object");
@@ -138,7 +139,7 @@ public final class TransactionParser {
     if (key != null) {
       builder.idempotencyKey(key);
     }
-    return builder.build();
+    return builder;
   }
 
   private int parseArray(String field, int maxLength) throws MalformedLineException {

@@ -1,6 +1,6 @@
 package io.tandemlog.http;
 
-import static io.tandemlog.http.HttpCluster.formatAppend;
+import static io.tandemlog.http.HttpCluster.formatKeylessAppend;
 import static io.tandemlog.http.HttpCluster.parseLines;
 import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,15 +18,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A commit without a key never runs on a reused connection, from which a library may resend it. */
+/** A library or a proxy may resend any request, so every commit needs an idempotency key. */
 @Timeout(120)
-class ConnectionReuseTest {
-  private static final String KEYLESS = formatAppend("s", "x");
-  private static final String KEEP_ALIVE = "Tandem-Keep-Alive: true\r\n";
+class ResentCommitTest {
+  private static final String KEYLESS = formatKeylessAppend("s", "x");
 
   @TempDir Path directory;
   private HttpCluster cluster;
@@ -43,80 +39,44 @@ class ConnectionReuseTest {
     cluster.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "/ready",
-        "/v1/commit -d {\"appends\":[{\"stream\":\"t\",\"data\":\"x\"}]}",
-        "/v1/commit -d {\"appends\":[{\"stream\":\"t\",\"data\":\"x\"}]} -H Idempotency-Key:k"
-      })
-  void curlDoesNotResendACommitWhoseResponseIsLost(String earlierRequest) throws Exception {
+  @Test
+  void commitThatCurlResendsIsStoredOnce() throws Exception {
     List<String> command = new ArrayList<>(List.of(HttpCluster.findProgram("curl"), "-q", "-s"));
     try (ServerSocket proxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> runProxy(proxy, "\"offsets\":[1]"));
+      Thread.startVirtualThread(() -> runProxy(proxy, "\"duplicate\":false"));
       String target = "--noproxy * http://127.0.0.1:" + proxy.getLocalPort();
-      String arguments = target + earlierRequest + " --next " + target + "/v1/commit -d " + KEYLESS;
+      String arguments =
+          target + "/ready --next " + target + "/v1/commit -H Idempotency-Key:k -d " + KEYLESS;
       command.addAll(List.of(arguments.split(" ", -1)));
 
-      int exitCode = new ProcessBuilder(command).start().waitFor();
+      byte[] output = new ProcessBuilder(command).start().getInputStream().readAllBytes();
 
+      assertThat(new String(output, UTF_8)).contains("\"duplicate\":true");
       assertThat(countRecords()).isEqualTo(2);
-      assertThat(exitCode).as("curl's exit code for an empty reply").isEqualTo(52);
     }
   }
 
   @Test
-  void keptConnectionRefusesCommitsWithoutAKey() throws Exception {
+  void connectionStaysOpenAndRefusesCommitsWithoutAKey() throws Exception {
     String requests =
-        formatCommit(KEEP_ALIVE)
-            + formatCommit(KEEP_ALIVE + "Idempotency-Key: k\r\n")
-            + formatCommit(KEEP_ALIVE + "Content-Type: application/x-ndjson\r\n")
-            + formatCommit("");
-    try (Socket socket = cluster.sendRaw(requests)) {
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .containsSubsequence(
-              " 400 ", " 200 ", "\"offsets\":[1]", " 200 ", "INVALID_REQUEST", " 400 ");
-    }
+        formatCommit("")
+            + formatCommit("Idempotency-Key: k\r\n")
+            + formatCommit("Content-Type: application/x-ndjson\r\nConnection: close\r\n");
+    assertThat(cluster.exchangeRaw(requests))
+        .containsSubsequence(
+            " 400 ", " 200 ", "\"offsets\":[1]", " 200 ", "needs an idempotency key");
     assertThat(countRecords()).isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          1.1 | User-Agent: Wget/1.21.3                        | true
-          1.1 | User-Agent: application Java/17.0.2            | true
-          1.1 | User-Agent: Python-httplib2/0.22.0 (gzip)      | true
-          1.1 | User-Agent: okhttp/4.12.0                      | true
-          1.1 | Origin: https://dashboard.example              | true
-          1.1 | X-Forwarded-For: 127.0.0.1                     | true
-          1.0 | User-Agent: curl/7.88.1                        | true
-          1.1 | User-Agent: curl/7.88.1                        | false
-          1.1 | User-Agent: Java-http-client/17.0.2            | false
-          1.1 | User-Agent: Apache-HttpClient/5.3 (Java/17.0.2) | false
-          """)
-  void callerThatResendsOnANewConnectionNeedsAKey(String version, String header, boolean needsKey)
-      throws Exception {
-    for (String key : List.of("", "Idempotency-Key: k\r\n")) {
-      String request = formatCommit(header + "\r\n" + key).replace("HTTP/1.1", "HTTP/" + version);
-      try (Socket socket = cluster.sendRaw(request)) {
-        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-            .contains(needsKey && key.isEmpty() ? "needs an idempotency key" : "committed");
-      }
-    }
-    assertThat(countRecords()).isEqualTo(needsKey ? 2 : 3);
-  }
-
   @Test
-  void keyedCommitThatWaitedThroughASuspendIsRefused() throws Exception {
+  void keyedCommitThatWaitedThroughASuspendIsRefusedAndEndsItsConnection() throws Exception {
     String request = formatCommit("Idempotency-Key: k\r\nExpect: 100-continue\r\n");
     try (Socket socket = cluster.sendRaw(request.replace(KEYLESS, ""))) {
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
       cluster.simulateSuspend();
       socket.getOutputStream().write(KEYLESS.getBytes(UTF_8));
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .contains(" 503 ", "\"unknown\"", "\"retryable\":true");
+          .contains(" 503 ", "connection: close", "\"unknown\"", "\"retryable\":true");
     }
     assertThat(countRecords()).isEqualTo(1);
   }
