@@ -16,6 +16,7 @@ public final class LocalClusterOptions {
   final int nodeCount;
   int basePort;
   @Nullable CpuList cpus;
+  int processorCount;
   @Nullable Integer partitionCount;
   @Nullable Integer replicaCount;
   String secret = "";
@@ -51,6 +52,14 @@ public final class LocalClusterOptions {
   /** Splits {@code cpus} among the nodes. With null, the default, nodes are not pinned. */
   public LocalClusterOptions cpus(@Nullable CpuList cpus) {
     this.cpus = cpus;
+    return this;
+  }
+
+  /**
+   * Lets the nodes share their CPUs, each configured for {@code count} processors. 0 splits them.
+   */
+  public LocalClusterOptions processorCount(int count) {
+    this.processorCount = count;
     return this;
   }
 

@@ -34,13 +34,18 @@ final class NodeCommand {
     List<String> command = new ArrayList<>(List.of("setsid"));
     int cpuCount = Math.max(1, Runtime.getRuntime().availableProcessors() / options.nodeCount);
     if (options.cpus != null) {
-      CpuList share = options.cpus.getShare(nodeIndex, options.nodeCount);
+      CpuList share =
+          options.processorCount > 0
+              ? options.cpus
+              : options.cpus.getShare(nodeIndex, options.nodeCount);
       command.addAll(List.of("taskset", "--cpu-list", share.toString()));
       cpuCount = share.cpus().size();
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readServerJvmOptions());
-    command.add("-XX:ActiveProcessorCount=" + cpuCount);
+    command.add(
+        "-XX:ActiveProcessorCount="
+            + (options.processorCount > 0 ? options.processorCount : cpuCount));
     long memoryBytes = getNodeMemoryBytes(options.nodeCount);
     command.add("-XX:MaxRAM=" + memoryBytes);
     if (memoryBytes < SMALL_NODE_MEMORY_BYTES) {

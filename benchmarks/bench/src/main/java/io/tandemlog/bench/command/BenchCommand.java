@@ -154,6 +154,12 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable String runId;
 
   @Option(
+      names = "--node-processors",
+      paramLabel = "N",
+      description = "The nodes share their CPUs, and each is configured for N processors.")
+  private int processorCount;
+
+  @Option(
       names = "--outage-nodes",
       paramLabel = "ADDRESS",
       split = ",",
@@ -248,6 +254,9 @@ public final class BenchCommand implements Callable<Integer> {
     checkUsage(
         count >= 1 && count <= LocalClusterOptions.MAX_NODE_COUNT,
         "--nodes is " + count + "; expected 1 to " + LocalClusterOptions.MAX_NODE_COUNT);
+    checkUsage(
+        processorCount >= 0,
+        "--node-processors is " + processorCount + "; expected a positive count");
     for (Fault fault : fileWorkload.faults()) {
       checkUsage(
           fault.action() == Fault.Action.CRASH_CLIENT || fault.count() <= count,
@@ -266,7 +275,13 @@ public final class BenchCommand implements Callable<Integer> {
     return prepareBenchmark(workload)
         .runOnNewCluster(
             new DisposableCluster.Settings(
-                count, directory, nodeCpus, portOption.getBasePort(count), keepsFiles, usesTls),
+                count,
+                directory,
+                nodeCpus,
+                processorCount,
+                portOption.getBasePort(count),
+                keepsFiles,
+                usesTls),
             retentionBytes);
   }
 
@@ -285,8 +300,12 @@ public final class BenchCommand implements Callable<Integer> {
                 .validateSettings());
     checkUsage(!usesTls, "--tls needs --nodes; with --servers, give --tls-ca");
     checkUsage(
-        serverCpus == null && faultSeed == null && retentionBytes == 0 && !keepsFiles,
-        "--server-cpus, --random-faults, --retention and --keep-files need --nodes");
+        processorCount == 0
+            && serverCpus == null
+            && faultSeed == null
+            && retentionBytes == 0
+            && !keepsFiles,
+        "--server-cpus, --node-processors, --random-faults, --retention and --keep-files need --nodes");
     checkUsage(
         workload.faults().stream().allMatch(fault -> fault.action() == Fault.Action.CRASH_CLIENT),
         "the workload has node faults, which need --nodes");

@@ -67,7 +67,7 @@ public final class DemoCommand implements Callable<Integer> {
         new Benchmark(workload, DRAIN_TIMEOUT, REREAD_DURATION, console::printNotice)
             .runOnNewCluster(
                 new DisposableCluster.Settings(
-                    NODE_COUNT, null, null, portOption.getBasePort(NODE_COUNT), false, false),
+                    NODE_COUNT, null, null, 0, portOption.getBasePort(NODE_COUNT), false, false),
                 0);
     Report report = new Report(List.of(part), List.of());
     report.getProblems().forEach(console::printNotice);

@@ -32,6 +32,7 @@ final class ThreeNodeOptions {
         NODE_COUNT,
         directory,
         BenchCommand.parseCpus(serverCpus),
+        0,
         portOption.getBasePort(NODE_COUNT),
         keepsFiles,
         false);

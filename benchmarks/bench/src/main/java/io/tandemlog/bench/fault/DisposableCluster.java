@@ -30,6 +30,7 @@ public final class DisposableCluster implements AutoCloseable {
    * Where and how the nodes run.
    *
    * @param parentDirectory where the cluster's directory is created; null for the temporary one
+   * @param processorCount see {@link LocalClusterOptions#processorCount}
    * @param basePort the port of node 0, or 0 to choose free ports
    * @param keepsFiles whether to leave the data and the logs for inspection
    */
@@ -37,6 +38,7 @@ public final class DisposableCluster implements AutoCloseable {
       int nodeCount,
       @Nullable Path parentDirectory,
       @Nullable CpuList cpus,
+      int processorCount,
       int basePort,
       boolean keepsFiles,
       boolean usesTls) {}
@@ -80,6 +82,7 @@ public final class DisposableCluster implements AutoCloseable {
     LocalClusterOptions options =
         new LocalClusterOptions(directory, settings.nodeCount())
             .cpus(settings.cpus())
+            .processorCount(settings.processorCount())
             .tls(settings.usesTls() ? new LocalCertificateIssuer() : null)
             // This class has the only shutdown hook, so that isRemoved is set before any node ends.
             .keepRunningOnExit()
