@@ -1,5 +1,7 @@
 # Timelines: telling a restore from a reboot
 
+The section on follows is superseded by [positions](positions.md).
+
 ## The problem
 
 After a cold backup is restored and the machines reboot, every disk is exactly as it was after a plain reboot at the time of the backup.

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from tandemlog import ErrorCode, Position, StreamState
 from tandemlog import _wire as wire
 from tandemlog._commits import COMMITTED
+from tandemlog._history import History, read_history
 from tandemlog._wire import INT64, Reader, encode_bytes, encode_string, encode_varints
 from tandemlog.values import StartKind
 
@@ -71,7 +72,7 @@ class FakeFollow:
     byte_credit: int
     is_resumed: bool = False
     flags: int = 0
-    history_id: bytes = b""
+    history: History | None = None
     is_caught_up: bool = False
     is_ended: bool = False
 
@@ -92,7 +93,8 @@ class FakeCluster:
         self.requests: asyncio.Queue[tuple[FakeGateway, int]] = asyncio.Queue()
         self.last_request_body = b""
         self.cluster_id = 77
-        self.history_id = b""
+        self.branch = b"branch"
+        self.records_per_timestamp = 1
         self.credential = ""
         self.client_id_salt = b""
         self.commit_window_bytes = 8 << 20
@@ -123,6 +125,10 @@ class FakeCluster:
 
     def get_micros(self) -> int:
         return time.time_ns() // 1000 + self.clock_offset_micros
+
+    def get_history(self, end_offset: int) -> History:
+        index, preceding_count = divmod(end_offset - 1, self.records_per_timestamp)
+        return History(self.cluster_id, self.branch, end_offset, 2000 + index, preceding_count + 1)
 
     def get_state(self, stream: str) -> StreamState:
         return StreamState(
@@ -187,7 +193,7 @@ class FakeGateway(asyncio.Protocol):
         if min(follow.record_credit, follow.byte_credit, self._credit_bytes) <= 0:
             return False
         body = encode_varints(follow.follow_id, follow.offset) + wire.INT64_PAIR.pack(
-            2000 + follow.offset, 1
+            self.cluster.get_history(follow.offset + 1).timestamp, 1
         )
         body += b"\x01" + encode_string("sender") + b"\x00" + encode_bytes(records[follow.offset])
         self.send_frame(wire.RECORD, body)
@@ -232,7 +238,7 @@ class FakeGateway(asyncio.Protocol):
                 body = encode_varints(request_id, 0) + INT64.pack(5000)
                 body += encode_varints(len(states))
                 body += b"".join(map(encode_state, states))
-                body += cluster.history_id * len(states) * is_snapshot
+                body += encode_bytes(cluster.branch) * len(states) * is_snapshot
                 self.send_frame(wire.RESPONSE, body)
 
     def _on_hello(self, reader: Reader) -> None:
@@ -256,7 +262,8 @@ class FakeGateway(asyncio.Protocol):
         follow = FakeFollow(follow_id, stream, offset, reader.read_varint(), reader.read_varint())
         follow.is_resumed = bool(flags & 2)
         follow.flags = flags
-        follow.history_id = reader.data[reader.index :]
+        if encoded_history := reader.read_tagged_fields().get(1):
+            follow.history = read_history(Reader(encoded_history))
         self.follows[follow_id] = follow
         if self.cluster.is_token_at_limit:
             self.end_follow(
@@ -268,5 +275,9 @@ class FakeGateway(asyncio.Protocol):
         elif offset < state.first_offset:
             self.end_follow(follow, ErrorCode.OFFSET_TRIMMED, state.first_offset)
         else:
-            body = encode_varints(follow_id, offset) + self.cluster.history_id
+            history = self.cluster.get_history(offset)
+            if offset > state.next_offset:
+                history = History(history.cluster_id, history.branch)
+            body = encode_varints(follow_id, offset) + INT64.pack(history.timestamp)
+            body += encode_varints(history.ordinal) + history.encode()
             self.send_frame(wire.FOLLOW_OPENED, body)

@@ -145,27 +145,6 @@ async def test_a_follow_ends_on_a_recreated_cluster(cluster, client, attribute, 
     await assert_error(asyncio.wait_for(anext(follow), 30), code)
 
 
-async def test_a_stored_position_is_checked_against_its_history(cluster, client):
-    cluster.append_records("a", 2)
-    cluster.history_id = b"\x05"
-    with client.follow("a") as follow:
-        assert follow.history is None
-        await follow.wait_opened()
-        history = follow.history
-    assert history == "000000000000004d05"
-
-    with client.follow_many("a", Position.offset(1, history)) as resumed:
-        assert (await anext(resumed)).offset == 1
-        assert resumed.get_history("a") == history
-        assert [each.history_id for each in cluster.gateway.follows.values()] == [b"\x05"]
-    foreign_position = Position.offset(1, "f00000000000004d05")
-    await assert_error(anext(client.follow("a", foreign_position)), ErrorCode.HISTORY_CHANGED)
-    with pytest.raises(TandemError, match="only a follow checks"):
-        client.read("a", foreign_position)
-    with pytest.raises(ValueError, match="18 hexadecimal digits"):
-        Position.offset(1, "")
-
-
 def test_a_refusal_counts_once_every_address_has_failed_since():
     addresses = GatewayAddresses("own:1,reused:1", is_pinned=False)
     outage = TandemError(ErrorCode.UNAVAILABLE, "down")
@@ -190,47 +169,6 @@ async def test_only_a_refusal_of_the_only_transmission_is_a_known_failure(
     with pytest.raises(TandemError) as failure:
         await call
     assert failure.value.is_outcome_known != is_retransmitted
-
-
-async def test_read_opens_its_follows_in_the_history_of_its_snapshot(cluster, client):
-    cluster.history_id = b"\x07"
-    for stream in "ab":
-        cluster.append_records(stream, 2)
-    records = client.read(["a", "b"])
-    await anext(records)
-    await wait_until(lambda: cluster.gateway.find_follow("b"))
-    assert cluster.gateway.find_follow("b").history_id == b"\x07" + bytes(8) + b"\x02"
-
-
-@pytest.mark.parametrize("is_past_tail", [False, True])
-async def test_reopened_follow_repeats_its_timeline(cluster, client, is_past_tail):
-    history_id = b"\x05" + (1 << 40).to_bytes(8)
-    cluster.history_id = history_id + bytes([is_past_tail])
-    with client.follow("a") as follow:
-        await wait_until(lambda: follow.history)
-        assert follow.history.endswith(history_id.hex())
-        assert Position.offset(0, follow.history).history.history_id == history_id
-        cluster.gateway.follows.clear()
-        cluster.gateway.transport.close()
-        await wait_until(lambda: any(gateway.follows for gateway in cluster.gateways))
-        last_timestamp = b"" if is_past_tail else bytes(8)
-        assert cluster.gateway.find_follow("a").history_id == history_id + b"\0" + last_timestamp
-
-
-@pytest.mark.parametrize("taken_count", [1, 2])
-async def test_reopened_follow_sends_the_timestamp_of_its_last_record(cluster, client, taken_count):
-    cluster.history_id = b"\x05"
-    cluster.append_records("a", 2)
-    timestamps = [record.timestamp async for record in client.read(["a"])]
-    with client.follow("a", Position.offset(0)) as follow:
-        for _ in range(taken_count):
-            await anext(follow)
-        await client.stat("a")  # The response arrives after both records.
-        cluster.gateway.follows.clear()
-        cluster.gateway.transport.close()
-        await wait_until(lambda: any(gateway.follows for gateway in cluster.gateways))
-        expected = b"\x05" + bytes(8) + b"\x02" + timestamps[1].to_bytes(8)
-        assert cluster.gateway.find_follow("a").history_id == expected
 
 
 async def test_a_read_waits_for_room_at_its_next_gateway(cluster, client):

@@ -7,6 +7,7 @@ import pytest
 
 from tandemlog import ErrorCode, Record, StreamState, TandemError, Transaction
 from tandemlog import _wire as wire
+from tandemlog._history import History, parse_history
 from tandemlog._requests import read_state
 
 VECTORS_FILE = Path(__file__).parents[3] / "api/protocol/test-vectors/wire.json"
@@ -76,14 +77,16 @@ def test_decodes_states(vector):
 
 @parametrize_vectors("records")
 def test_decodes_records_and_rejects_truncated_ones(vector):
-    record = Record("a", create_reader(vector), vector["is_headers_only"])
+    record = Record("a", create_reader(vector), vector["is_headers_only"], History(1, b""), 0, 1)
     assert record.text == vector["data"]
     for name in ("offset", "timestamp", "transaction_id", "sender", "headers", "data_length"):
         assert getattr(record, name) == vector[name]
     body = bytes.fromhex(vector["hex"])
     for length in range(len(body)):
         with pytest.raises(wire.DECODE_ERRORS):
-            Record("a", wire.Reader(body[:length]), vector["is_headers_only"])
+            Record(
+                "a", wire.Reader(body[:length]), vector["is_headers_only"], History(1, b""), 0, 1
+            )
 
 
 @parametrize_vectors("transactions")
@@ -107,3 +110,16 @@ def test_splits_frames_at_any_chunk_boundary(chunk_bytes):
     splitter = wire.FrameSplitter()
     chunks = [data[index : index + chunk_bytes] for index in range(0, len(data), chunk_bytes)]
     assert [frame for chunk in chunks for frame in splitter.split_chunk(chunk)] == frames
+
+
+@parametrize_vectors("histories")
+def test_history(vector):
+    history = parse_history(vector["text"])
+    assert history[2:] == (vector["end_offset"], vector["timestamp"], vector["ordinal"])
+    assert history.encode().hex() == vector.get("hex", vector["text"])
+
+
+@parametrize_vectors("invalid_histories")
+def test_invalid_history(vector):
+    with pytest.raises(ValueError, match="hexadecimal digits"):
+        parse_history(vector)

@@ -1,5 +1,7 @@
 # A follow from the first timeline missed a recovery
 
+Superseded by [positions](../../decisions/positions.md).
+
 **Found by** the simulator, in 1 of 20,000 seeds. After `recover` and a power loss, a follow that had delivered two lost records stayed open and silent.
 
 **Cause.** The first timeline has the id 0, so even a new client names it only by the history's byte. A new timeline avoided its ancestors' bytes under the current epoch, but the

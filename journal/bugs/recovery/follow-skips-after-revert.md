@@ -1,5 +1,7 @@
 # A running follow skipped records after a revert of all machines
 
+Superseded by [positions](../../decisions/positions.md).
+
 **Found by** an independent tester (a model), in `testing/faults/operator/restore_follow.py --revert-continuity`. We had called it
 [indistinguishable](../../decisions/indistinguishable-losses.md) from a restart. A reviewer (a model) saw that the client has evidence.
 

@@ -6,6 +6,7 @@ other addresses. --control restarts without a restore.
 
 --revert-continuity also restores the continuity files in place, which keeps their inode numbers.
 That is the state after all machines are reverted to memory snapshots with stopped nodes.
+--record-position resumes from the last record's position instead of the follow's first history.
 --running-only judges the running follow alone, and not the stored position.
 """
 
@@ -62,6 +63,10 @@ def check_follows():
         assert wait_until(lambda: len(output_path.read_text().splitlines()) == 20, 20)
         log_step("follow:", error_path.read_text().strip())
         history = re.search(r"[0-9a-f]{16}[-.\w]*\w", error_path.read_text())[0]
+        position = f"20@{history}"
+        if "--record-position" in sys.argv:
+            position = json.loads(output_path.read_text().splitlines()[-1])["next_position"]
+
         servers.stop_nodes(NODES)
         nodes = BACKUP_NODES if "--new-addresses" in sys.argv and not IS_CONTROL else NODES
         if nodes == NODES and not IS_CONTROL:
@@ -88,7 +93,7 @@ def check_follows():
         "inbox",
         "--json",
         "--from",
-        f"20@{history}",
+        position,
         "--max-records",
         "1",
         timeout=20,
@@ -97,7 +102,7 @@ def check_follows():
         f"running follow: exit code {running_code}, offsets of the 20 new records {running_offsets}"
     )
     log_step(
-        f"follow --from 20@{history}: exit code {resumed.returncode}",
+        f"follow --from {position}: exit code {resumed.returncode}",
         resumed.stdout.strip(),
         resumed.stderr.strip(),
     )

@@ -8,7 +8,7 @@ from . import _wire as wire
 from ._clock import get_backoff_seconds
 from ._connection import GatewayConnection
 from ._consumer import Consumer
-from ._history import History, format_history
+from ._history import read_history
 from ._limits import MAX_FOLLOWS_PER_CONNECTION, MAX_INT64, check_limit
 from ._refusals import FollowRefusals
 from ._subscription import NO_ID, UNRESOLVED_OFFSET, Subscription
@@ -77,11 +77,6 @@ class FollowTable:
         self._drop_records(subscription)
         self._unsubscribe(subscription)
 
-    def get_history(self, subscription: Subscription) -> str | None:
-        if subscription.next_offset == UNRESOLVED_OFFSET:
-            return None
-        return format_history(History(self._gateway.cluster_id, subscription.history_id))
-
     def queue_to_open(self, subscription: Subscription) -> None:
         self._open_queue.append(subscription)
         self._gateway.defer_flush()
@@ -139,12 +134,8 @@ class FollowTable:
                 del self._subscriptions_by_id[follow_id]
                 self._free_ids.append(follow_id)
         elif frame_type == wire.FOLLOW_OPENED:
-            offset = reader.read_varint()
-            subscription.set_history(reader.data[reader.index :])
-            self._on_opened(subscription, offset)
-            if not self._is_refused_since_probe:
-                self._refusals.record_reopen()
-                self._reopen_refused(_REOPENS_PER_SUCCESS)
+            self._on_opened(subscription, reader)
+            self._on_open_answered()
         elif frame_type == wire.FOLLOW_CAUGHT_UP:
             subscription.on_caught_up()
             subscription.consumer.mark_ready(subscription)
@@ -199,9 +190,6 @@ class FollowTable:
         # A rewound follow opens without credit, so that its lag is reported. A read does not.
         if (subscription.is_rewound and subscription.end_offset != MAX_INT64) or subscription.error:
             return
-        if error := subscription.check_cluster(self._gateway.cluster_id):
-            self._on_ended(subscription, error)
-            return
         follow_id = self._free_ids.pop() if self._free_ids else len(self._subscriptions_by_id)
         subscription.follow_id = follow_id
         self._subscriptions_by_id[follow_id] = subscription
@@ -213,17 +201,36 @@ class FollowTable:
             self._subscriptions_by_id[subscription.follow_id] = None
             subscription.follow_id = NO_ID
 
-    def _on_opened(self, subscription: Subscription, offset: int) -> None:
+    def _on_open_answered(self) -> None:
+        if not self._is_refused_since_probe:
+            self._refusals.record_reopen()
+            self._reopen_refused(_REOPENS_PER_SUCCESS)
+
+    def _on_opened(self, subscription: Subscription, reader: Reader) -> None:
+        offset = reader.read_varint()
         if subscription.next_offset == UNRESOLVED_OFFSET:
             subscription.next_offset = subscription.receive_offset = offset
             subscription.consumer.on_start_resolved()
             subscription.consumer.mark_ready(subscription)
         elif offset != subscription.receive_offset:
             self._on_wrong_offset(subscription, offset)
+            return
+        subscription.on_opened(reader.read_int64(), reader.read_varint(), read_history(reader))
 
     def _on_record(self, subscription: Subscription, reader: Reader) -> None:
         consumer = subscription.consumer
-        record = Record(subscription.stream, reader, consumer.is_headers_only)
+        history = subscription.opened_history
+        if history is None:
+            self._on_wrong_offset(subscription, reader.read_varint())
+            return
+        if subscription.records:
+            previous = subscription.records[-1][0]
+            timestamp, ordinal = previous.timestamp, previous._ordinal
+        else:
+            timestamp, ordinal = subscription.taken_timestamp, subscription.taken_ordinal
+        record = Record(
+            subscription.stream, reader, consumer.is_headers_only, history, timestamp, ordinal
+        )
         if record.offset != subscription.receive_offset:
             self._on_wrong_offset(subscription, record.offset)
             return
@@ -234,8 +241,6 @@ class FollowTable:
             subscription.records = deque()
         subscription.records.append((record, frame_bytes))
         subscription.receive_offset += 1
-        subscription.is_past_tail = False
-        subscription.is_end_confirmed = True
         subscription.queued_bytes += frame_bytes
         subscription.record_credit -= 1
         subscription.byte_credit -= frame_bytes
@@ -281,6 +286,9 @@ class FollowTable:
         if subscription.next_offset == UNRESOLVED_OFFSET:
             subscription.consumer.on_start_resolved()
         subscription.consumer.mark_ready(subscription)
+        # After a restore, the leader may refuse the positions of all follows that open again.
+        if error.code == ErrorCode.HISTORY_CHANGED:
+            self._on_open_answered()
 
     def _schedule_probe(self) -> None:
         self._is_probe_scheduled = True

@@ -21,8 +21,8 @@ _MAX_SNAPSHOT_COUNT = 8
 
 class StatResult(NamedTuple):
     states: dict[str, StreamState]
-    # One byte for each state of a snapshot. Empty if the gateway sent none.
-    history_ids: bytes
+    # For a snapshot, the history of each state, without an end.
+    histories: list[History]
 
 
 class ReadRange(NamedTuple):
@@ -51,7 +51,7 @@ def plan_ranges(snapshot: StatResult, start: Position, limit: int) -> deque[Read
             )
         end_offset = min(state.next_offset, offset + limit)
         if end_offset > offset:
-            history = History(0, snapshot.history_ids[index : index + 1])
+            history = snapshot.histories[index]._replace(end_offset=end_offset)
             position = Position(StartKind.OFFSET, offset, history=history)
             ranges.append(ReadRange(stream, position, end_offset))
     return ranges

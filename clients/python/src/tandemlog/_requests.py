@@ -151,13 +151,15 @@ def read_state(reader: Reader) -> StreamState:
     )
 
 
-def read_stat_result(reader: Reader, stream_count: int) -> tuple[int, list[StreamState], bytes]:
-    """Returns the timestamp, the states, and their history ids if the gateway sent them."""
+def read_stat_result(
+    reader: Reader, stream_count: int, is_snapshot: bool
+) -> tuple[int, list[StreamState], list[bytes]]:
+    """Returns the timestamp, the states, and for a snapshot the branches of their histories."""
     timestamp, state_count = reader.read_int64(), reader.read_varint()
     if state_count != stream_count:
         raise MalformedFrameError(f"STAT has {state_count} states for {stream_count} streams")
     states = [read_state(reader) for _ in range(state_count)]
-    return timestamp, states, reader.data[reader.index : reader.index + state_count]
+    return timestamp, states, [reader.read_bytes() for _ in states if is_snapshot]
 
 
 def read_summaries(reader: Reader) -> list[StreamSummary]:

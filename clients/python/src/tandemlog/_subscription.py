@@ -5,10 +5,10 @@ from __future__ import annotations
 from collections import deque
 from typing import TYPE_CHECKING
 
-from ._history import format_cluster_id
+from ._history import UNKNOWN_TIMESTAMP, History
 from ._limits import MAX_INT64
-from ._wire import encode_bytes, encode_string, encode_varints
-from .errors import ErrorCode, TandemError
+from ._wire import encode_bytes, encode_string, encode_tagged_field, encode_varints
+from .errors import TandemError
 from .values import CaughtUp, Ended, FollowEvent, Opened, Position, Record, StartKind
 
 if TYPE_CHECKING:
@@ -25,7 +25,7 @@ _SNAPSHOT_FLAG = 8
 _STARTING_FLAG = 16
 _PREFETCH_FLAG = 32
 _CONTINUED_READ_FLAG = 64
-_HISTORY_AND_TIMELINE_BYTES = 9
+_HISTORY_TAG = 1
 
 
 class Subscription:
@@ -35,29 +35,28 @@ class Subscription:
         "_caught_up_offset",
         "_is_caught_up_reported",
         "_is_opened_reported",
-        "_last_taken_timestamp",
         "_start",
         "byte_credit",
         "consumer",
         "end_offset",
         "error",
         "follow_id",
-        "history_id",
         "is_closed",
         "is_continued_read",
-        "is_end_confirmed",
         "is_in_ready_queue",
-        "is_past_tail",
         "is_prefetch",
         "is_rewound",
         "is_starting",
         "next_offset",
+        "opened_history",
         "queued_bytes",
         "receive_offset",
         "record_credit",
         "records",
         "starvation_count",
         "stream",
+        "taken_ordinal",
+        "taken_timestamp",
         "window",
     )
 
@@ -69,14 +68,10 @@ class Subscription:
         # No credit is granted for this offset or a later one.
         self.end_offset = end_offset
         self.follow_id = NO_ID
-        # Repeated in a reopening, so that the gateway can report a recovery with data loss.
-        self.history_id = start.history.history_id
-        # Whether it waits beyond the stream's end, so that its offset refers to no record.
-        self.is_past_tail = False
-        # Whether the stream has reached its offset. A released gateway does not report that.
-        self.is_end_confirmed = False
-        # The timestamp of the record before `next_offset`, or 0 if none was taken.
-        self._last_taken_timestamp = 0
+        # That of the latest FOLLOW_OPENED.
+        self.opened_history: History | None = None
+        # The stamp of the record before `next_offset`.
+        self.taken_timestamp = self.taken_ordinal = 0
         # The consumer's next record, and the gateway's.
         self.next_offset = self.receive_offset = UNRESOLVED_OFFSET
         # Each record, with the length of its frame's body.
@@ -101,22 +96,31 @@ class Subscription:
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
 
-    def check_cluster(self, cluster_id: int) -> TandemError | None:
-        """Returns the error for a start that names the history of another cluster."""
-        start_cluster_id = self._start.history.cluster_id
-        if start_cluster_id in (0, cluster_id):
+    def get_next_position(self) -> Position | None:
+        """Returns the position of `next_offset`. Past the tail, its history names no record."""
+        history = self.opened_history
+        if history is None:
             return None
-        message = (
-            f'the position in stream "{self.stream}" is from cluster'
-            f" {format_cluster_id(start_cluster_id)},"
-            f" but this is cluster {format_cluster_id(cluster_id)}"
-        )
-        return TandemError(ErrorCode.HISTORY_CHANGED, message)
+        if self.taken_timestamp != UNKNOWN_TIMESTAMP or self.next_offset <= history.end_offset:
+            history = history._replace(
+                end_offset=self.next_offset,
+                timestamp=self.taken_timestamp,
+                ordinal=self.taken_ordinal,
+            )
+        return Position(StartKind.OFFSET, self.next_offset, history=history)
+
+    def get_history(self) -> str | None:
+        """Returns the history that names the latest record that the follow knows of."""
+        history = self.opened_history
+        position = self.get_next_position()
+        if history and position and self.next_offset >= history.end_offset:
+            history = position.history
+        return history.encode().hex() if history else None
 
     def encode_open(self, byte_window: int) -> bytes:
         """Returns the body of FOLLOW_OPEN, and sets the credit that it grants."""
         is_resolved = self.receive_offset != UNRESOLVED_OFFSET
-        start = Position.offset(self.receive_offset) if is_resolved else self._start
+        start = self._get_receive_position()
         flags = _HEADERS_ONLY_FLAG if self.consumer.is_headers_only else 0
         # Only a read has an end offset, and its start comes from a STAT.
         if self.end_offset != MAX_INT64:
@@ -135,28 +139,21 @@ class Subscription:
             + encode_varints(flags, start.kind, start.value)
             + encode_string(start.cursor_name)
             + encode_varints(self.record_credit, self.byte_credit)
-            + self._encode_history()
+            + (encode_tagged_field(_HISTORY_TAG, start.history.encode()) if start.history else b"")
         )
 
-    def _encode_history(self) -> bytes:
-        is_read = self.end_offset != MAX_INT64
-        if not (self.history_id and (is_read or self.is_past_tail or self.is_end_confirmed)):
-            return self.history_id
-        padded_id = self.history_id.ljust(_HISTORY_AND_TIMELINE_BYTES, b"\0")
-        if is_read or self.is_past_tail:
-            return padded_id + encode_varints(self.end_offset if is_read else 0)
-        timestamp = self.records[-1][0].timestamp if self.records else self._last_taken_timestamp
-        return padded_id + encode_varints(self.receive_offset) + timestamp.to_bytes(8, signed=True)
+    def _get_receive_position(self) -> Position:
+        position = self.records[-1][0].next_position if self.records else self.get_next_position()
+        if position and self.end_offset != MAX_INT64:
+            # The history of a read's start ends where the read does.
+            return Position(StartKind.OFFSET, position.value, history=self._start.history)
+        return position or self._start
 
-    def set_history(self, fields: bytes) -> None:
+    def on_opened(self, timestamp: int, ordinal: int, history: History) -> None:
         """Takes the fields of FOLLOW_OPENED that follow its offset."""
-        has_timeline = any(fields[1:_HISTORY_AND_TIMELINE_BYTES])
-        self.history_id = fields[: _HISTORY_AND_TIMELINE_BYTES if has_timeline else 1]
-        self.is_end_confirmed |= fields[_HISTORY_AND_TIMELINE_BYTES:].startswith(b"\0")
-        # Only the first opening has a linearizable tail.
-        self.is_past_tail = fields[_HISTORY_AND_TIMELINE_BYTES:].startswith(b"\1") and (
-            self.is_past_tail or self.next_offset == UNRESOLVED_OFFSET
-        )
+        if self.opened_history is None or (ordinal and not self.records):
+            self.taken_timestamp, self.taken_ordinal = timestamp, ordinal
+        self.opened_history = history
 
     def needs_credit(self, byte_window: int) -> bool:
         """Credit goes out when half of a window is free."""
@@ -198,7 +195,8 @@ class Subscription:
             if not self.records:
                 self.records = None
             self.next_offset += 1
-            self._last_taken_timestamp = record.timestamp
+            self.taken_timestamp = record.timestamp
+            self.taken_ordinal = record._ordinal
             self.starvation_count = 0
             self.queued_bytes -= frame_bytes
             self.consumer.table.on_record_taken(self, frame_bytes)

@@ -10,7 +10,7 @@ from typing import Any, Unpack
 from . import _limits as limits
 from . import _wire as wire
 from ._core import ClientCore
-from ._history import ANY_HISTORY
+from ._history import History
 from ._iterators import ResumableIterator
 from ._limits import check_limit, check_range, check_timeout, encode_stream_name
 from ._listing import StreamListing
@@ -134,7 +134,7 @@ class Client:
     ) -> ResumableIterator[Record]:
         """Yields one snapshot of `streams`, stream by stream. A cancelled wait loses no record."""
         position = convert_position(start)
-        if position.history != ANY_HISTORY:
+        if position.history:
             message = "start names a history, which only a follow checks"
             raise TandemError(ErrorCode.INVALID_REQUEST, message)
         check_range("limit_per_stream", limit_per_stream, 0)
@@ -197,14 +197,15 @@ class Client:
 
     async def _request_states(self, names: list[str], is_snapshot: bool) -> StatResult:
         if not names:
-            return StatResult({}, b"")
+            return StatResult({}, [])
         body = wire.encode_varints(is_snapshot, len(names)) + b"".join(map(_encode_stream, names))
-        timestamp, states, history_ids = await self._core.requests.run_request(
-            wire.STAT, body, lambda reader: read_stat_result(reader, len(names))
+        timestamp, states, branches = await self._core.requests.run_request(
+            wire.STAT, body, lambda reader: read_stat_result(reader, len(names), is_snapshot)
         )
         gateway = self._core.gateway
         gateway.seen_timestamp = max(gateway.seen_timestamp, timestamp)
-        return StatResult(dict(zip(names, states, strict=True)), history_ids)
+        histories = [History(gateway.cluster_id, branch) for branch in branches]
+        return StatResult(dict(zip(names, states, strict=True)), histories)
 
 
 @asynccontextmanager

@@ -115,7 +115,12 @@ class Follow(_RecordIterator):
     @property
     def history(self) -> str | None:
         """The text to store with an offset for `Position.offset`, or None until it has opened."""
-        return self._consumer.table.get_history(self._subscription)
+        return self._subscription.get_history()
+
+    @property
+    def next_position(self) -> Position | None:
+        """Like `Record.next_position`, for `next_offset`. None until the follow has opened."""
+        return self._subscription.get_next_position()
 
     async def wait_opened(self) -> None:
         """Waits until the start is resolved: from the tail, every later commit is then yielded."""
@@ -156,7 +161,7 @@ class FollowSet(_RecordIterator):
 
     def get_history(self, stream: str) -> str | None:
         """Like `Follow.history`. Raises KeyError if `stream` is not in the set."""
-        return self._consumer.table.get_history(self._consumer.subscriptions[stream])
+        return self._consumer.subscriptions[stream].get_history()
 
     def remove(self, streams: str | Iterable[str]) -> None:
         self._consumer.check_caller()

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import NamedTuple, TypeAlias
 
-from ._history import ANY_HISTORY, History, parse_history
+from ._history import UNKNOWN_TIMESTAMP, History, parse_history
 from ._limits import check_range, encode_name
 from ._wire import INT64_PAIR, Reader
 from .errors import TandemError
@@ -27,17 +27,17 @@ class Position:
     kind: StartKind
     value: int = 0
     cursor_name: str = ""
-    history: History = ANY_HISTORY
+    history: History | None = None
 
     @staticmethod
     def offset(offset: int, history: str | None = None) -> Position:
         """A follow past the tail waits, and a trimmed offset is an error.
 
         With `history`, from `Follow.history`, a follow ends with HISTORY_CHANGED on another
-        cluster, or after a recovery with data loss.
+        cluster, after a recovery with data loss, or after a restore that lacks an earlier record.
         """
         check_range("offset", offset, 0)
-        expected_history = ANY_HISTORY if history is None else parse_history(history)
+        expected_history = None if history is None else parse_history(history)
         return Position(StartKind.OFFSET, offset, history=expected_history)
 
     @staticmethod
@@ -58,6 +58,30 @@ class Position:
         """Starts at the offset that is the value of the stream's cursor `name`."""
         encode_name("cursor name", name)
         return Position(StartKind.CURSOR, 0, name)
+
+    @staticmethod
+    def parse(text: str) -> Position:
+        """Parses `str(position)`, which has the syntax of the command line's `--from`."""
+        match text.partition(":"):
+            case ("earliest", "", _):
+                return Position.earliest()
+            case ("tail", "", _):
+                return Position.tail()
+            case ("last", ":", record_count):
+                return Position.last(int(record_count))
+            case ("cursor", ":", name):
+                return Position.cursor(name)
+        offset, separator, history = text.partition("@")
+        return Position.offset(int(offset), history if separator else None)
+
+    def __str__(self) -> str:
+        if self.kind == StartKind.LAST:
+            return f"last:{self.value}"
+        if self.kind == StartKind.CURSOR:
+            return f"cursor:{self.cursor_name}"
+        if self.kind != StartKind.OFFSET:
+            return self.kind.name.lower()
+        return f"{self.value}@{self.history.encode().hex()}" if self.history else str(self.value)
 
 
 EARLIEST = Position.earliest()
@@ -81,6 +105,8 @@ class Record:
     __slots__ = (
         "_client_id",
         "_headers",
+        "_history",
+        "_ordinal",
         "_sender",
         "_sequence",
         "data",
@@ -90,19 +116,43 @@ class Record:
         "timestamp",
     )
 
-    def __init__(self, stream: str, reader: Reader, is_headers_only: bool) -> None:
-        """Decodes a RECORD frame's fields after `follow_id`."""
+    def __init__(
+        self,
+        stream: str,
+        reader: Reader,
+        is_headers_only: bool,
+        history: History,
+        previous_timestamp: int,
+        previous_ordinal: int,
+    ) -> None:
+        """Decodes a RECORD frame's fields after `follow_id`. `history` is from FOLLOW_OPENED."""
         self.stream = stream
         self.offset = reader.read_varint()
         timestamp, client_id = INT64_PAIR.unpack_from(reader.data, reader.index)
         reader.index += INT64_PAIR.size
         self.timestamp: int = timestamp
+        self._history = history
+        if previous_timestamp in (timestamp, UNKNOWN_TIMESTAMP):
+            self._ordinal = previous_ordinal + 1 if previous_ordinal else 0
+        else:
+            self._ordinal = 1
         self._client_id: int = client_id
         self._sequence = reader.read_varint()
         self._sender = reader.read_bytes()
         self._headers = reader.read_bytes()
         self.data = b"" if is_headers_only else reader.read_bytes()
         self.data_length = reader.read_varint() if is_headers_only else len(self.data)
+
+    @property
+    def next_position(self) -> Position:
+        """The position after this record. Store its `str`, and pass that to `Position.parse`.
+
+        A follow from it continues only if the stream still has this record at this offset.
+        """
+        offset = self.offset + 1
+        opened = self._history
+        history = History(opened.cluster_id, opened.branch, offset, self.timestamp, self._ordinal)
+        return Position(StartKind.OFFSET, offset, history=history)
 
     @property
     def sender(self) -> str:

@@ -60,6 +60,14 @@ public record ErrorDetail(
     return new ErrorDetail(ErrorCode.OFFSET_TRIMMED, message, stream, "", endOffset);
   }
 
+  /** Returns the error for a position that may follow other records than the stream has. */
+  public static ErrorDetail ofChangedHistory(String stream, String cause) {
+    String message =
+        "stream \"%s\" may now have other records at offsets that were delivered, because %s"
+            .formatted(stream, cause);
+    return new ErrorDetail(ErrorCode.HISTORY_CHANGED, message, stream, "", 0);
+  }
+
   public static ErrorDetail ofNotFound(String stream) {
     String message = "no such stream: \"" + stream + "\" has never had a record or a cursor";
     return new ErrorDetail(ErrorCode.STREAM_NOT_FOUND, message, stream, "", 0);

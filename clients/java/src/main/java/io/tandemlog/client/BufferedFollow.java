@@ -1,10 +1,16 @@
 package io.tandemlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.HistoryToken;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StartKind;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -69,20 +75,14 @@ abstract class BufferedFollow implements Follow {
   /** How many rewinds have dropped all its records since the consumer last took one. */
   private int starvationCount;
 
-  /** Repeated in a reopening, so that the gateway can report a recovery with data loss. */
-  private byte historyId;
+  /** The token of the latest FOLLOW_OPENED. */
+  private @Nullable HistoryToken openedHistory;
 
-  private long timelineId;
   private boolean hasUnreportedHistory;
 
-  /** Whether it waits beyond the stream's end, so that its offset refers to no record. */
-  private boolean isPastTail;
-
-  /** Whether the stream has reached its offset. A released gateway does not report that. */
-  private boolean isEndConfirmed;
-
-  /** The timestamp of the record before {@link #nextOffset}, or 0 if none was taken. */
-  private long lastTakenTimestamp;
+  // The RecordStamp at nextOffset.
+  private long takenTimestamp;
+  private int takenOrdinal;
 
   /** Whether the gateway chose its start, and it has neither caught up nor used up its credit. */
   private boolean isStarting;
@@ -106,16 +106,14 @@ abstract class BufferedFollow implements Follow {
     this.options = options;
     this.demand = options.initialDemand();
     this.isStarting = options.start().kind != StartKind.OFFSET;
-    this.historyId = options.start().history.partitionHistoryId();
-    this.timelineId = options.start().history.timelineId();
   }
 
   /** Tells the consumer to call {@link #take} until it returns null. */
   abstract void wakeConsumer(Executor executor);
 
-  /** Returns the stream's end in the snapshot of the read that this follow serves, or else 0. */
-  long getSnapshotEndOffset() {
-    return 0;
+  /** Returns whether it serves a read. Its start's history then ends where the read does. */
+  boolean isSnapshot() {
+    return false;
   }
 
   /** Called on the loop when a record, or a part of one, has arrived. */
@@ -129,10 +127,6 @@ abstract class BufferedFollow implements Follow {
   /** Returns whether it continues a read, and so waits at its token's limit instead of failing. */
   boolean isContinuedRead() {
     return false;
-  }
-
-  private boolean isSnapshot() {
-    return getSnapshotEndOffset() > 0;
   }
 
   /** Returns whether the consumer waits for a thread, in which case it is not slow itself. */
@@ -152,9 +146,16 @@ abstract class BufferedFollow implements Follow {
 
   @Override
   public final synchronized @Nullable String getHistory() {
-    return nextOffset < 0
-        ? null
-        : new HistoryToken(table.getClusterId(), historyId, timelineId).toString();
+    if (openedHistory == null) {
+      return null;
+    }
+    return (nextOffset < openedHistory.getEndOffset() ? openedHistory : getTakenHistory())
+        .toString();
+  }
+
+  @Override
+  public final synchronized @Nullable Position getNextPosition() {
+    return nextOffset < 0 ? null : Position.createInHistory(nextOffset, getTakenHistory());
   }
 
   @Override
@@ -266,23 +267,6 @@ abstract class BufferedFollow implements Follow {
     }
   }
 
-  /**
-   * Ends the follow if its start names the history of another cluster, and returns whether it did.
-   */
-  final boolean endIfFromOtherCluster(long clusterId) {
-    long startClusterId = options.start().history.clusterId();
-    if (startClusterId == 0 || startClusterId == clusterId) {
-      return false;
-    }
-    String message =
-        "the position in stream \"%s\" is from cluster %016x, but this is cluster %016x"
-            .formatted(stream, startClusterId, clusterId);
-    end(
-        TandemException.ofFailure(
-            new ErrorDetail(ErrorCode.HISTORY_CHANGED, message, stream, "", 0)));
-    return true;
-  }
-
   final synchronized void notifyConsumer() {
     if (!isConsumerNotified && !isClosed) {
       isConsumerNotified = true;
@@ -297,7 +281,7 @@ abstract class BufferedFollow implements Follow {
     byteCredit = 0;
     recordCredit = isRewound ? 0 : getRecordGrant();
     byteCredit = getByteGrant();
-    Position start = nextOffset < 0 ? options.start() : Position.offset(getReceiveOffset());
+    Position start = nextOffset < 0 ? options.start() : getReceivePosition();
     int startIndex = Wire.beginFrame(output, FrameType.FOLLOW_OPEN);
     Wire.writeVarint(output, id);
     Wire.writeString(output, stream);
@@ -314,16 +298,8 @@ abstract class BufferedFollow implements Follow {
     Wire.writeString(output, start.cursorName);
     Wire.writeVarint(output, recordCredit);
     Wire.writeVarint(output, byteCredit);
-    if (historyId != 0) {
-      output.writeByte(historyId);
-      if (isSnapshot() || isPastTail) {
-        Wire.writeVarint(output.writeLong(timelineId), getSnapshotEndOffset());
-      } else if (isEndConfirmed) {
-        Wire.writeVarint(output.writeLong(timelineId), start.value);
-        output.writeLong(tail == null ? lastTakenTimestamp : tail.getTimestamp());
-      } else if (timelineId != 0) {
-        output.writeLong(timelineId);
-      }
+    if (start.history != null) {
+      TaggedFields.writeField(output, FieldTag.FOLLOW_OPEN_HISTORY, start.history::write);
     }
     Wire.endFrame(output, startIndex);
   }
@@ -343,20 +319,22 @@ abstract class BufferedFollow implements Follow {
   }
 
   final synchronized void onOpened(long offset, ByteBuf body) {
-    historyId = body.isReadable() ? Wire.readByte(body) : 0;
-    long newTimelineId = body.isReadable() ? Wire.readLong(body) : 0;
-    if (body.isReadable()) {
-      isEndConfirmed |= !Wire.readBoolean(body);
-      // Only the first opening has a linearizable tail.
-      isPastTail = !isEndConfirmed && (isPastTail || nextOffset < 0);
-    }
-    hasUnreportedHistory |= isOpenedReported && newTimelineId != timelineId;
-    timelineId = newTimelineId;
-    if (nextOffset < 0) {
+    RecordStamp stamp = RecordStamp.read(body);
+    HistoryToken history = HistoryToken.read(body);
+    if (openedHistory == null) {
       nextOffset = offset;
+    } else if (isEnded() || !checkOffset(offset)) {
+      return;
+    } else {
+      hasUnreportedHistory |= isOpenedReported && !history.hasSameBranch(openedHistory);
+    }
+    if (openedHistory == null || (head == null && stamp.hasOrdinal())) {
+      takenTimestamp = stamp.timestamp();
+      takenOrdinal = stamp.ordinal();
+    }
+    openedHistory = history;
+    if (!isOpenedReported) {
       notifyConsumer();
-    } else if (!isEnded()) {
-      checkOffset(offset);
     }
   }
 
@@ -373,10 +351,16 @@ abstract class BufferedFollow implements Follow {
     if (isEnded() || !checkOffset(offset)) {
       return;
     }
-    StreamRecord record = new StreamRecord(stream, offset, body, options.isHeadersOnly());
+    StreamRecord record =
+        new StreamRecord(
+            stream,
+            offset,
+            body,
+            options.isHeadersOnly(),
+            requireNonNull(openedHistory),
+            tail == null ? takenTimestamp : tail.getTimestamp(),
+            tail == null ? takenOrdinal : tail.getOrdinal());
     table.context.observeTimestamp(record.getTimestamp());
-    isPastTail = false;
-    isEndConfirmed = true;
     table.budget.hold(frameBytes);
     record.frameBytes = frameBytes;
     if (tail == null) {
@@ -449,7 +433,8 @@ abstract class BufferedFollow implements Follow {
     queuedBytes -= record.frameBytes;
     table.budget.release(1, record.frameBytes);
     nextOffset++;
-    lastTakenTimestamp = record.getTimestamp();
+    takenTimestamp = record.getTimestamp();
+    takenOrdinal = record.getOrdinal();
     takenSinceCheck++;
     starvationCount = 0;
     if (demand != Long.MAX_VALUE) {
@@ -501,6 +486,23 @@ abstract class BufferedFollow implements Follow {
 
   private long getReceiveOffset() {
     return nextOffset + queuedRecordCount;
+  }
+
+  /** Returns the position at which an opened follow opens again. */
+  private Position getReceivePosition() {
+    if (isSnapshot()) {
+      return Position.createInHistory(getReceiveOffset(), requireNonNull(options.start().history));
+    }
+    return tail != null ? tail.getNextPosition() : requireNonNull(getNextPosition());
+  }
+
+  /** Returns the history that ends at {@code nextOffset}, unless that is past the tail. */
+  private HistoryToken getTakenHistory() {
+    HistoryToken opened = requireNonNull(openedHistory);
+    RecordStamp stamp = new RecordStamp(takenTimestamp, takenOrdinal);
+    return stamp.hasTimestamp() || nextOffset <= opened.getEndOffset()
+        ? opened.withEnd(nextOffset, stamp)
+        : opened;
   }
 
   private int getRecordGrant() {

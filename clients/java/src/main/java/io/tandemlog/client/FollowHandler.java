@@ -18,8 +18,9 @@ public interface FollowHandler {
   default void onOpened(String stream, long offset) {}
 
   /**
-   * Reports that {@link Follow#getHistory} has a new value, as after a reboot of all machines. The
-   * follow continues without a gap, and its later offsets are valid only with the new value.
+   * Reports that earlier values of {@link Follow#getHistory} are not valid for later offsets, as
+   * after a reboot of all machines. The follow continues without a gap. A handler that stores
+   * {@link StreamRecord#getNextPosition} does not need this call.
    */
   default void onHistoryUpdated(String stream) {}
 

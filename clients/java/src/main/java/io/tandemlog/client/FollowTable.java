@@ -133,10 +133,7 @@ final class FollowTable {
       case FrameType.FOLLOW_OPENED -> {
         follow.onOpened(Wire.readVarint(body), body);
         context.statistics.increment(Counter.FOLLOW_OPENS);
-        if (!isRefusedSinceProbe) {
-          refusals.recordReopen();
-          reopenRefusedFollows(REOPENS_PER_SUCCESS);
-        }
+        onOpenAnswered();
       }
       case FrameType.FOLLOW_CAUGHT_UP -> follow.onCaughtUp();
       case FrameType.FOLLOW_ENDED -> onEnded(follow, ErrorDetail.read(body));
@@ -212,6 +209,17 @@ final class FollowTable {
     } else {
       follow.end(TandemException.ofFailure(error));
       update(follow);
+      // After a restore, the leader may refuse the positions of all follows that open again.
+      if (error.code() == ErrorCode.HISTORY_CHANGED) {
+        onOpenAnswered();
+      }
+    }
+  }
+
+  private void onOpenAnswered() {
+    if (!isRefusedSinceProbe) {
+      refusals.recordReopen();
+      reopenRefusedFollows(REOPENS_PER_SUCCESS);
     }
   }
 
@@ -282,10 +290,6 @@ final class FollowTable {
   }
 
   private void subscribe(BufferedFollow follow, int id) {
-    if (follow.endIfFromOtherCluster(getClusterId())) {
-      update(follow);
-      return;
-    }
     usedIds.set(id);
     if (id == followsById.size()) {
       followsById.add(follow);

@@ -1,7 +1,9 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.StartKind;
+import org.jspecify.annotations.Nullable;
 
 /** Where a follow or a read starts. */
 public final class Position {
@@ -11,13 +13,13 @@ public final class Position {
   final int kind;
   final long value;
   final String cursorName;
-  final HistoryToken history;
+  final @Nullable HistoryToken history;
 
   private Position(int kind, long value, String cursorName) {
-    this(kind, value, cursorName, HistoryToken.ANY);
+    this(kind, value, cursorName, null);
   }
 
-  private Position(int kind, long value, String cursorName, HistoryToken history) {
+  private Position(int kind, long value, String cursorName, @Nullable HistoryToken history) {
     this.kind = kind;
     this.value = value;
     this.cursorName = cursorName;
@@ -37,12 +39,11 @@ public final class Position {
    */
   public static Position offset(long offset, String history) {
     ClientBuilder.checkAtLeast("offset", offset, 0);
-    return new Position(StartKind.OFFSET, offset, "", HistoryToken.parse(history));
+    return createInHistory(offset, HistoryToken.parse(history));
   }
 
-  /** Starts at {@code offset} of a partition's history in the connected cluster. */
-  static Position createInHistory(long offset, byte historyId) {
-    return new Position(StartKind.OFFSET, offset, "", new HistoryToken(0, historyId, 0));
+  static Position createInHistory(long offset, HistoryToken history) {
+    return new Position(StartKind.OFFSET, offset, "", history);
   }
 
   /** Starts at the first offset that is not trimmed. */
@@ -106,7 +107,7 @@ public final class Position {
       case StartKind.TAIL -> "tail";
       case StartKind.LAST -> "last:" + value;
       case StartKind.CURSOR -> "cursor:" + cursorName;
-      default -> history.equals(HistoryToken.ANY) ? Long.toString(value) : value + "@" + history;
+      default -> history == null ? Long.toString(value) : value + "@" + history;
     };
   }
 }

@@ -37,7 +37,7 @@ final class ReadCall {
   }
 
   CompletableFuture<Snapshot> start() {
-    if (query.start.history.equals(HistoryToken.ANY)) {
+    if (query.start.history == null) {
       takeSnapshot(1);
     } else {
       String message = "position " + query.start + " names a history, which only a follow checks";

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.StreamState;
@@ -30,12 +31,10 @@ final class RequestSubmitter {
     this.table = table;
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record StatResult(long timestamp, List<StreamState> states, byte[] historyIds) {}
+  private record StatResult(long timestamp, List<StreamState> states, List<byte[]> branches) {}
 
-  /** {@code historyIds} has the order of the states, and is all 0 if the gateway sent none. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record SnapshotResult(Snapshot snapshot, byte[] historyIds) {}
+  /** {@code branches} has the branch of a {@link HistoryToken} for each state, in their order. */
+  record SnapshotResult(Snapshot snapshot, List<byte[]> branches) {}
 
   CompletableFuture<List<StreamState>> stat(List<String> streams) {
     List<CompletableFuture<StatResult>> pages = new ArrayList<>();
@@ -52,7 +51,7 @@ final class RequestSubmitter {
     List<String> names = List.copyOf(new LinkedHashSet<>(streams));
     if (names.isEmpty()) {
       return CompletableFuture.completedFuture(
-          new SnapshotResult(new Snapshot(0, Map.of(), 0), new byte[0]));
+          new SnapshotResult(new Snapshot(0, Map.of(), 0), List.of()));
     } else if (names.size() > Limits.MAX_STAT_STREAMS) {
       return refuse(
           ErrorDetail.ofLimit("stream count of a read", names.size(), Limits.MAX_STAT_STREAMS));
@@ -66,7 +65,7 @@ final class RequestSubmitter {
               }
               return new SnapshotResult(
                   new Snapshot(result.timestamp, Collections.unmodifiableMap(states), 0),
-                  result.historyIds);
+                  result.branches);
             });
   }
 
@@ -122,11 +121,11 @@ final class RequestSubmitter {
       }
       Wire.writeString(body, stream);
     }
-    return submit(FrameType.STAT, body, input -> readStatResult(input, streamCount));
+    return submit(FrameType.STAT, body, input -> readStatResult(input, streamCount, isSnapshot));
   }
 
   /** Runs on the loop. */
-  private StatResult readStatResult(ByteBuf input, int streamCount) {
+  private StatResult readStatResult(ByteBuf input, int streamCount, boolean isSnapshot) {
     long timestamp = Wire.readLong(input);
     int stateCount = Wire.readLength(input);
     if (stateCount != streamCount) {
@@ -137,12 +136,12 @@ final class RequestSubmitter {
     for (int i = 0; i < stateCount; i++) {
       states.add(StreamState.readCompact(input));
     }
-    byte[] historyIds = new byte[stateCount];
-    if (input.readableBytes() >= stateCount) {
-      input.readBytes(historyIds);
+    List<byte[]> branches = new ArrayList<>();
+    for (int i = 0; isSnapshot && i < stateCount; i++) {
+      branches.add(Wire.readBytes(input));
     }
     context.observeTimestamp(timestamp);
-    return new StatResult(timestamp, states, historyIds);
+    return new StatResult(timestamp, states, branches);
   }
 
   private static List<StreamSummary> readSummaries(ByteBuf input) {

@@ -1,7 +1,11 @@
 package io.tandemlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.HistoryToken;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamState;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -59,8 +63,8 @@ final class SnapshotReader implements Runnable {
     }
 
     @Override
-    long getSnapshotEndOffset() {
-      return endOffset;
+    boolean isSnapshot() {
+      return true;
     }
 
     @Override
@@ -107,7 +111,7 @@ final class SnapshotReader implements Runnable {
     int streamIndex = 0;
     for (Map.Entry<String, StreamState> entry : snapshot.states().entrySet()) {
       StreamState state = entry.getValue();
-      byte historyId = source.historyIds()[streamIndex++];
+      byte[] branch = source.branches().get(streamIndex++);
       long offset = state.resolveStart(start.kind, start.value, start.cursorName);
       ErrorDetail error = state.checkStart(entry.getKey(), offset, start.cursorName);
       if (error != null) {
@@ -115,8 +119,11 @@ final class SnapshotReader implements Runnable {
       }
       long recordCount = Math.min(limitPerStream, state.nextOffset() - offset);
       if (recordCount > 0) {
+        var history =
+            new HistoryToken(
+                table.getClusterId(), branch, offset + recordCount, RecordStamp.UNKNOWN);
         unopened.add(
-            new Range(entry.getKey(), Position.createInHistory(offset, historyId), recordCount));
+            new Range(entry.getKey(), Position.createInHistory(offset, history), recordCount));
         totalCount += recordCount;
       }
     }
@@ -211,7 +218,7 @@ final class SnapshotReader implements Runnable {
       range.close();
       // A range that is refused when it reopens has delivered its earlier records.
       long offset = Math.max(range.start.value, range.getNextOffset());
-      Position start = Position.createInHistory(offset, range.start.history.partitionHistoryId());
+      Position start = Position.createInHistory(offset, requireNonNull(range.start.history));
       unopened.addFirst(new Range(range.getStream(), start, range.endOffset - offset));
     }
   }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.HistoryToken;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.Wire;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -23,16 +25,32 @@ public final class StreamRecord {
   private final byte[] headers;
   private final int dataLength;
   private final byte[] data;
+  private final int ordinal;
+
+  /** The token of the follow's opening, which all its records share. */
+  private final HistoryToken history;
 
   // Used by BufferedFollow while the record is queued.
   @Nullable StreamRecord next;
   int frameBytes;
 
-  /** Decodes the fields of a RECORD frame that follow {@code offset}. */
-  StreamRecord(String stream, long offset, ByteBuf input, boolean isHeadersOnly) {
+  /**
+   * Decodes the fields of a RECORD frame that follow {@code offset}. The last two parameters are
+   * the {@link RecordStamp} of the preceding record.
+   */
+  StreamRecord(
+      String stream,
+      long offset,
+      ByteBuf input,
+      boolean isHeadersOnly,
+      HistoryToken history,
+      long previousTimestamp,
+      int previousOrdinal) {
     this.stream = stream;
     this.offset = offset;
     timestamp = Wire.readLong(input);
+    this.history = history;
+    ordinal = RecordStamp.getNextOrdinal(previousTimestamp, previousOrdinal, timestamp);
     clientId = Wire.readLong(input);
     sequence = Wire.readVarint(input);
     sender = Wire.readBytes(input);
@@ -53,6 +71,23 @@ public final class StreamRecord {
 
   public long getOffset() {
     return offset;
+  }
+
+  /**
+   * Returns the position after this record. A follow from it continues only if the stream still has
+   * this record at this offset. Store its {@code toString()}, and pass that to {@link
+   * Position#parse}.
+   */
+  public Position getNextPosition() {
+    return Position.createInHistory(offset + 1, history.withEnd(offset + 1, getStamp()));
+  }
+
+  RecordStamp getStamp() {
+    return new RecordStamp(timestamp, ordinal);
+  }
+
+  int getOrdinal() {
+    return ordinal;
   }
 
   /** Returns the commit timestamp, in microseconds of cluster time. */

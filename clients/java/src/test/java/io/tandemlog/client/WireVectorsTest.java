@@ -2,6 +2,7 @@ package io.tandemlog.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
@@ -10,7 +11,9 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
@@ -36,6 +39,22 @@ class WireVectorsTest {
       Wire.writeVarint(output, vector.get("value").asLong());
       assertThat(output).isEqualTo(decodeHex(vector));
       assertThat(Wire.readVarint(output)).isEqualTo(vector.get("value").asLong());
+    }
+  }
+
+  @Test
+  void parsesHistories() {
+    for (JsonNode vector : getVectors("histories")) {
+      String text = vector.get("text").asString();
+      HistoryToken token = HistoryToken.parse(text);
+      assertThat(token).hasToString(vector.path("hex").asString(text));
+      assertThat(token.getEndOffset()).isEqualTo(vector.get("end_offset").asLong());
+      assertThat(token.getStamp())
+          .isEqualTo(
+              new RecordStamp(vector.get("timestamp").asLong(), vector.get("ordinal").asInt()));
+    }
+    for (JsonNode text : getVectors("invalid_histories")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> Position.offset(0, text.asString()));
     }
   }
 
@@ -112,7 +131,15 @@ class WireVectorsTest {
     for (JsonNode vector : getVectors("records")) {
       ByteBuf body = decodeHex(vector);
       boolean isHeadersOnly = vector.get("is_headers_only").asBoolean();
-      StreamRecord record = new StreamRecord("a", Wire.readVarint(body), body, isHeadersOnly);
+      StreamRecord record =
+          new StreamRecord(
+              "a",
+              Wire.readVarint(body),
+              body,
+              isHeadersOnly,
+              new HistoryToken(1, new byte[0], 0, RecordStamp.START),
+              0,
+              1);
       assertThat(record.getOffset()).isEqualTo(vector.get("offset").asLong());
       assertThat(record.getTimestamp()).isEqualTo(vector.get("timestamp").asLong());
       assertThat(record.getTransactionId()).isEqualTo(vector.get("transaction_id").asString());

@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
-import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
@@ -30,8 +29,6 @@ final class EventStream extends FollowEvents {
 
   private final BatchedOutput output;
   private @Nullable Follow follow;
-  private String idSuffix = "";
-  private long lastOffset;
 
   private EventStream(HttpCall call) {
     super(call);
@@ -78,6 +75,13 @@ final class EventStream extends FollowEvents {
     events.follow = client.follow(stream, options, events);
   }
 
+  /** An event before the first record has an id too, so a follow from the tail misses none. */
+  private String formatEventId() {
+    Follow opened = requireNonNull(follow);
+    String position = requireNonNull(opened.getNextPosition()).toString();
+    return (opened.getNextOffset() - 1) + position.substring(position.indexOf('@'));
+  }
+
   /** Returns the position after the event {@code id}, whose history is optional. */
   private static Position parseEventId(String id) {
     return Parameters.parseOffset("Last-Event-ID", id, 1);
@@ -90,19 +94,10 @@ final class EventStream extends FollowEvents {
 
   @Override
   public void onOpened(String stream, long offset) {
-    // With this id, a follow from the tail that reconnects before its first record misses none.
-    lastOffset = offset - 1;
-    idSuffix = "@" + getFollow(stream).getHistory();
     if (!isStopped() && !call.isResponseStarted()) {
       call.beginChunkedResponse(CONTENT_TYPE);
     }
     super.onOpened(stream, offset);
-  }
-
-  @Override
-  public void onRecord(StreamRecord record) {
-    lastOffset = record.getOffset();
-    super.onRecord(record);
   }
 
   @Override
@@ -118,7 +113,7 @@ final class EventStream extends FollowEvents {
   @Override
   void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
     if (!isStopped()) {
-      output.writeItem(buffer -> formatEvent(buffer, type, lastOffset + idSuffix, fieldWriter));
+      output.writeItem(buffer -> formatEvent(buffer, type, formatEventId(), fieldWriter));
     }
   }
 

@@ -270,13 +270,14 @@ components:
         original: { type: object, description: "For KEY_MISMATCH, the key's timestamp and offsets." }
     Record:
       type: object
-      required: [stream, offset, timestamp, transaction, sender]
+      required: [stream, offset, timestamp, transaction, sender, next_position]
       properties:
         stream: { type: string }
         offset: { $ref: "#/components/schemas/Offset" }
         timestamp: { $ref: "#/components/schemas/Timestamp" }
         transaction: { type: string }
         sender: { type: string }
+        next_position: { type: string, description: "OFFSET@HISTORY, from which a follow resumes after this record." }
         headers: { $ref: "#/components/schemas/Headers" }
         data: { type: string }
         data_base64: { type: string, contentEncoding: base64, description: Replaces data that is not UTF-8. }
@@ -303,6 +304,6 @@ components:
           additionalProperties:
             anyOf:
               - $ref: "#/components/schemas/Offset"
-              - { type: string, description: "OFFSET@HISTORY, with the history of an opened event." }
+              - { type: string, description: "OFFSET@HISTORY: a record's next_position, or an offset with the history of an opened event." }
         credit: { type: integer, format: int64, minimum: 0, description: Records for each stream. }
         headers_only: { type: boolean }

@@ -178,7 +178,6 @@ function followStream(stream, from) {
   const url = new URL("v1/websocket", location.href).href.replace(/^http/, "ws");
   const socket = new WebSocket(url, token ? ["tandem.v1", `tandem.token.${encodedToken}`] : "tandem.v1");
   const sendMessage = (message) => socket.send(JSON.stringify({ streams: [stream], ...message }));
-  let historyToken;
   liveSocket = socket;
   getElement("stop").disabled = false;
 
@@ -187,11 +186,10 @@ function followStream(stream, from) {
     let recordCount = 0;
     for (const event of JSON.parse(message.data)) {
       if (event.type === "opened") {
-        historyToken = event.history;
-        from = `${event.offset}@${historyToken}`;
+        from = `${event.offset}@${event.history}`;
         setText(getElement("follow-state"), "following", "good");
       } else if (event.type === "record") {
-        from = `${event.offset + 1}@${historyToken}`;
+        from = event.next_position;
         recordCount++;
         showRecord(event);
       } else if (event.error && !(event.type === "closed" && event.retryable)) {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Follows over WebSockets and server-sent events. */
 @Timeout(120)
@@ -118,17 +119,32 @@ class FollowTest {
     String path = "/v1/follow?stream=events&from=tail";
     List<String> heads = readEventHeads(path, 2);
     String history = heads.getLast().substring("id: 2".length());
-    assertThat(history).matches("@[0-9a-f]{18}");
+    assertThat(history).matches("@[0-9a-f]+");
     assertThat(heads).containsExactly("event: opened", "id: 2" + history);
-    for (String id : List.of("0", "0" + history)) {
+    // An id has the history of its record's next_position.
+    List<String> ids =
+        cluster
+            .send("/v1/read?stream=events", null)
+            .body()
+            .lines()
+            .map(JsonMapper.shared()::readTree)
+            .map(
+                record ->
+                    record
+                        .get("next_position")
+                        .asString()
+                        .replaceFirst("\\d+", record.get("offset").asString()))
+            .toList();
+    assertThat(ids.getLast()).isEqualTo("2" + history);
+    for (String id : List.of("0", "0" + history, ids.getFirst())) {
       assertThat(readEventHeads(path, 6, "Last-Event-ID", id))
           .containsExactly(
               "event: opened",
-              "id: 0" + history,
+              "id: " + ids.get(0),
               "event: record",
-              "id: 1" + history,
+              "id: " + ids.get(1),
               "event: record",
-              "id: 2" + history);
+              "id: " + ids.get(2));
     }
     assertThat(cluster.send(path, null, "Last-Event-ID", "0@nonsense").statusCode()).isEqualTo(400);
     assertThat(cluster.send("/v1/read?stream=events&from=0" + history, null).statusCode())

@@ -17,6 +17,7 @@ public final class StreamFormat {
     json.writeStringProperty("timestamp", Long.toString(record.getTimestamp()));
     json.writeStringProperty("transaction", record.getTransactionId());
     json.writeStringProperty("sender", record.getSender());
+    json.writeStringProperty("next_position", record.getNextPosition().toString());
     Map<String, String> headers = record.getHeaders();
     if (!headers.isEmpty()) {
       json.writeObjectPropertyStart("headers");

@@ -15,11 +15,4 @@ public final class RecoveryNumbers {
   public static long getFirstTerm(int recoveryNumber) {
     return (long) recoveryNumber << Integer.SIZE;
   }
-
-  /** Returns the byte by which clients know the two epochs and the timeline. It is never 0. */
-  public static byte getHistoryId(int partitionEpoch, byte streamEpoch, long timelineId) {
-    // A recovery raises partitionEpoch and can lower streamEpoch, so a plain sum could repeat.
-    return (byte)
-        ((partitionEpoch + 101 * Byte.toUnsignedInt(streamEpoch) + timelineId % 255) % 255 + 1);
-  }
 }

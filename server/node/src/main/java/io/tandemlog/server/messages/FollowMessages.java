@@ -28,7 +28,7 @@ public final class FollowMessages {
    * @param epoch how often a recovery with data loss may have changed offsets that were delivered
    */
   public record Tail(long nextOffset, boolean isDeleted, int epoch, long timelineId) {
-    private static Tail read(ByteBuf input) {
+    static Tail read(ByteBuf input) {
       return new Tail(
           Wire.readVarint(input),
           input.readBoolean(),
@@ -36,7 +36,7 @@ public final class FollowMessages {
           Wire.readVarint(input));
     }
 
-    private void write(ByteBuf output) {
+    void write(ByteBuf output) {
       Wire.writeVarint(output, nextOffset);
       Wire.writeVarint(output.writeBoolean(isDeleted), epoch);
       Wire.writeVarint(output, timelineId);

@@ -28,46 +28,31 @@ public final class StreamMessages {
   private StreamMessages() {}
 
   /** Reads a stream linearizably. If {@code isSnapshot}, a {@link StatAt} follows. */
-  public record Stat(StreamName name, boolean isSnapshot, ResumePosition claim) {
+  public record Stat(StreamName name, boolean isSnapshot) {
     public static final RequestType<Stat, StatResult> TYPE =
         RequestType.of(
             MessageId.STAT, Stat::read, Stat::write, StatResult::read, StatResult::write);
 
-    public Stat(StreamName name, boolean isSnapshot) {
-      this(name, isSnapshot, ResumePosition.NONE);
-    }
-
     private static Stat read(ByteBuf input) {
-      return new Stat(StreamName.read(input), input.readBoolean(), ResumePosition.read(input, 0));
+      return new Stat(StreamName.read(input), input.readBoolean());
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
-      claim.write(output.writeBoolean(isSnapshot));
+      output.writeBoolean(isSnapshot);
     }
   }
 
-  /**
-   * A stream's state and epoch, and its partition's clock and timeline.
-   *
-   * @param isPositionValid whether the stream still has the records that the request's claim covers
-   */
-  public record StatResult(
-      long clockMicros, StreamState state, int epoch, long timelineId, boolean isPositionValid) {
+  /** A stream's state and branch, and its partition's clock. */
+  public record StatResult(long clockMicros, StreamState state, HistoryBranch branch) {
     private static StatResult read(ByteBuf input) {
       return new StatResult(
-          input.readLong(),
-          StreamState.readCompact(input),
-          Wire.readVarintAsInt(input),
-          Wire.readVarint(input),
-          input.readBoolean());
+          input.readLong(), StreamState.readCompact(input), HistoryBranch.read(input));
     }
 
     private void write(ByteBuf output) {
       state.write(output.writeLong(clockMicros));
-      Wire.writeVarint(output, epoch);
-      Wire.writeVarint(output, timelineId);
-      output.writeBoolean(isPositionValid);
+      branch.write(output);
     }
   }
 

@@ -292,7 +292,8 @@ public final class PartitionHost
             () -> machine == null ? 0 : machine.state.getClock());
     if (machine != null) {
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
-      if (!LoadAdmission.refuseIfFull(context, machine.state.getStreams(), responder)) {
+      if (!LoadAdmission.refuseIfFull(
+          context, machine.state.getStreams().isReadQueueFull(), responder)) {
         fetches.onFetch(machine.state, history, responder, request.body());
       }
     } else {

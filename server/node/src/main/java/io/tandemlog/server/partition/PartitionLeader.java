@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
@@ -25,7 +26,9 @@ import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PublicationListener;
 import io.tandemlog.server.partition.publish.LivePublisher;
 import io.tandemlog.server.partition.read.Explanation;
+import io.tandemlog.server.partition.read.FollowStarter;
 import io.tandemlog.server.partition.read.ListingQueue;
+import io.tandemlog.server.partition.read.StampFinder;
 import io.tandemlog.server.partition.read.StreamBarriers;
 import io.tandemlog.server.partition.read.StreamHistory;
 import io.tandemlog.server.partition.read.StreamListing;
@@ -52,6 +55,8 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   private final StreamBarriers barriers;
   private final StreamHistory history;
   private final StreamRequests requests;
+  private final StampFinder stampFinder;
+  private final FollowStarter followStarter;
   private final ListingQueue listings;
   private final RetentionEnforcer retention;
 
@@ -73,7 +78,9 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         new StreamBarriers(
             context, state.getStreams(), commits.getClock(), settings.deliveryBudgetBytes());
     history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
+    stampFinder = new StampFinder(context, state);
     requests = new StreamRequests(context, replica, state, commits, barriers, history);
+    followStarter = new FollowStarter(context, state, requests, barriers, history, stampFinder);
     listings = new ListingQueue(context, replica, state.getStreams(), commits, listingPages);
     LongSupplier batchBytes =
         () -> settings.deliveryBudgetBytes() / 2 / context.cluster().getPartitions().getCount();
@@ -94,6 +101,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     commits.close();
     publisher.close();
     barriers.close();
+    stampFinder.close();
     listings.close();
     retention.close();
   }
@@ -125,6 +133,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         Unsubscribe.TYPE,
         (leader, source, message) -> leader.publisher.onUnsubscribe(source, message));
     router.registerRequest(FollowMessages.SUBSCRIBE, leader -> leader.publisher::onSubscribe);
+    router.registerRequest(StartFollow.TYPE, leader -> leader.followStarter::onStart);
     router.registerRequest(Stat.TYPE, leader -> leader.requests::onStat);
     router.registerRequest(StatAt.TYPE, leader -> leader.requests::onStatAt);
     router.registerRequest(ConfirmSnapshot.TYPE, leader -> leader.requests::onConfirmSnapshot);
@@ -188,7 +197,8 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   }
 
   boolean refuseIfLoadsAreFull(RequestResponder<?> responder) {
-    return LoadAdmission.refuseIfFull(context, state.getStreams(), responder);
+    return LoadAdmission.refuseIfFull(
+        context, state.getStreams().isReadQueueFull() || stampFinder.isFull(), responder);
   }
 
   private void onList(RequestResponder<List<ListEntry>> responder, ListRange range) {

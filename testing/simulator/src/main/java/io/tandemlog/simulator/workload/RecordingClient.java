@@ -264,8 +264,8 @@ public final class RecordingClient {
   }
 
   /**
-   * Only a read or a follow names a stream. A commit must have several partitions, counting its
-   * sender's. An operator must have recovered one of {@link #getServedEpochs} since its first call.
+   * Only a read names a stream. A commit must have several partitions, counting its sender's. An
+   * operator must have recovered one of {@link #getServedEpochs} since its first call.
    */
   private boolean isAllowedHistoryChange(Object call, TandemException error) {
     if (error.getCode() != ErrorCode.HISTORY_CHANGED) {
@@ -407,7 +407,7 @@ public final class RecordingClient {
 
     @Override
     public void onError(String stream, TandemException error) {
-      if (isAllowedHistoryChange(stream, error)) {
+      if (error.getCode() == ErrorCode.HISTORY_CHANGED && cluster.hasNewHistory(stream)) {
         log.markClosed();
         onInterrupted.run();
       } else if (error.getCode() != ErrorCode.CLIENT_CLOSED) {

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.CommitResult;
-import io.tandemlog.client.FollowHandler;
-import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
@@ -25,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -56,8 +55,7 @@ public final class RecoveryWorkload {
   private final List<Exchange> allExchanges = new ArrayList<>();
   private final List<Exchange> durableExchanges = new ArrayList<>();
   private final List<Exchange> pendingExchanges = new ArrayList<>();
-  private final Map<String, List<String>> followedTexts = new TreeMap<>();
-  private final Map<String, TandemException> followErrors = new TreeMap<>();
+  private final PositionRecorder recorder;
   private final Map<String, Long> durableLengths = new TreeMap<>();
   private int exchangeCount;
 
@@ -76,8 +74,7 @@ public final class RecoveryWorkload {
 
     client = cluster.addClient(builder -> builder.requestTimeout(LONG_TIMEOUT)).client();
     abortedClient = cluster.addClient().client();
-    STREAMS.forEach(stream -> followedTexts.put(stream, new ArrayList<>()));
-    client.createFollowSet(new Follower()).add(STREAMS, FollowOptions.from(Position.earliest()));
+    recorder = PositionRecorder.followStreams(client, STREAMS);
   }
 
   /** Commits exchanges, and waits until every replica has them. No recovery may lose these. */
@@ -167,10 +164,37 @@ public final class RecoveryWorkload {
         }
       }
     }
-    followErrors.forEach(this::checkError);
+    checkPositions(texts);
     checkStreamOrder();
     checkIntactExchanges(texts);
     client.close();
+  }
+
+  /** In an intact partition, a follow or a position fails exactly if it has had a lost record. */
+  private void checkPositions(Map<String, List<String>> texts) {
+    for (String stream : STREAMS) {
+      Optional<ErrorCode> code =
+          Optional.ofNullable(recorder.getError(stream)).map(TandemException::getCode);
+      checkOutcome(stream, recorder.getTexts(stream).size(), code, texts);
+    }
+    recorder.resumeAll(
+        cluster,
+        client,
+        (position, code) -> checkOutcome(position.stream(), position.offset(), code, texts));
+  }
+
+  private void checkOutcome(
+      String stream, int offset, Optional<ErrorCode> code, Map<String, List<String>> texts) {
+    boolean isLost = !recorder.isPrefixOf(requireNonNull(texts.get(stream)), stream, offset);
+    boolean isExpected =
+        code.isEmpty()
+            ? !isLost
+            : code.get() == ErrorCode.HISTORY_CHANGED && (isLost || isRecovered(stream));
+    if (!isExpected) {
+      throw new AssertionError(
+          "after the recovery, a follow at offset %d of %s got %s; it had %s, and the stream has %s"
+              .formatted(offset, stream, code, recorder.getTexts(stream), texts.get(stream)));
+    }
   }
 
   /** P3 holds even in a recovered partition. */
@@ -252,12 +276,12 @@ public final class RecoveryWorkload {
   private @Nullable String findFollowProblem() {
     Map<String, List<String>> texts = readTexts();
     return STREAMS.stream()
-        .filter(stream -> !followErrors.containsKey(stream))
-        .filter(stream -> !Objects.equals(followedTexts.get(stream), texts.get(stream)))
+        .filter(stream -> recorder.getError(stream) == null)
+        .filter(stream -> !Objects.equals(recorder.getTexts(stream), texts.get(stream)))
         .map(
             stream ->
                 "a follow across the recovery: %s delivered %s, expected %s"
-                    .formatted(stream, followedTexts.get(stream), texts.get(stream)))
+                    .formatted(stream, recorder.getTexts(stream), texts.get(stream)))
         .findFirst()
         .orElse(null);
   }
@@ -268,17 +292,5 @@ public final class RecoveryWorkload {
     STREAMS.forEach(stream -> texts.put(stream, new ArrayList<>()));
     records.forEach(record -> requireNonNull(texts.get(record.getStream())).add(record.getText()));
     return texts;
-  }
-
-  private final class Follower implements FollowHandler {
-    @Override
-    public void onRecord(StreamRecord record) {
-      requireNonNull(followedTexts.get(record.getStream())).add(record.getText());
-    }
-
-    @Override
-    public void onError(String stream, TandemException error) {
-      followErrors.put(stream, error);
-    }
   }
 }

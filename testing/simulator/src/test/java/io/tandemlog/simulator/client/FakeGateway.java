@@ -8,7 +8,9 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.Wire;
@@ -191,11 +193,14 @@ final class FakeGateway implements ConnectionHandler {
     respond(
         Wire.readVarint(body),
         result -> {
-          int streamCount = Wire.readLength(body.skipBytes(1));
+          boolean isSnapshot = body.readBoolean();
+          int streamCount = Wire.readLength(body);
           Wire.writeVarint(result.writeLong(5000), streamCount);
           for (int i = 0; i < streamCount; i++) {
             cluster.getState(Wire.readString(body)).write(result);
           }
+          // Each branch is empty.
+          result.writeZero(isSnapshot ? streamCount : 0);
         });
   }
 
@@ -233,6 +238,8 @@ final class FakeGateway implements ConnectionHandler {
         opened -> {
           Wire.writeVarint(opened, subscription.id);
           Wire.writeVarint(opened, subscription.offset);
+          RecordStamp.UNKNOWN.write(opened);
+          new HistoryToken(1, new byte[0], 0, RecordStamp.UNKNOWN).write(opened);
         });
     ready.add(subscription);
   }

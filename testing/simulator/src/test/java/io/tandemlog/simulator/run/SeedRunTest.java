@@ -25,13 +25,6 @@ class SeedRunTest {
     assertThat(result.counts()).containsKey("client.committed");
   }
 
-  /** An expected failure: see the README's known issues. Any change to the schedule can hide it. */
-  @Test
-  void followOfADeletedStreamStillEndsWithAFalseHistoryChange() {
-    assertThat(SeedRun.runSeed(9174276).failure())
-        .hasMessageContainingAll("unexpected end of follow", "HISTORY_CHANGED");
-  }
-
   @Test
   void seedReplaysExactly() {
     Set<Long> traceHashes = new HashSet<>();

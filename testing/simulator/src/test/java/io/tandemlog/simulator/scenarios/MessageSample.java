@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.RequestType;
+import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.session.PeerHandshake;
@@ -30,6 +31,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
   static final List<RequestType<?, ?>> REQUEST_TYPES =
       List.of(
           FollowMessages.SUBSCRIBE,
+          StartFollow.TYPE,
           FetchRequest.TYPE,
           StreamMessages.Stat.TYPE,
           StreamMessages.StatAt.TYPE,

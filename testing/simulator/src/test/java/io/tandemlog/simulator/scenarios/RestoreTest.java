@@ -11,7 +11,9 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
@@ -28,7 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores of all disks, and the reboots that no node can tell from them. */
 class RestoreTest {
   private static final String STREAM = "inbox";
-  private static final int RELEASED_HISTORY_LENGTH = 18;
   private static final List<String> STREAMS =
       IntStream.range(0, 200).mapToObj(index -> "agent-" + index).toList();
 
@@ -37,14 +38,14 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoreEndsExactlyTheFollowsThatHaveSeenLostRecords(boolean hasReleasedClient) {
+  void restoreEndsExactlyTheFollowsThatHaveSeenLostRecords(boolean isFromRelease) {
     startCluster(1, 3, 3);
     appendTexts("kept");
     List<MemoryStorage> backup = copyDisks();
     appendTexts("lost");
     FollowEvents running = new FollowEvents();
     Follow follow = openFollow(running, "kept", "lost");
-    String history = shortenHistory(follow.getHistory(), hasReleasedClient);
+    String history = convertHistory(follow.getHistory(), isFromRelease);
 
     restoreDisks(backup);
     appendTexts("new-1", "new-2", "new-3");
@@ -57,7 +58,7 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void twoRestoresOfOneBackupHaveDifferentHistories(boolean hasReleasedClient) {
+  void twoRestoresOfOneBackupHaveDifferentHistories(boolean isFromRelease) {
     startCluster(1, 3, 3);
     List<MemoryStorage> backup = copyDisks();
     restoreDisks(backup);
@@ -67,7 +68,7 @@ class RestoreTest {
     restoreDisks(backup);
     appendTexts("second", "third");
 
-    assertHistoryChanged(resumeFollow(1, shortenHistory(history, hasReleasedClient)));
+    assertHistoryChanged(resumeFollow(1, convertHistory(history, isFromRelease)));
   }
 
   /** The stream ends before, at or after the follow's offset when the client reconnects. */
@@ -107,7 +108,7 @@ class RestoreTest {
     List<SimulatedNode.Snapshot> snapshots = takeMachineSnapshots();
     appendTexts("lost");
     FollowEvents atTail = resumeFollow(2, history);
-    FollowEvents pastTail = resumeFollow(3, history);
+    FollowEvents pastTail = resumeFollow(Position.offset(3));
 
     revertMachines(snapshots);
 
@@ -121,7 +122,7 @@ class RestoreTest {
     startCluster(1, 3, 3);
     rebootNodes(scenario.cluster.getNodes());
     appendTexts("first");
-    String history = openFollow(new FollowEvents(), "first").getHistory();
+    String history = convertHistory(openFollow(new FollowEvents(), "first").getHistory(), true);
     String otherHistory =
         history.substring(0, history.length() - 1) + (history.endsWith("0") ? "1" : "0");
 
@@ -130,7 +131,7 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rebootsOfAllMachinesEndNoFollow(boolean hasReleasedClient) {
+  void rebootsOfAllMachinesEndNoFollow(boolean isFromRelease) {
     startCluster(1, 3, 3);
     FollowEvents running = new FollowEvents();
     Follow follow = openFollow(running);
@@ -139,7 +140,7 @@ class RestoreTest {
     for (String text : texts) {
       appendTexts(text);
       running.awaitTexts(scenario, texts.subList(0, histories.size() + 1));
-      histories.add(shortenHistory(follow.getHistory(), hasReleasedClient));
+      histories.add(convertHistory(follow.getHistory(), isFromRelease));
       // The checkpoint of a graceful stop moves the index to the store.
       scenario.cluster.getNodes().forEach(SimulatedNode::stop);
       scenario.runFor(30 * SECOND);
@@ -152,6 +153,114 @@ class RestoreTest {
       FollowEvents resumed = resumeFollow(offset, histories.get(offset - 1));
       resumed.awaitTexts(scenario, texts.subList(offset, texts.size()));
     }
+  }
+
+  /** The stream ends before, at or after the stored offset. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void revertWithMemoryRefusesExactlyTheStoredPositionsOfLostRecords(int newRecordCount) {
+    startCluster(1, 3, 3);
+    FollowEvents events = new FollowEvents();
+    Follow follow = openFollow(events);
+    appendTexts("kept");
+    List<SimulatedNode.Snapshot> snapshots = takeMachineSnapshots();
+    appendTexts("lost");
+    events.awaitTexts(scenario, List.of("kept", "lost"));
+    String currentHistory = follow.getHistory();
+    List<Position> positions = readPositions(Position.earliest());
+    Follow stalled =
+        client.follow(STREAM, FollowOptions.from(Position.earliest()).withManualDemand(0), _ -> {});
+    scenario.cluster.waitUntil("the opening", () -> stalled.getHistory() != null);
+    String openedHistory = stalled.getHistory();
+
+    revertMachines(snapshots);
+    List<String> newTexts = Collections.nCopies(newRecordCount, "new");
+    appendTexts(newTexts.toArray(String[]::new));
+
+    assertHistoryChanged(resumeFollow(positions.getLast()));
+    assertHistoryChanged(resumeFollow(2, currentHistory));
+    assertHistoryChanged(resumeFollow(2, openedHistory));
+    resumeFollow(positions.getFirst()).awaitTexts(scenario, newTexts);
+  }
+
+  @Test
+  void positionSurvivesMoreRebootsThanAPartitionRemembers() {
+    startCluster(1, 3, 1);
+    appendTexts("first", "second");
+    Position position = readPositions(Position.earliest()).getFirst();
+
+    for (int count = 0; count < 66; count++) {
+      rebootNodes(scenario.cluster.getNodes());
+      scenario.cluster.waitFor(client.stat(STREAM));
+    }
+
+    assertThat(scenario.getCount("partition.timeline_started")).isGreaterThan(64);
+    resumeFollow(position).awaitTexts(scenario, List.of("second"));
+  }
+
+  @Test
+  void positionFromALostTimelineResumesIfTheBackupHasItsRecord() {
+    startCluster(1, 3, 3);
+    appendTexts("kept");
+    List<MemoryStorage> backup = copyDisks();
+    rebootNodes(scenario.cluster.getNodes());
+    appendTexts("lost");
+    List<Position> positions = readPositions(Position.earliest());
+
+    restoreDisks(backup);
+    appendTexts("new-1", "new-2");
+
+    resumeFollow(positions.getFirst()).awaitTexts(scenario, List.of("new-1", "new-2"));
+    assertHistoryChanged(resumeFollow(positions.getLast()));
+  }
+
+  /** Two restores of one backup can give two transactions the same timestamp. */
+  @Test
+  void equalStampFromAnotherCopyOfTheRecordsTimelineIsRefused() {
+    startCluster(1, 3, 3);
+    rebootNodes(scenario.cluster.getNodes());
+    appendTexts("first");
+    HistoryToken token = HistoryToken.parse(openFollow(new FollowEvents(), "first").getHistory());
+    long timelineId = HistoryBranch.read(token.getBranch().skipBytes(1)).timelineId();
+    byte[] otherBranch = new HistoryBranch(0, 0, timelineId ^ 1).encodeForClient();
+
+    var other = new HistoryToken(token.getClusterId(), otherBranch, 1, token.getStamp());
+
+    assertHistoryChanged(resumeFollow(1, other.toString()));
+  }
+
+  /** The transaction spans three chunks of the stored index. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void positionIdentifiesOneRecordOfATransaction(boolean isIndexStored) {
+    startCluster(1, 3, 3);
+    appendTexts("earlier");
+    scenario.commit(
+        client, appendToAll("part", Collections.nCopies(1100, STREAM).toArray(String[]::new)));
+    scenario.runFor(isIndexStored ? 120 * SECOND : 0);
+
+    Position derived = readPositions(Position.earliest()).get(1099);
+    assertThat(readPositions(Position.last(2)).getFirst()).hasToString(derived.toString());
+    resumeFollow(derived).awaitTexts(scenario, List.of("part"));
+
+    HistoryToken token = HistoryToken.parse(derived.toString().substring("1100@".length()));
+    assertHistoryChanged(resumeFollow(1099, token.withEnd(1099, token.getStamp()).toString()));
+    assertThat(scenario.getCount("read.stamps_from_store") > 0).isEqualTo(isIndexStored);
+  }
+
+  @Test
+  void positionPastTheTailWaitsOnlyIfItsFollowDid() {
+    startCluster(1, 3, 3);
+    appendTexts("a");
+    String historyAtTail = openFollow(new FollowEvents(), "a").getHistory();
+    Follow waiting = client.follow(STREAM, 2, _ -> {});
+    scenario.cluster.waitUntil("the opening", () -> waiting.getHistory() != null);
+
+    FollowEvents resumed = resumeFollow(2, waiting.getHistory());
+    assertHistoryChanged(resumeFollow(2, historyAtTail));
+    appendTexts("b", "c");
+
+    resumed.awaitTexts(scenario, List.of("c"));
   }
 
   @Test
@@ -514,17 +623,34 @@ class RestoreTest {
     return follow;
   }
 
+  private List<Position> readPositions(Position start) {
+    return scenario.cluster.waitFor(client.readAll(List.of(STREAM), start)).stream()
+        .map(record -> Position.parse(record.getNextPosition().toString()))
+        .toList();
+  }
+
   private FollowEvents resumeFollow(long offset, String history) {
-    FollowEvents events =
-        FollowEvents.followStream(client, STREAM, Position.offset(offset, history));
+    return resumeFollow(Position.offset(offset, history));
+  }
+
+  private FollowEvents resumeFollow(Position position) {
+    FollowEvents events = FollowEvents.followStream(client, STREAM, position);
     scenario.cluster.waitUntil(
         "the opening", () -> events.openedOffset >= 0 || events.error != null);
     return events;
   }
 
-  /** A released client stores and sends no timeline id. */
-  private static String shortenHistory(String history, boolean hasReleasedClient) {
-    return hasReleasedClient ? history.substring(0, RELEASED_HISTORY_LENGTH) : history;
+  /** Returns the text that release 0.2.0 reports instead of {@code history}. */
+  private static String convertHistory(String history, boolean isFromRelease) {
+    if (!isFromRelease) {
+      return history;
+    }
+    HistoryToken token = HistoryToken.parse(history);
+    HistoryBranch branch = HistoryBranch.read(token.getBranch().skipBytes(1));
+    long timelineId = branch.timelineId();
+    return "%016x%02x"
+            .formatted(token.getClusterId(), (branch.recoveryNumber() + timelineId) % 255 + 1)
+        + (timelineId == 0 ? "" : "%016x".formatted(timelineId));
   }
 
   private void assertHistoryChanged(FollowEvents events) {

@@ -6,29 +6,30 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.StartKind;
-import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BulkWork;
-import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.ResumePosition;
+import io.tandemlog.server.messages.FollowMessages.Tail;
+import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StoredRecord;
-import io.tandemlog.server.messages.StreamMessages.Stat;
-import io.tandemlog.server.messages.StreamMessages.StatResult;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ public final class ConnectionFollows {
   private static final int STARTING_FLAG = 16;
   private static final int PREFETCH_FLAG = 32;
   private static final int CONTINUED_READ_FLAG = 64;
+
+  private static final Set<Integer> KNOWN_TAGS = Set.of(FieldTag.FOLLOW_OPEN_HISTORY);
 
   /** Bounds the queue of a client that opens and closes faster than the loop attaches. */
   private static final int MAX_CLOSED_OPENINGS = 1024;
@@ -61,9 +64,6 @@ public final class ConnectionFollows {
   private final Int2ObjectOpenHashMap<UpstreamRequest<?, ?>> requests =
       new Int2ObjectOpenHashMap<>(2);
 
-  /** The histories that the clients of opening follows have seen, until they are checked. */
-  private final Int2ObjectOpenHashMap<ResumePosition> claims = new Int2ObjectOpenHashMap<>(2);
-
   final CatchUpQueue catchUpQueue;
 
   /** The accepted follows that have no subscription yet. Some may have been closed since. */
@@ -74,13 +74,7 @@ public final class ConnectionFollows {
   private boolean isOpenJobSubmitted;
   private boolean isClosed;
 
-  private record Opening(
-      Follow follow,
-      StreamName name,
-      int startKind,
-      long startValue,
-      String cursorName,
-      boolean isResumed) {}
+  private record Opening(Follow follow, StartFollow start) {}
 
   ConnectionFollows(FollowService service, ClientOutput output, Access access) {
     this.access = access;
@@ -100,12 +94,14 @@ public final class ConnectionFollows {
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
     follow.addCredit(Wire.readVarint(body), Wire.readVarint(body));
-    ResumePosition claim =
-        ResumePosition.read(body, startKind == StartKind.OFFSET ? startValue : 0);
+    TaggedFields fields = TaggedFields.read(body);
+    ByteBuf encodedHistory = fields.findValue(FieldTag.FOLLOW_OPEN_HISTORY);
+    HistoryToken history = encodedHistory == null ? null : HistoryToken.read(encodedHistory);
     if (follows.contains(follow)) {
       throw new MalformedFrameException("follow_id " + followId + " is in use");
     }
-    ErrorDetail error = checkOpen(name, startKind, startValue, cursorName);
+    ErrorDetail error = fields.checkRequiredTags(KNOWN_TAGS);
+    error = error == null ? checkOpen(name, startKind, startValue, cursorName) : error;
     error = error == null && (flags & PREFETCH_FLAG) != 0 ? access.checkPrefetch() : error;
     boolean isReopened =
         (flags & (RESUMED_FLAG | SNAPSHOT_FLAG)) == RESUMED_FLAG
@@ -116,23 +112,25 @@ public final class ConnectionFollows {
       return;
     }
     follows.add(follow);
-    if (claim.historyId() != 0) {
-      claims.put(followId, claim);
-    }
     boolean isResumed = startKind == StartKind.OFFSET && (flags & RESUMED_FLAG) != 0;
     if (isResumed && (flags & SNAPSHOT_FLAG) != 0) {
       follow.markSnapshot();
     } else if (isResumed && (flags & CAUGHT_UP_FLAG) != 0) {
       follow.markCaughtUp();
     }
-    // Any other follow needs a linearizable read: a deposed leader has a stale first offset and
-    // tail.
-    if (follow.hasCaughtUp()) {
-      follow.nextOffset = startValue;
-    }
     follow.setStarting(startKind != StartKind.OFFSET || (flags & STARTING_FLAG) != 0);
     String cursor = startKind == StartKind.CURSOR ? new String(cursorName, UTF_8) : "";
-    openings.enqueue(new Opening(follow, name, startKind, startValue, cursor, isResumed));
+    StartFollow start =
+        new StartFollow(
+            name,
+            startKind,
+            startValue,
+            cursor,
+            isResumed,
+            /* needsTail= */ !follow.hasCaughtUp(),
+            follow.acceptsTrimmed(),
+            history);
+    openings.enqueue(new Opening(follow, start));
     if (!isOpenJobSubmitted) {
       isOpenJobSubmitted = true;
       service.context.bulkWork().submit(this::runOpenStep);
@@ -268,9 +266,6 @@ public final class ConnectionFollows {
       }
       return;
     }
-    if (follow.getPhase() == Follow.Phase.OPENING && !tryOpenFollow(follow, subscription)) {
-      return;
-    }
     if (subscription.isDeleted) {
       String stream = subscription.toString();
       end(
@@ -290,20 +285,13 @@ public final class ConnectionFollows {
   }
 
   void end(Follow follow, ErrorDetail error) {
+    if (error.code() == ErrorCode.HISTORY_CHANGED) {
+      service.context.counters().increment("follow.history_changed");
+    }
     release(follow);
     if (!isClosed) {
       sendEnded(follow.id, error);
     }
-  }
-
-  void endWithHistoryChange(Follow follow, Subscription subscription) {
-    service.context.counters().increment("follow.history_changed");
-    String message =
-        "a restore or a recovery with data loss has affected partition %d, so stream \"%s\" may now have other records at offsets that this follow has delivered"
-            .formatted(subscription.partitionId, subscription);
-    end(
-        follow,
-        new ErrorDetail(ErrorCode.HISTORY_CHANGED, message, subscription.toString(), "", 0));
   }
 
   void submitRequest(Follow follow, UpstreamRequest<?, ?> request) {
@@ -313,32 +301,6 @@ public final class ConnectionFollows {
 
   void completeRequest(Follow follow) {
     requests.remove(follow.id);
-  }
-
-  /** Sends FOLLOW_OPENED, or returns false if the leader must first check the client's history. */
-  private boolean tryOpenFollow(Follow follow, Subscription subscription) {
-    int partitionEpoch = service.context.cluster().getRecoveryNumber(subscription.partitionId);
-    long timelineId = service.getPartition(subscription).getTimelineId();
-    ResumePosition claim = claims.getOrDefault(follow.id, ResumePosition.NONE);
-    if (!claim.matchesHistory(partitionEpoch, subscription.epoch, timelineId)
-        || claim.exceedsTail(subscription.tailOffset)
-        || claim.lastTimestamp() != 0) {
-      Opening opening =
-          new Opening(follow, subscription, StartKind.OFFSET, follow.nextOffset, "", true);
-      follow.nextOffset = Follow.UNRESOLVED;
-      submitRequest(follow, new StartRequest(opening));
-      return false;
-    }
-    claims.remove(follow.id);
-    follow.setPhase(Follow.Phase.IDLE);
-    ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
-    Wire.writeVarint(frame, follow.id);
-    Wire.writeVarint(frame, follow.nextOffset);
-    frame.writeByte(RecoveryNumbers.getHistoryId(partitionEpoch, subscription.epoch, timelineId));
-    boolean isPastTail = follow.nextOffset > subscription.tailOffset;
-    frame.writeLong(timelineId).writeBoolean(isPastTail);
-    output.endFrame();
-    return true;
   }
 
   /** Counts a new follow against its token's limit and the node's memory, or returns the error. */
@@ -376,7 +338,9 @@ public final class ConnectionFollows {
    */
   private boolean runOpenStep() {
     isOpenJobSubmitted = attachFollows();
-    if (isOpenJobSubmitted && !openings.first().isResumed && service.throttle.shouldYield()) {
+    if (isOpenJobSubmitted
+        && !openings.first().start.isResumed()
+        && service.throttle.shouldYield()) {
       service.context.counters().increment("follow.open_throttled");
       attachFollows();
       service
@@ -394,15 +358,11 @@ public final class ConnectionFollows {
       Opening opening = openings.dequeue();
       Follow follow = opening.follow;
       if (follow.getPhase() == Follow.Phase.ENDED) {
-        service.memory.releaseBytes(budget, FollowMemory.getNameBytes(opening.name));
+        service.memory.releaseBytes(budget, FollowMemory.getNameBytes(opening.start.name()));
         continue;
       }
-      service.attach(follow, opening.name);
-      if (follow.nextOffset == Follow.UNRESOLVED) {
-        submitRequest(follow, new StartRequest(opening));
-      } else {
-        advanceFollow(follow);
-      }
+      service.attach(follow, opening.start.name());
+      submitRequest(follow, new StartRequest(opening));
     }
     return !openings.isEmpty();
   }
@@ -411,7 +371,6 @@ public final class ConnectionFollows {
     if (follow.getPhase() == Follow.Phase.ENDED) {
       return;
     }
-    claims.remove(follow.id);
     UpstreamRequest<?, ?> request = requests.remove(follow.id);
     if (request != null) {
       service.upstream.cancel(request);
@@ -436,7 +395,7 @@ public final class ConnectionFollows {
   }
 
   /** Resolves a follow's start position at the stream's leader. */
-  private final class StartRequest extends UpstreamRequest<Stat, StatResult> {
+  private final class StartRequest extends UpstreamRequest<StartFollow, StartFollow.Result> {
     private final Opening opening;
     private final Subscription subscription;
 
@@ -444,7 +403,7 @@ public final class ConnectionFollows {
     private long firstTailOffset;
 
     StartRequest(Opening opening) {
-      super(requireNonNull(opening.follow.subscription).partitionId, Stat.TYPE);
+      super(requireNonNull(opening.follow.subscription).partitionId, StartFollow.TYPE);
       this.opening = opening;
       subscription = requireNonNull(opening.follow.subscription);
       firstTailOffset = subscription.tailOffset;
@@ -457,40 +416,34 @@ public final class ConnectionFollows {
     }
 
     @Override
-    protected Stat createBody() {
-      return new Stat(
-          subscription,
-          /* isSnapshot= */ false,
-          claims.getOrDefault(opening.follow.id, ResumePosition.NONE));
+    protected StartFollow createBody() {
+      return opening.start;
     }
 
     @Override
-    protected void onResult(StatResult result) {
+    protected void onError(ErrorDetail error) {
+      completeRequest(opening.follow);
+      end(opening.follow, error);
+    }
+
+    @Override
+    protected void onResult(StartFollow.Result result) {
       Follow follow = opening.follow;
+      Tail tail = result.tail();
       completeRequest(follow);
-      if (!service.acceptHistory(subscription, result.timelineId(), result.epoch())) {
+      if (!service.acceptHistory(subscription, tail.timelineId(), tail.epoch())) {
         if (follow.getPhase() != Follow.Phase.ENDED) {
           submitRequest(follow, new StartRequest(opening));
         }
         return;
       }
-      if (!result.isPositionValid()) {
-        endWithHistoryChange(follow, subscription);
-        return;
-      }
-      claims.remove(follow.id);
-      StreamState state = result.state();
-      long offset = state.resolveStart(opening.startKind, opening.startValue, opening.cursorName);
-      ErrorDetail error = state.checkStart(subscription.toString(), offset, opening.cursorName);
-      // The first fetch finds out whether the leader still has the trimmed records.
-      boolean mayBeTrimmed =
-          opening.startKind == StartKind.OFFSET && follow.acceptsTrimmed() && !state.isDeleted();
-      if (error != null && !(mayBeTrimmed && error.code() == ErrorCode.OFFSET_TRIMMED)) {
-        end(follow, error);
-        return;
-      }
-      subscription.updateTail(state.nextOffset(), state.isDeleted());
-      follow.nextOffset = offset;
+      subscription.updateTail(tail.nextOffset(), tail.isDeleted());
+      follow.nextOffset = result.offset();
+      follow.setPhase(Follow.Phase.IDLE);
+      ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
+      Wire.writeVarint(frame, follow.id);
+      result.writeOpened(frame);
+      output.endFrame();
       // A busy stream's result waits for its pending writes, and so arrives after all the others.
       recordTail();
       advanceFollow(follow, /* isUrgent= */ subscription.tailOffset > firstTailOffset);

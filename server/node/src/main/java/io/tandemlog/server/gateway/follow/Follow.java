@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One follow: a position and its credit, never a buffer. Its fields are sized to fit 48 bytes. */
 final class Follow extends FollowId {
   enum Phase {
-    /** The start offset, or the stream's tail, is not known yet. */
+    /** The stream's leader has not resolved the start yet. */
     OPENING,
     /** At the tail, out of credit, or waiting for its partition to have a leader. */
     IDLE,

@@ -105,7 +105,10 @@ final class PartitionSubscriptions {
     if (epoch != historyEpoch) {
       historyEpoch = epoch;
       timelineId = UNKNOWN_TIMELINE;
-      List.copyOf(subscriptions).forEach(Subscription::discardHistory);
+      String cause = "a recovery with data loss has affected partition " + partitionId;
+      for (Subscription subscription : List.copyOf(subscriptions)) {
+        subscription.discardHistory(ErrorDetail.ofChangedHistory(subscription.toString(), cause));
+      }
     }
   }
 

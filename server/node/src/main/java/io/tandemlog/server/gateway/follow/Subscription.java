@@ -2,6 +2,7 @@ package io.tandemlog.server.gateway.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.Counters;
@@ -75,7 +76,7 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
 
   /**
    * Returns false if a message with {@code reportedEpoch} is from a history that has been replaced.
-   * A newer epoch ends the follows that have opened.
+   * After a newer epoch the follows open again, so that the leader checks their positions.
    */
   boolean acceptEpoch(int reportedEpoch) {
     byte distance = (byte) (reportedEpoch - epoch);
@@ -84,7 +85,9 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
     }
     if (distance != 0) {
       epoch = (byte) reportedEpoch;
-      discardHistory();
+      discardHistory(
+          ErrorDetail.of(
+              ErrorCode.UNAVAILABLE, "a recovery may have changed stream \"" + this + "\""));
     }
     return true;
   }
@@ -101,14 +104,14 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
   }
 
   /** Forgets the stream's state, and ends the follows that have opened. */
-  void discardHistory() {
+  void discardHistory(ErrorDetail error) {
     tailOffset = UNKNOWN_TAIL;
     isDeleted = false;
     Follow follow = firstFollow;
     while (follow != null) {
       Follow next = follow.next;
       if (follow.getPhase() != Follow.Phase.OPENING) {
-        follow.owner.endWithHistoryChange(follow, this);
+        follow.owner.end(follow, error);
       }
       follow = next;
     }

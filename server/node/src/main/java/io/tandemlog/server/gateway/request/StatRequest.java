@@ -8,13 +8,14 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
-import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.PastState;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamName;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
@@ -40,9 +41,11 @@ final class StatRequest {
   private final boolean isSnapshot;
   private final EncodedNames names;
   private final byte[][] encodedStates;
-  private final byte[] historyIds;
   private final Map<Integer, Long> unconfirmedTermsByPartition = new TreeMap<>();
-  private final long[] timelineIds;
+  private final HistoryBranch[] branches;
+
+  /** The streams of a partition share one instance. */
+  private final ObjectOpenHashSet<HistoryBranch> distinctBranches = new ObjectOpenHashSet<>(2);
 
   /** Sends the current phase's request for the stream with an index. */
   private IntConsumer phaseSender = _ -> {};
@@ -67,8 +70,7 @@ final class StatRequest {
     request.setEndListener(names::release);
     InvalidRequestException.readTaggedFields(body, Set.of());
     encodedStates = new byte[count][];
-    historyIds = new byte[isSnapshot ? count : 0];
-    timelineIds = new long[historyIds.length];
+    branches = new HistoryBranch[isSnapshot ? count : 0];
     request.setWeight(count);
     request.chargeBytes(names.getHeldBytes());
   }
@@ -83,21 +85,13 @@ final class StatRequest {
   private void sendStat(int index) {
     StreamName name = names.getName(index);
     int partitionId = services.getPartition(name);
-    // Read with the route of each transmission, so that no state gets the epoch of a later history.
-    int[] partitionEpoch = {0};
     request.sendPartitionRequest(
         partitionId,
         Stat.TYPE,
-        () -> {
-          partitionEpoch[0] = services.context().cluster().getRecoveryNumber(partitionId);
-          return new Stat(name, isSnapshot);
-        },
+        () -> new Stat(name, isSnapshot),
         result -> {
           if (isSnapshot) {
-            timelineIds[index] = result.timelineId();
-            historyIds[index] =
-                RecoveryNumbers.getHistoryId(
-                    partitionEpoch[0], (byte) result.epoch(), result.timelineId());
+            branches[index] = distinctBranches.addOrGet(result.branch());
           }
           timestamp = Math.max(timestamp, result.clockMicros());
           collectState(
@@ -119,7 +113,7 @@ final class StatRequest {
     request.sendPartitionRequest(
         partitionId,
         StatAt.TYPE,
-        () -> new StatAt(name, timestamp, knownNextOffset, timelineIds[index]),
+        () -> new StatAt(name, timestamp, knownNextOffset, branches[index].timelineId()),
         result -> {
           isTimestampTooOld |= result.isEmpty();
           result
@@ -161,7 +155,7 @@ final class StatRequest {
   private void startPhase(IntConsumer sender) {
     phaseSender = sender;
     remainingCount = encodedStates.length;
-    resultBytes = historyIds.length;
+    resultBytes = (long) HistoryBranch.ESTIMATED_BYTES * branches.length;
     nextIndex = 0;
     while (nextIndex < Math.min(encodedStates.length, MAX_OUTSTANDING_STREAMS)) {
       sender.accept(nextIndex++);
@@ -196,7 +190,8 @@ final class StatRequest {
           Wire.writeVarint(output.writeLong(timestamp), encodedStates.length);
           Wire.reserveBytes(output, (int) resultBytes);
           Arrays.stream(encodedStates).forEach(output::writeBytes);
-          output.writeBytes(historyIds);
+          Arrays.stream(branches)
+              .forEach(branch -> Wire.writeBytes(output, branch.encodeForClient()));
         });
   }
 }

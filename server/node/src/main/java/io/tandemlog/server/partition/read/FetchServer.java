@@ -3,7 +3,6 @@ package io.tandemlog.server.partition.read;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
@@ -20,7 +19,6 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +69,7 @@ public final class FetchServer {
     streams.whenOffsetsLoaded(
         stream,
         () -> {
-          fetch.state =
-              new StreamState(
-                  stream.getFirstOffset(), stream.getNextOffset(), stream.isDeleted(), Map.of());
+          fetch.state = stream.getStateWithoutCursors();
           fetch.epoch = stream.getHistoryVersion();
           fetch.timelineId = partition.getTimelines().id();
           if (isReadable(fetch, stream, history)) {

@@ -1,86 +1,98 @@
 package io.tandemlog.server.partition.read;
 
-import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.messages.ResumePosition;
-import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.partition.index.IndexChunk;
-import io.tandemlog.server.partition.index.PartitionKeys;
-import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.HistoryToken;
+import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.Timelines;
-import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether the records that a client has seen are those that a stream now has. */
-record PositionChecker(LoopContext context, PartitionState state) {
-  private static final long UNKNOWN_TIMESTAMP = -1;
+/**
+ * Decides whether the records that a client has seen are those that a stream has. See {@code
+ * journal/decisions/positions.md}.
+ *
+ * @param stamps has the stream's stamps at the offset and at the history's end
+ */
+record PositionChecker(
+    long clusterId,
+    HistoryBranch branch,
+    Timelines timelines,
+    Stream stream,
+    long nextOffset,
+    LongFunction<RecordStamp> stamps) {
+  private static final String LOST_RECORD =
+      "a restore or a recovery with data loss has removed a record before offset ";
 
-  /** Passes the answer to {@code callback}, at once unless it needs the stored index. */
-  void checkPosition(Stream stream, ResumePosition claim, Consumer<Boolean> callback) {
-    Timelines timelines = state.getTimelines();
-    byte streamEpoch = (byte) stream.getHistoryVersion();
-    boolean isCurrent = claim.matchesHistory(timelines.epoch(), streamEpoch, timelines.id());
-    Timelines.Ancestor ancestor = isCurrent ? null : timelines.findAncestor(claim, streamEpoch);
-    // A revert of all machines with their memory removes records and starts no timeline.
-    if (isCurrent
-        ? claim.exceedsTail(stream.getNextOffset())
-        : ancestor == null || claim.endOffset() > stream.getNextOffset()) {
-      callback.accept(false);
-    } else if (claim.lastTimestamp() != 0 && claim.endOffset() > stream.getFirstOffset()) {
-      // The timestamp is unknown only if the record is trimmed during the lookup.
-      findTimestamp(
-          stream,
-          claim.endOffset() - 1,
-          timestamp ->
-              callback.accept(
-                  timestamp == UNKNOWN_TIMESTAMP ? isCurrent : timestamp == claim.lastTimestamp()));
-    } else if (ancestor == null
-        || claim.endOffset() <= 0
-        || claim.endOffset() < stream.getFirstOffset()) {
-      // The client is in the current timeline, has seen nothing, or gets OFFSET_TRIMMED.
-      callback.accept(true);
-    } else {
-      checkRecord(stream, claim.endOffset() - 1, ancestor, callback);
+  /** Returns the error for a client that has the records below {@code offset}, or null. */
+  @Nullable ErrorDetail checkPosition(long offset, HistoryToken history) {
+    if (history.getClusterId() != clusterId) {
+      return createError(
+          "the position is from cluster %016x, but this is cluster %016x"
+              .formatted(history.getClusterId(), clusterId));
     }
+    HistoryBranch seen = HistoryBranch.decode(history, branch);
+    if (seen == null || seen.recoveryNumber() != branch.recoveryNumber()) {
+      return createError("a recovery with data loss has affected its partition");
+    } else if (offset == 0) {
+      return null;
+    }
+    long endOffset = history.getEndOffset();
+    RecordStamp expected = history.getStamp();
+    RecordStamp actual = stamps.apply(endOffset);
+    if (endOffset > nextOffset || expected.conflictsWith(actual)) {
+      // Only the end of a timeline tells which of the records below endOffset are lost.
+      if (endOffset <= offset || seen.timelineId() == branch.timelineId()) {
+        return createError(LOST_RECORD + endOffset);
+      }
+    } else if (endOffset >= offset && isSameRecord(seen, expected, actual)) {
+      return null;
+    }
+    return checkBranch(offset, seen, /* mayBePastTail= */ !expected.hasTimestamp());
   }
 
-  /** Checks that the record at {@code offset} existed by the end of {@code ancestor}. */
-  private void checkRecord(
-      Stream stream, long offset, Timelines.Ancestor ancestor, Consumer<Boolean> callback) {
-    if (stream.isKnownToPrecedeEnd(offset, ancestor.id())) {
-      callback.accept(true);
-      return;
-    }
-    findTimestamp(
-        stream,
-        offset,
-        timestamp ->
-            callback.accept(timestamp != UNKNOWN_TIMESTAMP && timestamp <= ancestor.ceiling()));
+  /** Returns whether two stamps without a conflict are complete enough to name one record. */
+  private boolean isSameRecord(HistoryBranch seen, RecordStamp expected, RecordStamp actual) {
+    // Only a new history version moves a transaction's records to other offsets.
+    boolean isSameOrdinal =
+        (expected.hasOrdinal() && actual.hasOrdinal())
+            || seen.historyVersion() == branch.historyVersion();
+    // Two restores of one backup continue from the same clock, so they can repeat a timestamp.
+    return expected.hasTimestamp()
+        && actual.hasTimestamp()
+        && isSameOrdinal
+        && timelines.mayHaveDelivered(seen.timelineId(), actual.timestamp());
   }
 
-  private void findTimestamp(Stream stream, long offset, Consumer<Long> callback) {
-    IndexChunk recent = state.findRecent(stream, offset, offset + 1);
-    if (recent.getFirstOffset() <= offset) {
-      callback.accept(recent.getTimestamp(offset));
-    } else {
-      context.loop().runBlocking(Priority.DELIVERY, () -> readTimestamp(stream, offset), callback);
+  /** Checks a position whose history does not name the record before {@code offset}. */
+  private @Nullable ErrorDetail checkBranch(
+      long offset, HistoryBranch seen, boolean mayBePastTail) {
+    if (offset > nextOffset) {
+      return mayBePastTail && seen.equals(branch) ? null : createError(LOST_RECORD + offset);
+    } else if (seen.equals(branch)) {
+      return null;
+    } else if (offset < stream.getFirstOffset()) {
+      return stream.getStateWithoutCursors().checkStart(stream.toString(), offset, "");
     }
+    Timelines.Ancestor ancestor = timelines.findAncestor(seen.timelineId());
+    if (ancestor == null || seen.historyVersion() != branch.historyVersion()) {
+      return createError(
+          "the position's history is lost or too old, and does not identify the record before offset "
+              + offset);
+    }
+    RecordStamp stamp = stamps.apply(offset);
+    boolean isInAncestor =
+        stamp.hasTimestamp()
+            ? stamp.timestamp() <= ancestor.ceiling()
+            : stream.isKnownToPrecedeEnd(offset - 1, ancestor.id());
+    return isInAncestor
+        ? null
+        : createError(
+            "the record before offset " + offset + " is newer than the position's history");
   }
 
-  /** Blocks. The cleaner may have dropped the index entry of a trimmed record. */
-  private long readTimestamp(StreamName name, long offset) {
-    long[] timestamp = {UNKNOWN_TIMESTAMP};
-    PartitionKeys.scanChunks(
-        context.store(),
-        state.getPartitionId(),
-        name,
-        offset,
-        chunk -> {
-          if (chunk.getFirstOffset() <= offset) {
-            timestamp[0] = chunk.getTimestamp(offset);
-          }
-          return false;
-        });
-    return timestamp[0];
+  private ErrorDetail createError(String cause) {
+    return ErrorDetail.ofChangedHistory(stream.toString(), cause);
   }
 }

@@ -52,14 +52,20 @@ public final class StreamBarriers {
   /** Runs {@code callback} with the loaded stream, unless leadership ends first. */
   public void whenLoaded(StreamName name, Consumer<Stream> callback) {
     Stream stream = streams.pin(name);
-    streams.whenLoaded(
-        stream,
-        () -> {
-          if (!isClosed) {
-            callback.accept(stream);
-          }
-          streams.unpin(stream);
-        });
+    streams.whenLoaded(stream, () -> runAndUnpin(stream, callback));
+  }
+
+  /** Like {@link #whenLoaded}, for a {@code callback} that reads no cursor. */
+  void whenOffsetsLoaded(StreamName name, Consumer<Stream> callback) {
+    Stream stream = streams.pin(name);
+    streams.whenOffsetsLoaded(stream, () -> runAndUnpin(stream, callback));
+  }
+
+  private void runAndUnpin(Stream stream, Consumer<Stream> callback) {
+    if (!isClosed) {
+      callback.accept(stream);
+    }
+    streams.unpin(stream);
   }
 
   /**

@@ -37,7 +37,6 @@ public final class StreamRequests {
   private final EntryWriter entries;
   private final StreamBarriers barriers;
   private final StreamHistory history;
-  private final PositionChecker positionChecker;
 
   public StreamRequests(
       LoopContext context,
@@ -53,7 +52,6 @@ public final class StreamRequests {
     this.entries = commits.getEntries();
     this.barriers = barriers;
     this.history = history;
-    positionChecker = new PositionChecker(context, state);
   }
 
   public void onStat(RequestResponder<StatResult> responder, Stat request) {
@@ -68,16 +66,8 @@ public final class StreamRequests {
           }
           StreamState current = stream.getState();
           long clockMicros = commits.getDurableTimestamp();
-          int epoch = stream.getHistoryVersion();
-          long timelineId = state.getTimelines().id();
-          positionChecker.checkPosition(
-              stream,
-              request.claim(),
-              isValid ->
-                  sendState(
-                      responder,
-                      current,
-                      new StatResult(clockMicros, current, epoch, timelineId, isValid)));
+          sendState(
+              responder, current, new StatResult(clockMicros, current, state.getBranch(stream)));
         });
   }
 
@@ -191,8 +181,7 @@ public final class StreamRequests {
     return refusal != null;
   }
 
-  private void readLinearizably(
-      RequestResponder<?> responder, StreamName name, Consumer<Stream> reader) {
+  void readLinearizably(RequestResponder<?> responder, StreamName name, Consumer<Stream> reader) {
     replica.confirmLeadership(
         () -> barriers.awaitPending(name, () -> refuseToWait(responder), reader));
   }

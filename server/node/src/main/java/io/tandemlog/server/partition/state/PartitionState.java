@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.state;
 
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.RecentIndex;
@@ -119,6 +120,10 @@ public final class PartitionState {
 
   public Timelines getTimelines() {
     return timelines;
+  }
+
+  public HistoryBranch getBranch(Stream stream) {
+    return new HistoryBranch(timelines.epoch(), stream.getHistoryVersion(), timelines.id());
   }
 
   public Dependencies getDependencies() {

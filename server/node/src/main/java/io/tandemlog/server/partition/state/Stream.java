@@ -180,6 +180,10 @@ public final class Stream extends StreamName {
     cursors = CursorMap.applyChanges(cursors, changes);
   }
 
+  public StreamState getStateWithoutCursors() {
+    return new StreamState(firstOffset, getNextOffset(), isDeleted(), Map.of());
+  }
+
   /** Returns the state that clients see. The cursors must be loaded. */
   public StreamState getState() {
     return new StreamState(firstOffset, getNextOffset(), isDeleted(), getCursors());

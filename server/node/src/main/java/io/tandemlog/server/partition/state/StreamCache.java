@@ -174,7 +174,7 @@ public final class StreamCache {
   }
 
   /** Returns the limit of pending loads, for reads and for queued entries each. */
-  long getMaxLoadCount() {
+  public long getMaxLoadCount() {
     return Math.max(MAX_LOAD_BATCH, capacityBytes.getAsLong() / 2 / LOAD_BYTES);
   }
 

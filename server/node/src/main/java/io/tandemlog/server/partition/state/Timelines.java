@@ -4,10 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.TimelineStatus;
-import io.tandemlog.server.messages.ResumePosition;
 import io.tandemlog.server.messages.operation.Dependency;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +39,6 @@ public record Timelines(
   private static final int MAX_ANCESTOR_COUNT = 64;
   private static final int RANDOM_BITS = 40;
 
-  // With the ancestors, these exclude at most 152 of a history id's 255 values.
-  private static final int DISTINCT_EPOCH_COUNT = 16;
-  private static final int DISTINCT_STREAM_EPOCH_COUNT = 3;
-
   /**
    * An ended timeline.
    *
@@ -62,11 +56,27 @@ public record Timelines(
    * Returns the number of the timeline that may first have delivered a record of {@code timestamp}.
    */
   int findNumber(long timestamp) {
+    return getNumber(findId(timestamp));
+  }
+
+  /**
+   * Returns false if the record with {@code timestamp} is from a later timeline than {@code
+   * timelineId}, or from another copy of it. That timeline may be forgotten or lost.
+   */
+  public boolean mayHaveDelivered(long timelineId, long timestamp) {
+    long recordId = findId(timestamp);
+    boolean mayBeForgotten = recordId == findId(0);
+    int order = Integer.compare(getNumber(recordId), getNumber(timelineId));
+    return order == 0 ? recordId == timelineId : order < 0 || mayBeForgotten;
+  }
+
+  /** Returns the oldest remembered timeline that may have delivered {@code timestamp}. */
+  private long findId(long timestamp) {
     long foundId = id;
     for (int i = ancestors.size() - 1; i >= 0 && timestamp <= ancestors.get(i).ceiling; i--) {
       foundId = ancestors.get(i).id;
     }
-    return getNumber(foundId);
+    return foundId;
   }
 
   /**
@@ -85,7 +95,9 @@ public record Timelines(
     List<Ancestor> kept =
         new ArrayList<>(ancestors.subList(ancestors.size() - keptCount, ancestors.size()));
     kept.add(new Ancestor(id, lastEntryIndex, ceiling));
-    long newId = drawSuccessorId(newEpoch, random);
+    // Other partitions may depend on lost timelines, which a recovery's id must exceed.
+    long number = getNumber(id) + (isRecovered ? MAX_ANCESTOR_COUNT : 1L);
+    long newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
     return new Timelines(
         newId,
         newUnprovenTerm,
@@ -117,50 +129,11 @@ public record Timelines(
                         && ancestor.lastEntryIndex >= dependency.entryIndex());
   }
 
-  public @Nullable Ancestor findAncestor(ResumePosition claim, byte streamEpoch) {
+  public @Nullable Ancestor findAncestor(long ancestorId) {
     return ancestors.stream()
-        .filter(ancestor -> claim.matchesHistory(epoch, streamEpoch, ancestor.id))
+        .filter(ancestor -> ancestor.id == ancestorId)
         .findFirst()
         .orElse(null);
-  }
-
-  /** A released client knows only a history id's byte, so that differs from all the known ones. */
-  private long drawSuccessorId(int newEpoch, RandomGenerator random) {
-    BitSet usedValues = new BitSet();
-    ancestors.forEach(ancestor -> usedValues.set(getHistoryValue(epoch, ancestor.id)));
-    usedValues.set(getHistoryValue(epoch, id));
-    usedValues.set(getHistoryValue(newEpoch, id));
-    long newId;
-    // Other partitions may depend on lost timelines, which a recovery's id must exceed.
-    long number = getNumber(id) + (newEpoch > epoch ? MAX_ANCESTOR_COUNT : 1L);
-    do {
-      newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
-    } while (usedValues.get(getHistoryValue(newEpoch, newId)) || mayPassForFirst(newId));
-    return newId;
-  }
-
-  /**
-   * Every client knows the first timeline only by a byte, which may be from an earlier epoch. Only
-   * the distance between the two epochs matters, and it grows when {@code id} becomes the ancestor
-   * of a recovery.
-   */
-  private static boolean mayPassForFirst(long id) {
-    for (int distance = 0; distance <= DISTINCT_EPOCH_COUNT; distance++) {
-      for (byte streamEpoch = 0; streamEpoch < DISTINCT_STREAM_EPOCH_COUNT; streamEpoch++) {
-        // A recovery can raise or lower a stream's epoch.
-        if (RecoveryNumbers.getHistoryId(distance, streamEpoch, id)
-                == RecoveryNumbers.getHistoryId(0, (byte) 0, 0)
-            || RecoveryNumbers.getHistoryId(distance, (byte) 0, id)
-                == RecoveryNumbers.getHistoryId(0, streamEpoch, 0)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private static int getHistoryValue(int epoch, long id) {
-    return Byte.toUnsignedInt(RecoveryNumbers.getHistoryId(epoch, (byte) 0, id));
   }
 
   public static Timelines read(ByteBuf input) {

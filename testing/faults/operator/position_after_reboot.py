@@ -1,26 +1,23 @@
 """A position must stay valid if its follow has continued through a reboot that lost nothing.
 
-The position combines the follow's last offset with the only history that a client from before data
-format 5 prints: the first one. The optional argument is such a client's `tandem` launcher.
+The position is that of the last record that `tandem follow --json` has printed.
 --control restarts the nodes without a reboot.
 """
 
 import re
 import subprocess
-import sys
 
 from rig import IS_CONTROL, TANDEM, Servers, run_scenario, wait_until
 
 NODES = [0, 1, 2]
 STREAMS = ["inbox", "outbox"]
-LAUNCHER = next((argument for argument in sys.argv[1:] if argument != "--control"), TANDEM)
 
 
 def check_position() -> tuple[bool, str]:
     servers = Servers()
     servers.form_cluster(NODES)
     path = servers.root / "follow-output"
-    command = [LAUNCHER, "follow", "inbox", "--json", "--servers", servers.get_addresses(NODES)]
+    command = [TANDEM, "follow", "inbox", "--json", "--servers", servers.get_addresses(NODES)]
     with path.open("w") as output:
         follow = subprocess.Popen(command, stdout=output, stderr=output)
     try:
@@ -36,7 +33,7 @@ def check_position() -> tuple[bool, str]:
     finally:
         follow.kill()
     assert servers.commit_exchanges(0, "last", 1, STREAMS)
-    position = "2@" + re.findall(r"OFFSET@(\w+)", path.read_text())[0]
+    position = re.findall(r'"next_position":"(2@\w+)"', path.read_text())[0]
     result = servers.show_command(
         NODES, "follow", "inbox", "--from", position, "--max-records", "1", timeout=20
     )

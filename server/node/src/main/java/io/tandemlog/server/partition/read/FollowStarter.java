@@ -1,0 +1,173 @@
+package io.tandemlog.server.partition.read;
+
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.HistoryToken;
+import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StartKind;
+import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.messages.FollowMessages.Tail;
+import io.tandemlog.server.messages.HistoryBranch;
+import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StartFollow;
+import io.tandemlog.server.messages.StartFollow.Result;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Stream;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the starts of follows at a leader, and checks their positions. */
+public final class FollowStarter {
+  private final LoopContext context;
+  private final PartitionState state;
+  private final StreamRequests requests;
+  private final StreamBarriers barriers;
+  private final StreamHistory history;
+  private final StampFinder stampFinder;
+
+  public FollowStarter(
+      LoopContext context,
+      PartitionState state,
+      StreamRequests requests,
+      StreamBarriers barriers,
+      StreamHistory history,
+      StampFinder stampFinder) {
+    this.context = context;
+    this.state = state;
+    this.requests = requests;
+    this.barriers = barriers;
+    this.history = history;
+    this.stampFinder = stampFinder;
+  }
+
+  /**
+   * A follow that resumes in this leader's branch, after a record that it has published, waits for
+   * neither a majority nor a transaction in doubt. Every refusal is linearizable, because a new
+   * leader has yet to publish some records that its predecessor has delivered.
+   */
+  public void onStart(RequestResponder<Result> responder, StartFollow request) {
+    HistoryToken token = request.history();
+    if (request.needsTail() || token == null) {
+      startLinearizably(responder, request);
+      return;
+    }
+    barriers.whenOffsetsLoaded(
+        request.name(),
+        stream -> {
+          HistoryBranch branch = state.getBranch(stream);
+          if (branch.equals(HistoryBranch.decode(token, branch))
+              && request.startValue() <= stream.getNextOffset()) {
+            resolveStart(responder, request, stream, _ -> startLinearizably(responder, request));
+          } else {
+            startLinearizably(responder, request);
+          }
+        });
+  }
+
+  private void startLinearizably(RequestResponder<Result> responder, StartFollow request) {
+    requests.readLinearizably(
+        responder,
+        request.name(),
+        stream -> resolveStart(responder, request, stream, responder::sendError));
+  }
+
+  private void resolveStart(
+      RequestResponder<Result> responder,
+      StartFollow request,
+      Stream stream,
+      Consumer<ErrorDetail> errorHandler) {
+    if (request.acceptsTrimmed()) {
+      history.recordRead();
+    }
+    Start start = new Start(request, stream);
+    stampFinder.findStamps(
+        stream,
+        start.listStampOffsets(),
+        stamps -> {
+          ErrorDetail error = start.findError(stamps);
+          if (error == null) {
+            responder.sendResult(Lane.DELIVERY, start.createResult(stamps));
+          } else {
+            errorHandler.accept(error);
+          }
+        });
+  }
+
+  /** A request, and the stream's state when its start was resolved. */
+  private final class Start {
+    private final StartFollow request;
+    private final Stream stream;
+    private final StreamState streamState;
+    private final HistoryBranch branch;
+    private final long offset;
+
+    Start(StartFollow request, Stream stream) {
+      this.request = request;
+      this.stream = stream;
+      streamState = stream.getStateWithoutCursors();
+      branch = state.getBranch(stream);
+      offset =
+          (request.startKind() == StartKind.CURSOR ? stream.getState() : streamState)
+              .resolveStart(request.startKind(), request.startValue(), request.cursorName());
+    }
+
+    List<Long> listStampOffsets() {
+      HistoryToken token = request.history();
+      return List.of(offset, getHistoryEndOffset(), token == null ? offset : token.getEndOffset());
+    }
+
+    /**
+     * A first opening names the tail, so that its history identifies the records that an
+     * application is about to receive.
+     */
+    private long getHistoryEndOffset() {
+      return request.isResumed() ? offset : streamState.nextOffset();
+    }
+
+    @Nullable ErrorDetail findError(LongFunction<RecordStamp> stamps) {
+      HistoryToken token = request.history();
+      if (token != null) {
+        ErrorDetail error =
+            new PositionChecker(
+                    context.cluster().getClusterId(),
+                    branch,
+                    state.getTimelines(),
+                    stream,
+                    streamState.nextOffset(),
+                    stamps)
+                .checkPosition(request.isResumed() ? token.getEndOffset() : offset, token);
+        if (error != null) {
+          return error;
+        }
+      }
+      // The first fetch finds out whether the leader still has the trimmed records.
+      boolean mayBeTrimmed =
+          request.startKind() == StartKind.OFFSET
+              && request.acceptsTrimmed()
+              && !streamState.isDeleted();
+      return mayBeTrimmed
+          ? null
+          : streamState.checkStart(stream.toString(), offset, request.cursorName());
+    }
+
+    Result createResult(LongFunction<RecordStamp> stamps) {
+      boolean isPastTail = offset > streamState.nextOffset();
+      HistoryToken token =
+          new HistoryToken(
+              context.cluster().getClusterId(),
+              branch.encodeForClient(),
+              isPastTail ? 0 : getHistoryEndOffset(),
+              isPastTail ? RecordStamp.UNKNOWN : stamps.apply(getHistoryEndOffset()));
+      Tail tail =
+          new Tail(
+              streamState.nextOffset(),
+              streamState.isDeleted(),
+              branch.historyVersion(),
+              branch.timelineId());
+      return new Result(offset, stamps.apply(offset), token, tail);
+    }
+  }
+}
