@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
       <artifactId>tandem-protocol</artifactId>
     </dependency>
     <dependency>
