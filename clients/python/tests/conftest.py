@@ -31,7 +31,7 @@ async def create_client(cluster):
 
     yield create_connected_client
     for client in clients:
-        await client.close()
+        await client.abort()
 
 
 @pytest.fixture

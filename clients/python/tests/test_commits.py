@@ -1,6 +1,7 @@
 """The scenarios of the Java client's ClientCommitTest."""
 
 import asyncio
+import itertools
 import time
 
 from assertions import assert_error
@@ -130,6 +131,7 @@ async def test_reports_failed_at_the_deadline_only_if_nothing_can_commit(cluster
     unsent = Transaction().append("a", "x", expected_offset=1)
     await assert_error(client.commit(unsent, timeout=0.05), ErrorCode.DISK_FULL)
     keyed = Transaction(idempotency_key="k").append("a", "x", expected_offset=1)
+    client.discard_failed("a")
     await assert_error(client.commit(keyed, timeout=0.05), ErrorCode.TIMEOUT, False)
 
 
@@ -226,7 +228,7 @@ async def test_reports_finished_sequences_around_a_stuck_one(cluster, client):
     first.answer_offset()
     third.answer_offset()
     await wait_until(lambda: (4, [2]) in cluster.finished_reports)
-    await client.close()
+    await client.abort()
     await wait_until(lambda: cluster.finished_reports[-1] == (4, []))
 
 
@@ -276,6 +278,7 @@ async def test_retries_a_keyed_transaction_that_left_the_buffer(
 
     cluster.on_commit = lambda commit: commit.answer_offset()
     await asyncio.gather(*futures, return_exceptions=True)
+    client.discard_failed("a")
     await client.commit(keyed)
 
 
@@ -286,28 +289,30 @@ async def test_keeps_the_position_of_a_timed_out_transaction_in_an_outage(
     client = await create_client(submission_buffer_bytes=5000)
     refusal = encode_error(ErrorCode.UNAVAILABLE, 3)
     cluster.on_commit = lambda commit: commit.answer(REFUSED, refusal)
-    predecessors = commit_texts(client, "0123456")
-    keyed = Transaction(idempotency_key="key").append("a", "7")
+    predecessors = list(map(create_transaction, "012345678"))
+    first_calls = asyncio.gather(*map(client.commit, predecessors), return_exceptions=True)
+    keyed = Transaction(idempotency_key="key").append("a", "9")
     await assert_error(client.commit(keyed, timeout=0.01), ErrorCode.TIMEOUT, False)
     client.commit(keyed).cancel()
-    successor, newest = commit_texts(client, "89")
     await assert_error(client.commit(create_transaction("x", "b")), ErrorCode.OVERLOADED)
-    await assert_error(newest, ErrorCode.UNAVAILABLE)
+    await client.wait_writable()
 
-    retry = client.commit(keyed)
-    completed = []
-    for future in (successor, retry):
-        future.add_done_callback(completed.append)
-    cluster.on_commit = lambda commit: commit.answer_offset()
-    await asyncio.gather(*predecessors, retry, successor)
-    assert completed == [retry, successor]
+    last = create_transaction("z")
+    await assert_error(client.commit(last), ErrorCode.ABORTED)
+    await assert_error(client.commit(keyed), ErrorCode.ABORTED, False)
+    offsets = itertools.count()
+    cluster.on_commit = lambda commit: commit.answer_offset(next(offsets))
+    results = await asyncio.gather(*map(client.commit, [*predecessors, keyed]))
+    results.append(await client.commit(last))
+    assert [result.offsets[0] for result in results] == list(range(11))
+    await first_calls
 
 
-async def test_distinguishes_sent_from_unsent_transactions_on_close(cluster, client):
+async def test_distinguishes_sent_from_unsent_transactions_on_abort(cluster, client):
     (sent,) = commit_texts(client, "x")
     await cluster.take_commits(1)
     (unsent,) = commit_texts(client, "y")
-    await client.close()
+    await client.abort()
     await assert_error(sent, ErrorCode.CLIENT_CLOSED, False)
     await assert_error(unsent, ErrorCode.CLIENT_CLOSED)
     await assert_error(client.commit(create_transaction("z")), ErrorCode.CLIENT_CLOSED)

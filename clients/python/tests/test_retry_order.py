@@ -63,6 +63,9 @@ async def test_commits_at_most_once_and_in_submission_order(cluster, client, see
         futures = []
         for index in range(12):
             timeout = generator.choice([0.005, 60, 60]) if index < 11 else 60
+            if index == 11:
+                await asyncio.wait(futures)
+            client.discard_failed(sender)
             futures.append(client.commit(Transaction().append(sender, str(index)), timeout=timeout))
             await asyncio.sleep(generator.random() * 0.002)
         outcomes = await asyncio.gather(*futures, return_exceptions=True)
@@ -77,3 +80,22 @@ async def test_commits_at_most_once_and_in_submission_order(cluster, client, see
 
     await asyncio.gather(*(run_sender(f"sender-{index}") for index in range(10)))
     assert client.statistics.aborts > 0
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_retries_in_any_order_keep_the_order_of_the_first_calls(cluster, client, seed):
+    coordinator = FaultyCoordinator(seed)
+    cluster.on_commit = coordinator.on_commit
+    generator = random.Random(seed)
+    texts = list(map(str, range(12)))
+
+    async def commit_until_stored(text):
+        transaction = Transaction().append("sender", text)
+        while True:
+            try:
+                return await client.commit(transaction, timeout=generator.choice([0.002, 60]))
+            except TandemError:
+                await asyncio.sleep(generator.random() * 0.002)
+
+    await asyncio.gather(*map(commit_until_stored, texts))
+    assert coordinator.logs["sender"] == texts

@@ -1,5 +1,7 @@
 # A timed-out transaction lost its position in an outage
 
+Superseded by [A dropped transaction stops its sender](../../decisions/stopped-senders.md).
+
 **Found by** an independent tester (a model), on real processes. Of 400 keyed transactions whose only error was `TIMEOUT`, 67 were stored after a later one of their sender.
 
 **Cause.** [The limit for outages](outage-stops-healthy-commits.md) dropped transactions for which no call waited, so nobody got their `UNAVAILABLE`.

@@ -50,6 +50,7 @@ class PythonClient:
         except tandemlog.TandemError as error:
             submission.status = FAILED if error.is_outcome_known else UNKNOWN
             submission.error = error.code.name
+            self._client.discard_failed(submission.sender)
         else:
             submission.status = DUPLICATE if result.is_duplicate else COMMITTED
             submission.timestamp, submission.offsets = result.timestamp, list(result.offsets)
@@ -107,6 +108,7 @@ class PythonClient:
         self._history.stream_changes.append(change)
         try:
             if is_append:
+                self._client.discard_failed(change.stream)
                 await self._client.commit(tandemlog.Transaction().append(change.stream, b"x"))
             elif change.is_deleted:
                 await self._client.delete(change.stream)

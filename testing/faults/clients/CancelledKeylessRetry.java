@@ -5,8 +5,8 @@ import java.time.Duration;
 
 /**
  * After a line of input, lets a transaction without a key time out, and prints its error code and
- * isOutcomeKnown. After another, commits a later one, retries the first, and prints their offsets
- * in submission order. Arguments: SERVERS STREAM CANCELS_RETRY.
+ * isOutcomeKnown. After another, commits a later one and prints its error code. It then commits
+ * both again, and prints their offsets. Arguments: SERVERS STREAM CANCELS_RETRY.
  */
 public class CancelledKeylessRetry {
   public static void main(String[] arguments) throws Exception {
@@ -26,8 +26,14 @@ public class CancelledKeylessRetry {
     System.out.println(timeout.getCode() + " " + timeout.isOutcomeKnown());
     System.in.read();
     Transaction second = Transaction.builder().append(arguments[1], "second").build();
-    long secondOffset = client.commit(second).join().getOffsets()[0];
-    System.out.println(client.commit(first).join().getOffsets()[0] + " " + secondOffset);
+    System.out.println(
+        client
+            .commit(second)
+            .handle(
+                (result, error) -> error == null ? null : TandemException.unwrap(error).getCode())
+            .join());
+    System.out.println(client.commit(first).join().getOffset(0));
+    System.out.println(client.commit(second).join().getOffset(0));
     System.exit(0);
   }
 }

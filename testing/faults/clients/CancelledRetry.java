@@ -7,8 +7,8 @@ import java.util.List;
 
 /**
  * Lets keyed transactions time out, and prints their error codes. After a line of input, commits a
- * later one, and prints how many retries are stored after it. Arguments: SERVERS STREAM
- * HEALTHY_STREAM CANCELS_RETRY.
+ * later one and prints its error code. It then commits all again, and prints how many are not at
+ * the offsets of their submission order. Arguments: SERVERS STREAM HEALTHY_STREAM CANCELS_RETRY.
  */
 public class CancelledRetry {
   public static void main(String[] arguments) throws Exception {
@@ -37,11 +37,18 @@ public class CancelledRetry {
       Thread.sleep(100);
     }
     Transaction last = Transaction.builder().append(arguments[1], "last").build();
-    long lastOffset = client.commit(last).join().getOffsets()[0];
     System.out.println(
-        transactions.stream()
-            .filter(transaction -> client.commit(transaction).join().getOffsets()[0] > lastOffset)
-            .count());
+        client
+            .commit(last)
+            .handle(
+                (result, error) -> error == null ? null : TandemException.unwrap(error).getCode())
+            .join());
+    transactions.add(last);
+    int misplacedCount = 0;
+    for (int index = 0; index < transactions.size(); index++) {
+      misplacedCount += client.commit(transactions.get(index)).join().getOffset(0) == index ? 0 : 1;
+    }
+    System.out.println(misplacedCount);
     System.exit(0);
   }
 }

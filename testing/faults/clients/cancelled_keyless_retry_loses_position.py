@@ -3,7 +3,8 @@
 Three nodes have one replica per partition, and one is killed. A Java client's commit for one of its
 streams ends with TIMEOUT and an unknown outcome. The client retries that object and cancels the
 future, whose timeout passes during the outage. Once the cluster is healthy, it commits a second
-transaction, and then the first object again. --control omits the cancelled retry.
+transaction, which must be refused, and then both objects again. --control omits the cancelled
+retry, so nothing is refused.
 """
 
 import asyncio
@@ -44,10 +45,11 @@ def run_outage():
     time.sleep(15)
     cluster.start_node(2)
     assert cluster.wait_until_healthy(), "the cluster is not healthy"
-    first_offset, second_offset = map(int, java.communicate("\n", 120)[0].split())
-    return first_offset > second_offset, (
+    code, first_offset, second_offset = java.communicate("\n", 120)[0].split()
+    expected_code = "null" if rig.IS_CONTROL else "ABORTED"
+    return (code, first_offset, second_offset) != (expected_code, "0", "1"), (
         f"the transaction with no error but TIMEOUT has offset {first_offset},"
-        f" and its sender's later one has offset {second_offset}"
+        f" and its sender's later one has offset {second_offset}, after the error {code}"
     )
 
 

@@ -2,8 +2,8 @@
 
 Three nodes have one replica per partition, and one is killed. A Java client submits 40 MB for one
 of its streams with a timeout of 2 s, retries each object, cancels those futures, and commits to a
-healthy stream. Once the cluster is healthy, it commits one more transaction, and then every object
-again. --control omits the cancelled retries.
+healthy stream. Once the cluster is healthy, it commits one more transaction, which must be refused,
+and then every object again. --control omits the cancelled retries.
 """
 
 import asyncio
@@ -37,10 +37,9 @@ def run_outage():
     time.sleep(8)
     cluster.start_node(2)
     assert cluster.wait_until_healthy(), "the cluster is not healthy"
-    late_count = int(java.communicate("\n", 120)[0])
-    return late_count, (
-        f"{late_count} of 400 transactions with no error but TIMEOUT were stored"
-        " after a later one of their sender"
+    code, misplaced_count = java.communicate("\n", 120)[0].split()
+    return (code, misplaced_count) != ("ABORTED", "0"), (
+        f"the later commit got the error {code}; {misplaced_count} of 401 are out of order"
     )
 
 

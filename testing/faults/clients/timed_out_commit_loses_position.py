@@ -2,7 +2,8 @@
 
 Three nodes have one replica per partition, and one is killed. A Python client submits 40 MB for one
 of its streams with a timeout of 2 s, and commits to a healthy stream. Once the cluster is healthy,
-it commits one more transaction, and then every timed-out object again. --control submits 20 MB.
+it commits one more transaction, which must be refused, and then every object again. --control
+submits 20 MB, so nothing is dropped or refused.
 """
 
 import asyncio
@@ -43,13 +44,14 @@ async def run_outage(cluster):
             await asyncio.sleep(0.1)
         cluster.start_node(2)
         assert await asyncio.to_thread(cluster.wait_until_healthy), "the cluster is not healthy"
-        last = await client.commit(tandemlog.Transaction().append(stream, "last"))
-        outcomes = await commit_all(client, transactions, 60)
-    offsets = [outcome.offsets[0] for outcome in outcomes if not isinstance(outcome, Exception)]
-    late_count = sum(offset > last.offsets[0] for offset in offsets)
-    return late_count, (
-        f"{late_count} of {len(offsets)} transactions with no error but TIMEOUT were stored"
-        " after a later one of their sender"
+        transactions.append(tandemlog.Transaction().append(stream, "last"))
+        (last,) = await commit_all(client, transactions[-1:], 60)
+        results = await asyncio.gather(*map(client.commit, transactions))
+    code = last.code.name if isinstance(last, tandemlog.TandemError) else None
+    misplaced_count = sum(result.offsets != [index] for index, result in enumerate(results))
+    return misplaced_count or code != (None if rig.IS_CONTROL else "ABORTED"), (
+        f"the later commit got the error {code};"
+        f" {misplaced_count} of {len(results)} are out of order"
     )
 
 

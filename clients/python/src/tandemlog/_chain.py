@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from ._clock import read_clocks
 from ._sequences import SequenceTable
+from ._stopped_senders import GapPosition
 from ._stream_uses import StreamUses
 from .errors import ErrorCode, TandemError, copy_error
 from .transaction import EncodedTransaction
@@ -42,7 +43,9 @@ class PendingCommit:
         "charged_bytes",
         "content",
         "first_call_time",
+        "gap_position",
         "is_cancelled",
+        "is_error_unreported",
         "is_retransmitted",
         "next",
         "ordinal",
@@ -77,6 +80,10 @@ class PendingCommit:
         # Whether its series stopped at an earlier transaction, so that it must not be sent again.
         self.is_cancelled = content.series is not None and content.series.is_stopped
         self.outcome: CommitResult | TandemError | None = None
+        # Whether `outcome` is a final error that arrived while no call waited for it.
+        self.is_error_unreported = False
+        # Its position in its sender's order, once it is dropped.
+        self.gap_position: GapPosition | None = None
         self.waiters: list[Waiter] = []
         self.previous: PendingCommit | None = None
         self.next: PendingCommit | None = None
@@ -94,14 +101,9 @@ class PendingCommit:
     def may_commit(self) -> bool:
         return self.state in (IN_FLIGHT, UNRESOLVED)
 
-    def must_keep_position(self) -> bool:
-        """Returns whether dropping it would let successors commit with no error to any caller."""
-        if self.content.series or not self.content.is_ordered:
-            return False
-        if self.content.is_keyed:
-            return all(waiter.future.cancelled() for waiter in self.waiters)
-        # Without a key, the deadline of a cancelled call drops an unsent transaction anyway.
-        return not self.waiters
+    def has_caller(self) -> bool:
+        """Returns whether a call waits for it whose future the application has not cancelled."""
+        return not all(waiter.future.done() for waiter in self.waiters)
 
     def can_start_again(self) -> bool:
         """Returns whether it failed so that a new submission cannot write a second copy."""

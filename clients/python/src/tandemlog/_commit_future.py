@@ -8,8 +8,9 @@ journal/bugs/clients/python-task-of-hashed-future.md.
 
 import asyncio
 import sys
+from collections.abc import Generator
 from types import CoroutineType, FrameType
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from .values import CommitResult
 
@@ -32,7 +33,7 @@ class _PlainFuture(asyncio.Future[CommitResult]):
     __slots__ = ()
 
     def send(self, value: None) -> object:
-        return self.__await__().send(value)
+        return super().__await__().send(value)
 
     def throw(self, error: BaseException) -> NoReturn:
         raise error
@@ -69,3 +70,16 @@ class CommitFuture(_PlainFuture):
         # `asyncio.wait` puts its arguments into a set, and then raises TypeError for a coroutine.
         _set_type(self, _HashedFuture)
         return hash(self)
+
+
+class RefusedFuture(CommitFuture):
+    """Has failed at the call, but lets other tasks run when it is awaited.
+
+    A retry loop would otherwise block the task that ends the cause of the refusal.
+    """
+
+    __slots__ = ()
+
+    def __await__(self) -> Generator[Any, None, CommitResult]:
+        yield
+        return self.result()

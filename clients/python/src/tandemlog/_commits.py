@@ -6,11 +6,12 @@ from collections import deque
 
 from . import _wire as wire
 from ._chain import IN_FLIGHT, UNSENT, PendingCommit, SenderChain, Waiter
-from ._commit_future import CommitFuture
+from ._commit_future import CommitFuture, RefusedFuture
 from ._connection import GatewayConnection
 from ._limits import COMMIT_OVERHEAD_BYTES
 from ._retries import RetryScheduler
 from ._sequences import SequenceTable
+from ._stopped_senders import StoppedSenders
 from ._wire import MalformedFrameError, Reader
 from .errors import ErrorCode, TandemError, copy_error, create_timeout_message
 from .transaction import EncodedTransaction, Transaction
@@ -31,6 +32,11 @@ class CommitPipeline:
         # Set while the submission buffer is below its limit, so that any valid transaction fits.
         self.writable = asyncio.Event()
         self.writable.set()
+        self.stopped_senders = StoppedSenders()
+        # Set while every call has its result or has reached its timeout.
+        self._calls_ended = asyncio.Event()
+        self._calls_ended.set()
+        self._waiter_count = 0
         self._gateway = gateway
         self._loop = gateway.loop
         self._sequences = SequenceTable(gateway)
@@ -49,14 +55,19 @@ class CommitPipeline:
         self._close_reason: TandemError | None = None
 
     def submit(self, transaction: Transaction, timeout: float) -> asyncio.Future[CommitResult]:
-        waiter = Waiter(CommitFuture(loop=self._loop), timeout, self._loop.time() + timeout)
         try:
             commit = self._get_submission(transaction)
+            if self._close_reason and commit.outcome is None:
+                raise copy_error(self._close_reason, is_outcome_known=False)
         except TandemError as error:
-            _notify_waiters([waiter], error)
-            return waiter.future
+            refusal = RefusedFuture(loop=self._loop)
+            refusal.set_exception(copy_error(error, is_outcome_known=error.is_outcome_known))
+            return refusal
+        waiter = Waiter(CommitFuture(loop=self._loop), timeout, self._loop.time() + timeout)
         if commit.outcome is None:
             commit.waiters.append(waiter)
+            self._waiter_count += 1
+            self._calls_ended.clear()
             self._schedule_scan(waiter.deadline)
         else:
             _notify_waiters([waiter], commit.outcome)
@@ -75,6 +86,10 @@ class CommitPipeline:
             raise TandemError(
                 ErrorCode.INVALID_REQUEST, message, is_outcome_known=error.is_outcome_known
             )
+        if earlier and earlier.is_error_unreported and earlier.owner is self:
+            # Its successors may have committed, which the caller must learn before it starts again.
+            earlier.is_error_unreported = False
+            return earlier
         if earlier and not earlier.can_start_again():
             if earlier.owner is self or (earlier.outcome is not None and not content.is_keyed):
                 return earlier
@@ -86,15 +101,16 @@ class CommitPipeline:
                 raise TandemError(ErrorCode.INVALID_REQUEST, message, is_outcome_known=False)
         if self._close_reason:
             raise copy_error(self._close_reason, is_outcome_known=not content.is_keyed)
-        if not self.writable.is_set():
-            self._has_other_demand = True
+        position = earlier.gap_position if earlier else None
+        try:
+            self.stopped_senders.check_turn(content, position)
+            self._reserve_buffer(content)
+        except TandemError:
             if content.series:
                 content.series._is_stopped = True
-            message = f"submission_buffer_bytes ({self._buffer_limit_bytes}) are in use"
-            raise TandemError(ErrorCode.OVERLOADED, message, is_outcome_known=not content.is_keyed)
-        self._buffer_bytes += _get_buffer_bytes(content)
-        if self._buffer_bytes >= self._buffer_limit_bytes:
-            self.writable.clear()
+            raise
+        if position:
+            self.stopped_senders.record_resubmission(content.sender)
         key = content.sender if content.is_ordered else object()
         chain = self._chains.get(key)
         if chain is None:
@@ -107,6 +123,15 @@ class CommitPipeline:
         chain.append_commit(commit)
         self._queue_to_send(chain)
         return commit
+
+    def _reserve_buffer(self, content: EncodedTransaction) -> None:
+        if not self.writable.is_set():
+            self._has_other_demand = True
+            message = f"submission_buffer_bytes ({self._buffer_limit_bytes}) are in use"
+            raise TandemError(ErrorCode.OVERLOADED, message, is_outcome_known=not content.is_keyed)
+        self._buffer_bytes += _get_buffer_bytes(content)
+        if self._buffer_bytes >= self._buffer_limit_bytes:
+            self.writable.clear()
 
     def on_connected(self, window_bytes: int) -> None:
         self.window_bytes = window_bytes
@@ -171,6 +196,14 @@ class CommitPipeline:
             if chain.is_queued_to_send:
                 self._send_queue.append(chain)
 
+    def has_unfinished_calls(self) -> bool:
+        return self._waiter_count > 0
+
+    async def drain_calls(self, reason: TandemError) -> None:
+        """Refuses new calls with `reason`, and waits for the others' results or timeouts."""
+        self._close_reason = reason
+        await self._calls_ended.wait()
+
     def close(self, reason: TandemError) -> None:
         """Abandons everything. No sequence is sent again, so a last FINISHED covers them all."""
         self._close_reason = reason
@@ -203,7 +236,10 @@ class CommitPipeline:
 
     def _on_refused(self, commit: PendingCommit, error: TandemError) -> None:
         self._gateway.statistics.refusals += 1
-        if error.code == ErrorCode.EXPIRED or (commit.is_retransmitted and not error.is_retryable):
+        if error.code == ErrorCode.EXPIRED:
+            self._expire_commit(commit, error)
+            return
+        if commit.is_retransmitted and not error.is_retryable:
             # Every further transmission would be refused too. An earlier one may have committed.
             self._finish_with_answer(commit, copy_error(error, is_outcome_known=False))
             return
@@ -221,15 +257,32 @@ class CommitPipeline:
             f"submit_micros {commit.submit_micros} is older than the retry window or a recovery"
         )
         if commit.is_retransmitted:
-            error = TandemError(ErrorCode.EXPIRED, message, is_outcome_known=False)
-            self._finish_with_answer(commit, error)
+            self._expire_commit(commit, TandemError(ErrorCode.EXPIRED, message))
             return
         # The coordinator rejected the only copy, so the cluster time of this client is stale.
         if not commit.chain.has_aborted():
             self._gateway.send_ping()
         self._on_aborted(commit, TandemError(ErrorCode.UNAVAILABLE, message))
 
+    def _expire_commit(self, commit: PendingCommit, cause: TandemError) -> None:
+        """Ends `commit` with an unknown outcome.
+
+        A keyed one can start again, so it keeps its position unless a caller learns of its end.
+        """
+        error = copy_error(cause, is_outcome_known=False)
+        if not (commit.content.is_keyed and commit.content.keeps_position()) or commit.has_caller():
+            self._finish_with_answer(commit, error)
+        elif commit.next is None or commit.next.state == UNSENT:
+            self._retries.on_progress(commit.chain)
+            self._drop_commit(commit, error)
+        else:
+            # Successors in flight cannot be dropped. They abort, and the next attempt goes alone.
+            self._on_aborted(commit, TandemError(ErrorCode.ABORTED, cause.message))
+
     def _on_aborted(self, commit: PendingCommit, error: TandemError) -> None:
+        if error.code == ErrorCode.EXPIRED and commit.content.is_keyed:
+            self._expire_commit(commit, error)
+            return
         if not error.is_retryable:
             error.is_outcome_known = commit.is_failure_proven_by(error.code)
             self._finish_with_answer(commit, error)
@@ -256,6 +309,7 @@ class CommitPipeline:
         commit.chain.window += 1
         self._retries.on_progress(commit.chain)
         self._has_other_demand = self._retries.has_outage()
+        commit.is_error_unreported = isinstance(outcome, TandemError) and not commit.has_caller()
         self._finish_commit(commit, outcome)
 
     def _finish_commit(self, commit: PendingCommit, outcome: CommitResult | TandemError) -> None:
@@ -268,7 +322,28 @@ class CommitPipeline:
         self._buffer_bytes -= _get_buffer_bytes(commit.content)
         if self._buffer_bytes < self._buffer_limit_bytes:
             self.writable.set()
-        _notify_waiters(commit.waiters, outcome)
+        self._finish_waiters(commit.waiters, outcome)
+
+    def _finish_waiters(self, waiters: list[Waiter], outcome: CommitResult | TandemError) -> None:
+        self._waiter_count -= len(waiters)
+        _notify_waiters(waiters, outcome)
+        if self._waiter_count == 0:
+            self._calls_ended.set()
+
+    def _drop_commit(self, first: PendingCommit, error: TandemError) -> None:
+        """Fails `first`, and its unsent successors if its sender now waits for it."""
+        dropped = [first]
+        while first.content.keeps_position() and (later := dropped[-1].next):
+            dropped.append(later)
+        for commit in reversed(dropped):
+            commit.gap_position = self.stopped_senders.record_drop(commit.content)
+        self._finish_commit(first, error)
+        cause = TandemError(
+            error.code if error.is_retryable else ErrorCode.ABORTED,
+            f"an earlier transaction of its sender was dropped: {error.message}",
+        )
+        for commit in dropped[1:]:
+            self._finish_commit(commit, commit.create_abandon_error(cause))
 
     def _queue_to_send(self, chain: SenderChain) -> None:
         if chain.head and not chain.is_queued_to_send and not chain.is_backing_off:
@@ -328,18 +403,18 @@ class CommitPipeline:
         excess_bytes = -(self._buffer_limit_bytes // 2)
         unsent: list[PendingCommit] = []
         for chain in self._retries.list_outage_chains():
-            chain_start_index = len(unsent)
             for commit in chain:
                 excess_bytes += _get_buffer_bytes(commit.content)
-                if commit.must_keep_position():
-                    # Its predecessors stay too, because it would overtake their retries.
-                    del unsent[chain_start_index:]
-                elif commit.state == UNSENT:
+                if commit.state == UNSENT:
                     unsent.append(commit)
         unsent.sort(key=lambda commit: commit.ordinal)
+        dropped = []
         while excess_bytes > 0 and len(unsent) > 1:
             commit = unsent.pop()
             excess_bytes -= _get_buffer_bytes(commit.content)
+            commit.gap_position = self.stopped_senders.record_drop(commit.content)
+            dropped.append(commit)
+        for commit in reversed(dropped):
             message = "half of the submission buffer waits for unavailable partitions"
             if commit.chain.last_error:
                 message += f"; the last error was: {commit.chain.last_error}"
@@ -376,13 +451,16 @@ class CommitPipeline:
         message = create_timeout_message("the commit", expired[0].timeout, cause)
         code = cause.code if cause and cause.is_retryable else ErrorCode.TIMEOUT
         error = commit.create_abandon_error(TandemError(code, message))
-        if error.is_outcome_known and not commit.waiters:
-            self._finish_commit(commit, error)
+        # While it has a sequence, its successors can be in flight, and cannot be dropped with it.
+        can_drop = commit.state == UNSENT or not commit.content.keeps_position()
+        if error.is_outcome_known and not commit.waiters and can_drop:
+            commit.waiters = expired
+            self._drop_commit(commit, error)
             self._queue_to_send(commit.chain)
         else:
             message += "; it may still take effect"
             error = TandemError(ErrorCode.TIMEOUT, message, is_outcome_known=False)
-        _notify_waiters(expired, error)
+            self._finish_waiters(expired, error)
 
 
 def _get_buffer_bytes(content: EncodedTransaction) -> int:

@@ -22,6 +22,12 @@ class ClientCore:
         self.connected_or_closed = asyncio.Event()
         self.close_reason: TandemError | None = None
 
+    async def drain_commits(self, reason: TandemError) -> None:
+        """Ends follows and new commits with `reason`, and waits for the unfinished commit calls."""
+        if self.commits.has_unfinished_calls():
+            self.follows.end_all(reason)
+            await self.commits.drain_calls(reason)
+
     def close(self, reason: TandemError) -> asyncio.Future[None] | None:
         """Fails everything with `reason`. The result completes when the socket is closed."""
         if self.close_reason:

@@ -79,10 +79,23 @@ class Client:
             raise copy_error(self._core.close_reason, is_outcome_known=True)
 
     async def close(self) -> None:
-        """Fails unfinished commits, requests and follows with CLIENT_CLOSED, and disconnects."""
+        """Waits until each commit has its result or has reached its timeout, and disconnects.
+
+        Follows, requests and new commits fail with CLIENT_CLOSED. Cancelling it acts as `abort`.
+        """
         if self._unchecked_core.gateway.ownership.is_forked:
             return
-        if closed := self._core.close(TandemError(ErrorCode.CLIENT_CLOSED, "the client is closed")):
+        core = self._core
+        try:
+            await core.drain_commits(_create_closed_error())
+        finally:
+            await self.abort()
+
+    async def abort(self) -> None:
+        """Disconnects at once. Unfinished commits also fail with CLIENT_CLOSED."""
+        if self._unchecked_core.gateway.ownership.is_forked:
+            return
+        if closed := self._core.close(_create_closed_error()):
             await closed
 
     def commit(
@@ -98,6 +111,14 @@ class Client:
             timeout = self.settings.commit_timeout
         check_timeout("timeout", timeout)
         return self._core.commits.submit(transaction, timeout)
+
+    def discard_failed(self, sender: str) -> None:
+        """Lets `sender` go on without the transactions that the client has dropped so far.
+
+        Until then, or until they are committed again in their order, its other commits fail with
+        ABORTED. Transactions that are pending stay so.
+        """
+        self._core.commits.stopped_senders.discard_gap(sender)
 
     async def wait_writable(self) -> None:
         """Waits until the submission buffer accepts a `commit` call that follows directly."""
@@ -217,8 +238,15 @@ async def connect(
     try:
         await client.wait_connected()
         yield client
+    except (asyncio.CancelledError, KeyboardInterrupt):
+        await client.abort()
+        raise
     finally:
         await client.close()
+
+
+def _create_closed_error() -> TandemError:
+    return TandemError(ErrorCode.CLIENT_CLOSED, "the client is closed")
 
 
 def _encode_stream(stream: str) -> bytes:

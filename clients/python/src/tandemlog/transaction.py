@@ -29,6 +29,10 @@ class EncodedTransaction(NamedTuple):
     # For each append, the index of its stream and its index among that stream's records.
     append_locations: list[tuple[int, int]]
 
+    def keeps_position(self) -> bool:
+        """Returns whether its sender waits for it after a drop. A series never repeats one."""
+        return self.is_ordered and self.series is None
+
     def list_append_streams(self) -> list[int]:
         """Returns the index of each append's stream, or nothing if they are ascending."""
         streams = [stream for stream, _ in self.append_locations]

@@ -51,7 +51,7 @@ final class ClientContext {
     return enqueue(task, null);
   }
 
-  /** Posts the last task, unless the client is closed already. */
+  /** Makes {@link #post} fail from now on, and posts {@code task}. The first reason stays. */
   void postShutdown(ErrorDetail reason, Runnable task) {
     enqueue(task, reason);
   }
@@ -62,6 +62,10 @@ final class ClientContext {
       future.completeExceptionally(createClosedError());
     }
     return future;
+  }
+
+  boolean isClosed() {
+    return closeReason != null;
   }
 
   /** Returns why {@link #post} returned false. */
@@ -112,10 +116,10 @@ final class ClientContext {
   private boolean enqueue(Runnable task, @Nullable ErrorDetail newCloseReason) {
     boolean wasEmpty;
     synchronized (this) {
-      if (closeReason != null) {
+      if (closeReason != null && newCloseReason == null) {
         return false;
       }
-      if (newCloseReason != null) {
+      if (closeReason == null && newCloseReason != null) {
         closeReason = newCloseReason;
       }
       wasEmpty = inbox.isEmpty();

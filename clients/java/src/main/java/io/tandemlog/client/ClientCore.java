@@ -6,6 +6,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Welcome;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,6 +21,8 @@ final class ClientCore implements GatewayConnection.Listener {
   private final Runnable onClosed;
   private final Map<Long, CompletableFuture<Void>> connectWaiters = new LinkedHashMap<>();
   private long nextWaiterId;
+  private volatile CompletableFuture<Void> lastCommits = CompletableFuture.completedFuture(null);
+  private volatile boolean isShutDown;
 
   /** {@code onClosed} runs on the loop once the client no longer needs the loop. */
   ClientCore(
@@ -55,20 +58,50 @@ final class ClientCore implements GatewayConnection.Listener {
         });
   }
 
-  /** May be called from any thread, any number of times. */
+  /** Fails all that is unfinished. May be called from any thread, any number of times. */
   void close(ErrorDetail reason, boolean isGraceful) {
+    context.postShutdown(reason, () -> shutDown(reason, isGraceful));
+  }
+
+  /** Like {@link #close}, but first lets each commit call reach its result or its timeout. */
+  void closeAfterCommits(ErrorDetail reason) {
     context.postShutdown(
         reason,
         () -> {
-          TandemException error = TandemException.ofFailure(reason);
-          connectWaiters.values().forEach(future -> context.fail(future, error));
-          connectWaiters.clear();
-          commits.close(reason);
-          requests.close(reason);
-          follows.close(error);
-          gateway.close(isGraceful);
-          context.dispatcher.runWhenDrained(onClosed);
+          List<CompletableFuture<CommitResult>> calls = commits.listUnfinishedCalls();
+          if (calls.isEmpty()) {
+            shutDown(reason, true);
+          } else {
+            lastCommits = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+            follows.endAll(TandemException.ofFailure(reason));
+            commits.setCallsEndedListener(() -> close(reason, true));
+          }
         });
+  }
+
+  /** May be called from any thread. */
+  boolean isShutDown() {
+    return isShutDown;
+  }
+
+  /** Completes with the futures for which {@link #closeAfterCommits} has waited. */
+  CompletableFuture<Void> whenLastCommitsComplete() {
+    return lastCommits;
+  }
+
+  private void shutDown(ErrorDetail reason, boolean isGraceful) {
+    if (isShutDown) {
+      return;
+    }
+    isShutDown = true;
+    TandemException error = TandemException.ofFailure(reason);
+    connectWaiters.values().forEach(future -> context.fail(future, error));
+    connectWaiters.clear();
+    commits.close(reason);
+    requests.close(reason);
+    follows.close(error);
+    gateway.close(isGraceful);
+    context.dispatcher.runWhenDrained(onClosed);
   }
 
   @Override

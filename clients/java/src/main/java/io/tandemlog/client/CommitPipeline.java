@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends transactions, interprets their results and enforces deadlines. Runs on the loop. */
@@ -36,6 +37,7 @@ final class CommitPipeline {
   /** A scan for deadlines visits every transaction, so scans are spaced by this much for each. */
   private static final long SCAN_SPACING_NANOS_PER_COMMIT = 1000;
 
+  final StoppedSenders stoppedSenders = new StoppedSenders();
   private final ClientContext context;
   private final EventLoop loop;
   private final GatewayConnection gateway;
@@ -57,6 +59,8 @@ final class CommitPipeline {
   /** Set from a refusal by the whole gateway until it has answered every transmission. */
   private @Nullable String cutOffReason;
 
+  private @Nullable Runnable onCallsEnded;
+  private long waiterCount;
   private long submissionCount;
   private long windowBytes;
   private long chargedBytes;
@@ -82,6 +86,18 @@ final class CommitPipeline {
   }
 
   void submit(PendingCommit commit, Waiter waiter) {
+    if (commit.content.isKeyed) {
+      commit.callTime = ClockReading.read(loop);
+      if (commit.firstCallTime == null) {
+        commit.firstCallTime = commit.callTime;
+      }
+    }
+    if (!stoppedSenders.tryAdmit(commit)) {
+      buffer.release(commit.content.getBufferBytes());
+      commit.error = commit.createAbandonError(StoppedSenders.createRefusal(commit.content.sender));
+      addWaiter(commit, waiter);
+      return;
+    }
     Object key = commit.content.isOrdered ? commit.content.sender : commit;
     SenderChain chain = chains.get(key);
     if (chain == null) {
@@ -91,12 +107,6 @@ final class CommitPipeline {
     }
     commit.ordinal = submissionCount++;
     commit.isCancelled |= commit.content.series != null && commit.content.series.hasAbandoned;
-    if (commit.content.isKeyed) {
-      commit.callTime = ClockReading.read(loop);
-      if (commit.firstCallTime == null) {
-        commit.firstCallTime = commit.callTime;
-      }
-    }
     chain.append(commit);
     addWaiter(commit, waiter);
     queueToSend(chain);
@@ -104,9 +114,11 @@ final class CommitPipeline {
 
   /** Makes {@code waiter} wait for a submitted transaction, which may have finished meanwhile. */
   void addWaiter(PendingCommit commit, Waiter waiter) {
+    waiterCount++;
     waiter.next = commit.waiters;
     commit.waiters = waiter;
     if (commit.chain == null) {
+      commit.isErrorUnreported = false;
       notifyWaiters(commit, commit.error);
     } else {
       waiter.deadlineNanos = loop.getNanos() + waiter.timeoutNanos;
@@ -192,6 +204,22 @@ final class CommitPipeline {
     }
   }
 
+  /** Returns the futures of the calls that have neither a result nor reached their timeout. */
+  List<CompletableFuture<CommitResult>> listUnfinishedCalls() {
+    List<CompletableFuture<CommitResult>> futures = new ArrayList<>();
+    for (PendingCommit commit : getAllCommits()) {
+      for (Waiter waiter = commit.waiters; waiter != null; waiter = waiter.next) {
+        futures.add(waiter.future);
+      }
+    }
+    return futures;
+  }
+
+  /** {@code listener} runs when the last unfinished call ends. It must not call this object. */
+  void setCallsEndedListener(Runnable listener) {
+    onCallsEnded = listener;
+  }
+
   /** Abandons everything. No sequence is sent again, so a last FINISHED covers them all. */
   void close(ErrorDetail reason) {
     for (PendingCommit commit : getAllCommits()) {
@@ -222,8 +250,11 @@ final class CommitPipeline {
 
   private void onRefused(SenderChain chain, PendingCommit commit, ErrorDetail error) {
     context.statistics.increment(Counter.REFUSALS);
-    if (error.code() == ErrorCode.EXPIRED
-        || (commit.isRetransmitted && !error.code().isRetryable())) {
+    if (error.code() == ErrorCode.EXPIRED) {
+      expireCommit(chain, commit, error);
+      return;
+    }
+    if (commit.isRetransmitted && !error.code().isRetryable()) {
       // Every further transmission would be refused too, but an earlier copy may have committed.
       finishWithAnswer(commit, new TandemException(error, false, null));
       return;
@@ -243,7 +274,7 @@ final class CommitPipeline {
     if (commit.isRetransmitted) {
       String message =
           "the transaction is older than the retry window or a recovery with data loss, so its outcome is unknown";
-      finishWithAnswer(commit, TandemException.ofUnknownOutcome(ErrorCode.EXPIRED, message));
+      expireCommit(chain, commit, ErrorDetail.of(ErrorCode.EXPIRED, message));
       return;
     }
     // The coordinator turned away the only copy, so there is no commit that it could have
@@ -255,7 +286,28 @@ final class CommitPipeline {
     onAborted(chain, commit, ErrorDetail.of(ErrorCode.UNAVAILABLE, message));
   }
 
+  /**
+   * Ends {@code commit} with an unknown outcome. A keyed one can start again, so it keeps its
+   * position unless a caller learns that it has ended.
+   */
+  private void expireCommit(SenderChain chain, PendingCommit commit, ErrorDetail cause) {
+    TandemException error = new TandemException(cause, false, null);
+    if (!commit.content.isKeyed || !commit.content.keepsPosition() || commit.hasCaller()) {
+      finishWithAnswer(commit, error);
+    } else if (commit.next == null || commit.next.state == State.UNSENT) {
+      retries.onProgress(chain);
+      dropCommit(commit, error);
+    } else {
+      // Successors in flight cannot be dropped. They abort, and the next attempt is sent alone.
+      onAborted(chain, commit, ErrorDetail.of(ErrorCode.ABORTED, cause.message()));
+    }
+  }
+
   private void onAborted(SenderChain chain, PendingCommit commit, ErrorDetail error) {
+    if (error.code() == ErrorCode.EXPIRED && commit.content.isKeyed) {
+      expireCommit(chain, commit, error);
+      return;
+    }
     if (!error.code().isRetryable()) {
       finishWithAnswer(
           commit, new TandemException(error, commit.isFailureProvenBy(error.code()), null));
@@ -285,6 +337,9 @@ final class CommitPipeline {
     chain.progressNanos = loop.getNanos();
     retries.onProgress(chain);
     hasAnswerInOutage = retries.hasOutage();
+    if (error != null && !commit.hasCaller()) {
+      commit.isErrorUnreported = true;
+    }
     finishCommit(commit, error);
   }
 
@@ -311,8 +366,15 @@ final class CommitPipeline {
       } else {
         context.fail(waiter.future, error);
       }
+      onWaiterFinished();
     }
     commit.waiters = null;
+  }
+
+  private void onWaiterFinished() {
+    if (--waiterCount == 0 && onCallsEnded != null) {
+      onCallsEnded.run();
+    }
   }
 
   private void queueToSend(SenderChain chain) {
@@ -428,28 +490,49 @@ final class CommitPipeline {
     long excessBytes = -buffer.getOutageShareBytes();
     List<PendingCommit> unsent = new ArrayList<>();
     for (SenderChain chain : retries.listOutageChains()) {
-      int chainStartIndex = unsent.size();
       for (PendingCommit commit = chain.getHead(); commit != null; commit = commit.next) {
         excessBytes += commit.content.getBufferBytes();
-        if (commit.mustKeepPosition()) {
-          // Its predecessors stay too, because it would overtake their retries.
-          unsent.subList(chainStartIndex, unsent.size()).clear();
-        } else if (commit.state == State.UNSENT) {
+        if (commit.state == State.UNSENT) {
           unsent.add(commit);
         }
       }
     }
     excessBytes = Math.max(excessBytes, sharedExcessBytes);
     unsent.sort(Comparator.comparingLong(commit -> commit.ordinal));
-    while (excessBytes > 0 && unsent.size() > 1) {
-      PendingCommit commit = unsent.remove(unsent.size() - 1);
+    int keptCount = unsent.size();
+    while (excessBytes > 0 && keptCount > 1) {
+      PendingCommit commit = unsent.get(--keptCount);
       excessBytes -= commit.content.getBufferBytes();
+      stoppedSenders.recordDrop(commit);
+    }
+    for (PendingCommit commit : unsent.subList(keptCount, unsent.size())) {
       ErrorDetail cause = requireNonNull(commit.chain).lastError;
       String message =
           "half of the submission buffer waits for unavailable partitions"
               + (cause == null ? "" : "; the last error was: " + cause.message());
       finishCommit(
           commit, commit.createAbandonError(ErrorDetail.of(ErrorCode.UNAVAILABLE, message)));
+    }
+  }
+
+  /** Fails {@code first}, and its unsent successors if its sender now waits for it. */
+  private void dropCommit(PendingCommit first, TandemException error) {
+    List<PendingCommit> dropped = new ArrayList<>(List.of(first));
+    if (first.content.keepsPosition()) {
+      for (PendingCommit later = first.next; later != null; later = later.next) {
+        dropped.add(later);
+      }
+    }
+    for (int index = dropped.size() - 1; index >= 0; index--) {
+      stoppedSenders.recordDrop(dropped.get(index));
+    }
+    finishCommit(first, error);
+    ErrorDetail cause =
+        ErrorDetail.of(
+            error.isRetryable() ? error.getCode() : ErrorCode.ABORTED,
+            "an earlier transaction of its sender was dropped: " + error.getMessage());
+    for (PendingCommit later : dropped.subList(1, dropped.size())) {
+      finishCommit(later, later.createAbandonError(cause));
     }
   }
 
@@ -520,16 +603,21 @@ final class CommitPipeline {
     String suffix = cause == null ? "" : "; the last error was: " + cause.message();
     ErrorCode code = cause != null && cause.code().isRetryable() ? cause.code() : ErrorCode.TIMEOUT;
     TandemException error = commit.createAbandonError(ErrorDetail.of(code, message + suffix));
-    if (error.isOutcomeKnown() && commit.waiters == null) {
-      finishCommit(commit, error);
+    // While it has a sequence, its successors can be in flight, and cannot be dropped with it.
+    if (error.isOutcomeKnown()
+        && commit.waiters == null
+        && (commit.state == State.UNSENT || !commit.content.keepsPosition())) {
+      commit.waiters = expired;
+      dropCommit(commit, error);
       queueToSend(chain);
-    } else {
-      error =
-          TandemException.ofUnknownOutcome(
-              ErrorCode.TIMEOUT, message + ", and may still take effect" + suffix);
+      return;
     }
+    error =
+        TandemException.ofUnknownOutcome(
+            ErrorCode.TIMEOUT, message + ", and may still take effect" + suffix);
     for (Waiter waiter = expired; waiter != null; waiter = waiter.next) {
       context.fail(waiter.future, error);
+      onWaiterFinished();
     }
   }
 }

@@ -44,11 +44,25 @@ final class CommitSubmitter {
         return CompletableFuture.failedFuture(
             new TandemException(SERIES_STOPPED, earlierError.isOutcomeKnown(), null));
       }
+      if (earlier != null
+          && earlierError != null
+          && earlier.isErrorUnreported
+          && earlier.clientId == clientId) {
+        // Its successors may have committed, which the application must learn before it starts
+        // again.
+        earlier.isErrorUnreported = false;
+        return CompletableFuture.failedFuture(earlierError);
+      }
       // Through another client, it is the key that prevents a second copy.
       if (earlier != null
-          && !earlier.canStartAgain()
+          && (earlierError == null || !earlier.canStartAgain())
           && (earlier.clientId == clientId || !content.isKeyed)) {
         return joinEarlier(earlier, waiter);
+      }
+      StoppedSenders.GapPosition position =
+          earlier != null && earlier.clientId == clientId ? earlier.gapPosition : null;
+      if (pipeline.stoppedSenders.refusesCall(content, position) && !context.isClosed()) {
+        return refuseForStoppedSender(transaction);
       }
       if (!buffer.tryReserve(content.getBufferBytes())) {
         return null;
@@ -56,6 +70,10 @@ final class CommitSubmitter {
       PendingCommit commit = new PendingCommit(clientId, content);
       if (earlier != null && (earlierError == null || !earlierError.isOutcomeKnown())) {
         commit.firstCallTime = earlier.firstCallTime;
+      }
+      if (position != null) {
+        commit.gapPosition = position;
+        position.markResubmitted();
       }
       if (context.post(() -> pipeline.submit(commit, waiter))) {
         transaction.submission = commit;
@@ -73,6 +91,20 @@ final class CommitSubmitter {
     }
     return CompletableFuture.failedFuture(
         new TandemException(cause, !transaction.content.isKeyed, null));
+  }
+
+  /**
+   * The first refusal of a transaction is immediate, so that a caller can see it before its next
+   * call. Later ones are not, or a callback that retries would recurse until the stack overflows.
+   */
+  private CompletableFuture<CommitResult> refuseForStoppedSender(Transaction transaction) {
+    CompletableFuture<CommitResult> refusal =
+        refuse(transaction, StoppedSenders.createRefusal(transaction.getSender()));
+    if (!transaction.wasRefused) {
+      transaction.wasRefused = true;
+      return refusal;
+    }
+    return refusal.whenCompleteAsync((result, error) -> {}, context::postCompletion);
   }
 
   private CompletableFuture<CommitResult> joinEarlier(PendingCommit earlier, Waiter waiter) {

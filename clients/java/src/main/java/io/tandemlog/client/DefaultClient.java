@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 final class DefaultClient implements TandemClient {
   private static final Logger LOG = LoggerFactory.getLogger(DefaultClient.class);
   private static final long CLOSE_TIMEOUT_SECONDS = 1;
+  private static final ErrorDetail CLOSED =
+      ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is closed");
 
   private final long commitTimeoutNanos;
   private final long requestTimeoutNanos;
@@ -100,6 +102,11 @@ final class DefaultClient implements TandemClient {
         return submit(transaction, commitTimeoutNanos);
       }
     }
+  }
+
+  @Override
+  public void discardFailed(String sender) {
+    core.commits.stoppedSenders.discardGap(sender);
   }
 
   @Override
@@ -192,25 +199,40 @@ final class DefaultClient implements TandemClient {
 
   @Override
   public void abort() {
-    shutDown(false);
+    core.close(CLOSED, false);
+    if (ownedLoop != null) {
+      awaitShutdown(ownedLoop);
+    }
   }
 
   @Override
   public void close() {
-    shutDown(true);
+    core.closeAfterCommits(CLOSED);
+    if (context.loop instanceof NettyEventLoop loop) {
+      awaitShutdown(loop);
+    }
   }
 
-  /** Waits briefly for its own loop, so that the last frames leave before the process exits. */
-  private void shutDown(boolean isGraceful) {
-    core.close(ErrorDetail.of(ErrorCode.CLIENT_CLOSED, "the client is closed"), isGraceful);
-    if (ownedLoop != null && !ownedLoop.inEventLoop()) {
-      try {
-        if (!closed.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-          LOG.debug("the client is still reporting its close to handlers");
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
+  /**
+   * Waits for the shutdown, so that the last frames leave before the process exits. The wait for
+   * handlers is bounded, because the caller may be one of them.
+   */
+  private void awaitShutdown(NettyEventLoop loop) {
+    if (loop.inEventLoop()) {
+      return;
+    }
+    try {
+      boolean isLastWait = false;
+      while (!isLastWait && !loop.isStopped()) {
+        isLastWait = core.isShutDown();
+        isLastWait |= closed.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       }
+      core.whenLastCommitsComplete().get(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.debug("one of the last commits has failed, or its future is still being completed", e);
+    } catch (InterruptedException e) {
+      core.close(CLOSED, true);
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -45,6 +45,11 @@ final class EncodedTransaction {
     this.appendLocations = appendLocations;
   }
 
+  /** Returns whether its sender waits for it after a drop. A series never repeats a transaction. */
+  boolean keepsPosition() {
+    return isOrdered && series == null;
+  }
+
   /** Returns what it is charged against the submission buffer. */
   int getBufferBytes() {
     return body.length + Limits.COMMIT_OVERHEAD_BYTES;

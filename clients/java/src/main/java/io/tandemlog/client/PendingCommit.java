@@ -38,6 +38,12 @@ final class PendingCommit {
   volatile @Nullable CommitResult result;
   volatile @Nullable TandemException error;
 
+  /** Whether {@link #error} is a final answer that arrived while no call waited for it. */
+  volatile boolean isErrorUnreported;
+
+  /** Set from a drop until a later submission of the transaction enters its sender's chain. */
+  volatile StoppedSenders.@Nullable GapPosition gapPosition;
+
   /** When the first submission began that may have committed the key. */
   volatile @Nullable ClockReading firstCallTime;
 
@@ -93,15 +99,14 @@ final class PendingCommit {
     return state == State.IN_FLIGHT || state == State.UNRESOLVED;
   }
 
-  /** Returns whether dropping it would let its successors commit with no error to any caller. */
-  boolean mustKeepPosition() {
+  /** Returns whether a call waits for it whose future the application has not cancelled. */
+  boolean hasCaller() {
     for (Waiter waiter = waiters; waiter != null; waiter = waiter.next) {
-      // Without a key, the deadline of a cancelled call drops an unsent transaction anyway.
-      if (!content.isKeyed || !waiter.future.isDone()) {
-        return false;
+      if (!waiter.future.isDone()) {
+        return true;
       }
     }
-    return content.isOrdered && content.series == null;
+    return false;
   }
 
   /** Returns whether it failed so that a new submission cannot write a second copy. */

@@ -52,12 +52,22 @@ public interface TandemClient extends AutoCloseable {
    * <p>One {@link Transaction} object commits at most once. Passing it again is a retry: it waits
    * for the pending attempt, repeats the result, or starts again after a definite failure. If the
    * submission buffer is full, the future fails at once with the retryable {@code OVERLOADED}.
+   *
+   * <p>If the client drops a transaction, as at a timeout, it drops its sender's later ones too.
+   * That sender's other commits then fail with the retryable {@code ABORTED}, until the dropped
+   * objects are committed again in their order, or {@link #discardFailed} is called.
    */
   CompletableFuture<CommitResult> commit(Transaction transaction, Duration timeout);
 
   /** Like {@link #commit(Transaction)}, but blocks while the submission buffer is full. */
   CompletableFuture<CommitResult> commitWhenWritable(Transaction transaction)
       throws InterruptedException;
+
+  /**
+   * Lets {@code sender} go on without the transactions that the client has dropped so far. One that
+   * is committed again then takes a new position. Transactions that are pending stay so.
+   */
+  void discardFailed(String sender);
 
   /** Returns whether the submission buffer is below its limit. */
   boolean isWritable();
@@ -139,10 +149,17 @@ public interface TandemClient extends AutoCloseable {
   /** Returns counts of this client's retries and recoveries. */
   ClientStatistics getStatistics();
 
-  /** Like {@link #close}, but sends nothing more, so that the cluster sees a crashed client. */
+  /**
+   * Closes at once, as in a crash: it sends nothing more, and unfinished commits fail with {@code
+   * CLIENT_CLOSED}. It also ends the wait of a {@link #close} on another thread.
+   */
   void abort();
 
-  /** Ends all follows, and fails what is unfinished with {@code CLIENT_CLOSED}. */
+  /**
+   * Refuses new calls, and blocks until each commit has its result or has reached its timeout.
+   * Follows and other requests end with {@code CLIENT_CLOSED}, as do the commits if the calling
+   * thread is interrupted. On the client's event loop it returns at once, and the commits go on.
+   */
   @Override
   void close();
 }

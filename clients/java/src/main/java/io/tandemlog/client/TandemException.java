@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A failed operation: its cause, whether to retry, and whether anything may have been written. */
 public final class TandemException extends RuntimeException {
+  /** The condition of the {@code ABORTED} of a sender that waits for dropped transactions. */
+  public static final String STOPPED_SENDER_CONDITION = "stopped_sender";
+
   private static final long serialVersionUID = 1;
 
   private final ErrorCode code;
@@ -88,7 +91,10 @@ public final class TandemException extends RuntimeException {
     return stream;
   }
 
-  /** Returns {@code expected_offset}, {@code cursor:NAME}, {@code idempotency_key} or "". */
+  /**
+   * Returns {@code expected_offset}, {@code cursor:NAME}, {@code idempotency_key}, {@link
+   * #STOPPED_SENDER_CONDITION} or "".
+   */
   public String getCondition() {
     return condition;
   }

@@ -18,6 +18,9 @@ public final class Transaction {
   /** The latest submission. The monitor of {@link #content} guards it. */
   @Nullable PendingCommit submission;
 
+  /** Whether a stopped sender has refused it. The monitor of {@link #content} guards it. */
+  boolean wasRefused;
+
   private Transaction(EncodedTransaction content) {
     this.content = content;
   }
@@ -29,6 +32,11 @@ public final class Transaction {
   /** Returns the stream that scopes this transaction's order and idempotency key. */
   public String getSender() {
     return content.sender;
+  }
+
+  /** Returns whether this transaction is subject to its sender's order. */
+  public boolean isOrdered() {
+    return content.isOrdered;
   }
 
   public boolean hasIdempotencyKey() {

@@ -189,13 +189,54 @@ class CommitCommandTest {
   @Test
   void silentServerGivesEveryLineARetryableResult() throws IOException {
     byte[] input = "{\"appends\":[{\"stream\":\"a\",\"data\":\"\"}]}\n".repeat(3).getBytes(UTF_8);
+    assertThat(commitToSilentServer(input).parseCommitResults())
+        .extracting(line -> line.get("status").asString() + " " + line.get("retryable"))
+        .containsExactly("failed true", "failed true", "failed true");
+  }
+
+  @Test
+  void timedOutLineStopsOnlyItsSender() throws Exception {
     try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
       String address = "127.0.0.1:" + socket.getLocalPort();
-      CommandResult result =
-          CommandResult.runWithInput(input, "commit", "--servers", address, "--timeout", "200ms");
-      assertThat(result.assertExitCode(1).parseCommitResults())
-          .extracting(line -> line.get("status").asString() + " " + line.get("retryable"))
-          .containsExactly("failed true", "failed true", "failed true");
+      Process process =
+          CommandProcess.startCommand("commit", "--servers", address, "--timeout", "100ms");
+      try (BufferedReader output = process.inputReader(UTF_8)) {
+        List<String> results = new ArrayList<>();
+        for (String stream : List.of("a", "a", "b")) {
+          process.getOutputStream().write(formatLine(stream, "", "null").getBytes(UTF_8));
+          process.getOutputStream().flush();
+          results.add(output.readLine());
+        }
+        assertThat(results)
+            .map(result -> result.contains("ABORTED"))
+            .containsExactly(false, true, false);
+        assertThat(results.get(1)).contains("run the command again from that line on");
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void lineThatFindsTheBufferFullStopsItsSender() throws IOException {
+    String input =
+        formatLine("a", ".".repeat(4 << 20), "\"key\"").repeat(16)
+            + formatLine("b", "", "null").repeat(2);
+    assertThat(commitToSilentServer(input.getBytes(UTF_8)).parseCommitResults())
+        .extracting(line -> line.get("error").asString())
+        .endsWith("OVERLOADED", "ABORTED");
+  }
+
+  private static String formatLine(String stream, String data, String keyJson) {
+    return "{\"appends\":[{\"stream\":\"%s\",\"data\":\"%s\"}],\"idempotency_key\":%s}\n"
+        .formatted(stream, data, keyJson);
+  }
+
+  private static CommandResult commitToSilentServer(byte[] input) throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
+      String address = "127.0.0.1:" + socket.getLocalPort();
+      return CommandResult.runWithInput(input, "commit", "--servers", address, "--timeout", "200ms")
+          .assertExitCode(1);
     }
   }
 }

@@ -103,7 +103,9 @@ public final class TandemDriverClient implements DriverClient {
       builder.idempotencyKey(idempotencyKey);
     }
     long byteCount = appendBytes + Limits.COMMIT_OVERHEAD_BYTES;
-    CompletableFuture<CommitResult> future = client.commit(builder.build());
+    Transaction transaction = builder.build();
+    String sender = transaction.getSender();
+    CompletableFuture<CommitResult> future = client.commit(transaction);
     pendingBytes.addAndGet(byteCount);
     var _ =
         future.whenComplete(
@@ -114,6 +116,8 @@ public final class TandemDriverClient implements DriverClient {
                     new Acknowledgement(
                         result.getTimestamp(), result.getOffsets(), result.isDuplicate()));
               } else {
+                // The benchmark never commits a failed object again.
+                client.discardFailed(sender);
                 TandemException cause = TandemException.unwrap(error);
                 listener.onFailed(cause.isOutcomeKnown(), cause.getLocalizedMessage());
               }
@@ -160,6 +164,10 @@ public final class TandemDriverClient implements DriverClient {
 
   @Override
   public void close() {
+    // The run has already counted unfinished commits as unknown, and does not wait for them.
+    if (pendingBytes.get() > 0) {
+      client.abort();
+    }
     client.close();
     if (listenerExecutor != null) {
       listenerExecutor.shutdown();

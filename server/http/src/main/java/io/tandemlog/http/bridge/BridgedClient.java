@@ -117,7 +117,7 @@ public final class BridgedClient {
     cancelWelcomeTimeout();
     closeReason.complete(reason);
     handshake.complete(reason);
-    client.close();
+    client.abort();
   }
 
   /** A client closes itself if WELCOME changes its id while commits are unresolved. */

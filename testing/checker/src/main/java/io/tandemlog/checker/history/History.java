@@ -12,6 +12,7 @@ public final class History {
   static final long NEVER = Long.MAX_VALUE;
 
   final List<Submission> submissions = new ArrayList<>();
+  final List<Discard> discards = new ArrayList<>();
   final List<Request> requests = new ArrayList<>();
   final List<FollowLog> follows = new ArrayList<>();
   final List<Observation> observations = new ArrayList<>();
@@ -44,6 +45,11 @@ public final class History {
     Submission submission = new Submission(this, clientId, content);
     submissions.add(submission);
     return submission;
+  }
+
+  /** Records that the dropped transactions of {@code sender} have lost their positions. */
+  public void addDiscard(long clientId, String sender) {
+    discards.add(new Discard(clientId, sender, advanceTime()));
   }
 
   /** Starts a stat or a read. */
@@ -100,6 +106,8 @@ public final class History {
   void addObservation(long readerClientId, SeenRecord record) {
     observations.add(new Observation(readerClientId, advanceTime(), record));
   }
+
+  record Discard(long clientId, String sender, long time) {}
 
   record Observation(long readerClientId, long time, SeenRecord record) {}
 

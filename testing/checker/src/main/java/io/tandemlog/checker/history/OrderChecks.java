@@ -4,6 +4,7 @@ import io.tandemlog.checker.history.Violation.Kind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +69,7 @@ final class OrderChecks {
   /**
    * Replays each client's observations and submissions. Of a transaction's repeated submissions,
    * any may be the one that committed: so it follows what preceded the first, and precedes what
-   * follows the last.
+   * follows {@link #findPositionSubmission}.
    */
   private void checkClientOrder() {
     TreeMap<Long, Runnable> steps = new TreeMap<>();
@@ -91,6 +92,7 @@ final class OrderChecks {
         }
       }
       List<Submission> own = commit.getOwnSubmissions();
+      Submission position = own.isEmpty() ? null : findPositionSubmission(own);
       for (Submission submission : own) {
         ClientSender sender = new ClientSender(submission.clientId, commit.content.sender());
         steps.put(
@@ -102,13 +104,42 @@ final class OrderChecks {
                   checkFollows(Kind.SENDER_ORDER, highestSent.get(sender), commit);
                 }
               }
-              if (submission.equals(own.getLast()) && commit.content.isOrdered()) {
+              if (submission.equals(position) && commit.content.isOrdered()) {
                 highestSent.merge(sender, commit, OrderChecks::pickLater);
               }
             });
       }
     }
     steps.values().forEach(Runnable::run);
+  }
+
+  /**
+   * Returns the latest of one client's {@code submissions} that can have given their content a new
+   * position in its sender's order. An object keeps its position until a final error or a discard.
+   */
+  private Submission findPositionSubmission(List<Submission> submissions) {
+    Submission last = submissions.getLast();
+    Submission position = last;
+    for (Submission earlier : submissions.reversed().subList(1, submissions.size())) {
+      if (earlier.hasFinalError || hasDiscardBetween(earlier, last)) {
+        break;
+      }
+      position = earlier.isAccepted ? earlier : position;
+    }
+    return submissions.stream()
+            .allMatch(other -> Objects.equals(other.transaction, last.transaction))
+        ? position
+        : last;
+  }
+
+  private boolean hasDiscardBetween(Submission first, Submission second) {
+    return model.history.discards.stream()
+        .anyMatch(
+            discard ->
+                discard.clientId() == first.clientId
+                    && discard.sender().equals(first.content.sender())
+                    && discard.time() > first.startTime
+                    && discard.time() < second.startTime);
   }
 
   private void checkFollows(Kind kind, @Nullable Commit earlier, Commit later) {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test builds a small history with one planted fault, on the streams "a" and "b". */
 class HistoryCheckerTest {
@@ -133,6 +135,24 @@ class HistoryCheckerTest {
     publish(CLIENT, submit(CLIENT, createContent("a")), 10);
     publish(CLIENT, first, 20);
     assertThat(findKinds()).containsExactly(Kind.SENDER_ORDER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "refusal at the call", "final error", "discard"})
+  void retryMustKeepItsPositionUnlessItIsReleased(String releasedBy) {
+    Content first = createContent("a");
+    Submission dropped = history.startCommit(CLIENT, first);
+    dropped.setTransaction("object", !releasedBy.equals("refusal at the call"));
+    dropped.finish(new Outcome.Refused("unavailable"));
+    if (releasedBy.equals("final error")) {
+      dropped.markFinalError();
+    }
+    history.addDiscard(CLIENT, releasedBy.equals("discard") ? "a" : "b");
+    commit(CLIENT, createContent("a"), 10);
+    history.startCommit(CLIENT, first).setTransaction("object", true);
+    publish(CLIENT, first, 20);
+    assertThat(findKinds())
+        .isEqualTo(releasedBy.equals("nothing") ? List.of(Kind.SENDER_ORDER) : List.of());
   }
 
   @Test

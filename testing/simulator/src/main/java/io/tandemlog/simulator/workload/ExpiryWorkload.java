@@ -96,6 +96,7 @@ public final class ExpiryWorkload {
             .append("expiry/" + key, key)
             .idempotencyKey(key)
             .build();
+    client.discardFailed(STREAM);
     calls.handleResult(
         client.commit(transaction), result -> recordResult(callNanos, key, result), next);
   }

@@ -56,6 +56,7 @@ public final class RecordingClient {
 
   final TandemClient client;
   final List<OpenFollow> follows = new ArrayList<>();
+  private final Map<String, SenderBacklog> backlogs = new TreeMap<>();
   private boolean isClosed;
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;
@@ -111,11 +112,39 @@ public final class RecordingClient {
           noteOutcome(content, outcome);
           callback.accept(outcome);
         };
+    CompletableFuture<CommitResult> future = client.commit(transaction, timeout);
+    submission.setTransaction(transaction, transaction.isPending());
+    SenderBacklog backlog = getBacklog(content.sender());
+    if (transaction.isPending() && content.isOrdered()) {
+      backlog.transactions.putIfAbsent(transaction, content);
+    }
     track(
         content,
-        client.commit(transaction, timeout),
-        result -> finisher.accept(toOutcome(result)),
-        error -> finisher.accept(toOutcome(error)));
+        future,
+        result -> {
+          backlog.transactions.remove(transaction);
+          finisher.accept(toOutcome(result));
+        },
+        error -> {
+          if (!error.isRetryable()) {
+            backlog.transactions.remove(transaction);
+            submission.markFinalError();
+          } else if (error.getCondition().equals(TandemException.STOPPED_SENDER_CONDITION)) {
+            counts.merge("client.stopped_sender", 1L, Long::sum);
+          }
+          finisher.accept(toOutcome(error));
+        });
+  }
+
+  SenderBacklog getBacklog(String sender) {
+    return backlogs.computeIfAbsent(sender, _ -> new SenderBacklog());
+  }
+
+  void discardFailed(String sender) {
+    trace(() -> "discards the dropped transactions of " + sender);
+    history.addDiscard(getClientId(), sender);
+    client.discardFailed(sender);
+    getBacklog(sender).transactions.keySet().removeIf(transaction -> !transaction.isPending());
   }
 
   void stat(List<String> streams) {

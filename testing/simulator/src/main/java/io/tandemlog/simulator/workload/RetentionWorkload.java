@@ -124,6 +124,7 @@ public final class RetentionWorkload {
 
   private void appendRecord(StreamLog stream, Runnable next) {
     stream.submitNanos.add(scheduler.getNanos());
+    client.discardFailed(stream.name);
     calls.handleResult(
         client.commit(
             Transaction.builder().append(stream.name, ".".repeat(stream.dataBytes)).build()),

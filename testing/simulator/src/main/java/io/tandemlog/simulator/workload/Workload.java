@@ -34,10 +34,15 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Issues random operations from several clients, in bursts. */
 public final class Workload {
+  /** Earlier calls can hold the buffer, or be dropped, after the faults have ended. */
+  private static final Pattern EARLIER_CALL_ERROR =
+      Pattern.compile("submission buffer is full|earlier transaction.* dropped");
+
   /** Longer than any run, so that an operation which never finishes is reported as such. */
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
 
@@ -357,6 +362,9 @@ public final class Workload {
         transaction,
         timeout,
         outcome -> {
+          if (isRetryable(outcome)) {
+            scheduleResume(client, content.sender());
+          }
           if (outcome instanceof Outcome.Committed result
               && !content.appends().isEmpty()
               && generator.isChosen(Feature.TRIM_AFTER_COMMIT, 3)) {
@@ -374,18 +382,37 @@ public final class Workload {
         });
   }
 
+  /** Later commits the sender's dropped transactions again, or discards them. */
+  private void scheduleResume(RecordingClient client, String sender) {
+    SenderBacklog backlog = client.getBacklog(sender);
+    if (backlog.isResumeScheduled) {
+      return;
+    }
+    backlog.isResumeScheduled = true;
+    scheduler.schedule(
+        random.nextLong(500 * MILLISECOND),
+        () -> {
+          backlog.isResumeScheduled = false;
+          if (random.nextInt(4) == 0) {
+            client.discardFailed(sender);
+          } else if (!isStopped && clients.contains(client)) {
+            backlog.resubmitDropped((content, transaction) -> commit(client, content, transaction));
+          }
+        });
+  }
+
   private boolean isKeyWindowShort() {
     return cluster.getSettings().data().keyWindow().compareTo(LONG_TIMEOUT) < 0;
   }
 
   private void issueProbe(RecordingClient client, Content content) {
+    client.discardFailed(content.sender());
     client.commit(
         content,
         toTransaction(content),
         LONG_TIMEOUT,
         outcome -> {
-          if (isRetryable(outcome) && outcome.toString().contains("submission buffer is full")) {
-            // Transactions that timed out keep their buffer space until their retries finish.
+          if (isRetryable(outcome) && EARLIER_CALL_ERROR.matcher(outcome.toString()).find()) {
             waitingProbeCount++;
             scheduler.schedule(
                 100 * MILLISECOND,

@@ -353,12 +353,12 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
-  void distinguishesSentFromUnsentTransactionsOnClose() {
+  void distinguishesSentFromUnsentTransactionsOnAbort() {
     Transaction transaction = createAppend("other", "a").sender("s").build();
     var sent = client.commit(transaction);
     var unsent = client.commit(createAppend("other", "b").expectOffset(1).sender("s").build());
     expectCommits("a:1<0");
-    client.close();
+    client.abort();
     assertThat(awaitError(sent).isOutcomeKnown()).isFalse();
     assertThat(awaitError(unsent).isOutcomeKnown()).isTrue();
     assertThat(awaitError(commitAll("c").getFirst()).getCode()).isEqualTo(ErrorCode.CLIENT_CLOSED);

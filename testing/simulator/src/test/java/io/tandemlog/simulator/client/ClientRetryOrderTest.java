@@ -38,10 +38,7 @@ class ClientRetryOrderTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void commitsAtMostOnceAndInSubmissionOrder(long seed) {
-    fixture = new ScriptedClientFixture(seed);
-    random = fixture.scheduler.splitRandom();
-    fixture.cluster.commitHandler = this::onCommit;
-    TandemClient client = fixture.connect(fixture.createBuilder());
+    TandemClient client = connectClient(seed);
     List<Transaction> transactions = new ArrayList<>();
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
     for (int index = 0; index < TRANSACTION_COUNT; index++) {
@@ -49,6 +46,7 @@ class ClientRetryOrderTest {
           ScriptedClientFixture.createAppend("s" + random.nextInt(3), Integer.toString(index))
               .build();
       transactions.add(transaction);
+      client.discardFailed(transaction.getSender());
       results.add(client.commit(transaction, Duration.ofMillis(1L << random.nextInt(16))));
       fixture.scheduler.runFor(random.nextLong(2 * MILLISECOND));
     }
@@ -69,6 +67,40 @@ class ClientRetryOrderTest {
             .isEqualTo(offset);
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void retriesInAnyOrderKeepTheOrderOfTheFirstAcceptedCalls(long seed) {
+    TandemClient client = connectClient(seed);
+    List<CompletableFuture<CommitResult>> results = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      Transaction transaction = ScriptedClientFixture.createAppend("s", index + "0").build();
+      while (!transaction.isPending()) {
+        fixture.scheduler.runFor(random.nextLong(2 * MILLISECOND));
+        var _ = client.commit(transaction, Duration.ofMillis(1));
+      }
+      results.add(commitUntilStored(client, transaction));
+    }
+    results.forEach(fixture::await);
+
+    assertThat(logs.get("s")).hasSize(100).isSorted().doesNotHaveDuplicates();
+  }
+
+  private CompletableFuture<CommitResult> commitUntilStored(
+      TandemClient client, Transaction transaction) {
+    return client
+        .commit(transaction, Duration.ofMillis(1L << random.nextInt(10)))
+        .exceptionallyComposeAsync(
+            _ -> commitUntilStored(client, transaction),
+            task -> fixture.scheduler.schedule(random.nextLong(5 * MILLISECOND), task));
+  }
+
+  private TandemClient connectClient(long seed) {
+    fixture = new ScriptedClientFixture(seed);
+    random = fixture.scheduler.splitRandom();
+    fixture.cluster.commitHandler = this::onCommit;
+    return fixture.connect(fixture.createBuilder());
   }
 
   private static boolean isDuplicate(String data) {

@@ -58,13 +58,13 @@ class ClientSeriesTest extends ScriptedClientFixture {
   void keepsOtherTransactionsChainedToAnAbandonedOne() {
     TandemClient wide = connect(createBuilder());
     var first = wide.commit(createReply("a"), Duration.ofMillis(500));
-    var other = wide.commit(createAppend("s", "x").build(), Duration.ofMillis(600));
+    var other = wide.commit(createAppend("s", "x").build());
     wide.commit(createAppend("s", "y").build());
     wide.commit(createReply("b"));
     List<ReceivedCommit> sent = expectCommits("a:1<0", "x:2<1", "y:3<2", "b:4<3");
     sent.get(0).answerAborted(ErrorCode.CONFLICT);
-    sent.get(1).answerAborted(ErrorCode.ABORTED);
     assertThat(awaitError(first).isOutcomeKnown()).isTrue();
+    sent.get(1).answerAborted(ErrorCode.STREAM_DELETED);
     assertThat(awaitError(other).isOutcomeKnown()).isTrue();
     sent.get(0).gateway().close();
     expectCommits("y:3<1").getFirst().answerAborted(ErrorCode.ABORTED);

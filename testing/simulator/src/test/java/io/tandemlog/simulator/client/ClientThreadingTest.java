@@ -3,6 +3,7 @@ package io.tandemlog.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.FollowOptions;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +69,7 @@ class ClientThreadingTest {
   @AfterEach
   void close() {
     unblocked.complete(null);
-    client.close();
+    client.abort();
     serverLoop.close();
   }
 
@@ -212,6 +214,54 @@ class ClientThreadingTest {
       assertThat(results.get(30, TimeUnit.SECONDS)).containsExactly(1, 1L, ErrorCode.TIMEOUT);
     } finally {
       executor.shutdownNow();
+    }
+  }
+
+  @Test
+  void closeReturnsOnceAllCommitsHaveTheirResults() {
+    assertThat(commitAndClose(client))
+        .allMatch(CompletableFuture::isDone)
+        .noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void closeInTheOnlyHandlerThreadFinishesTheCommits() {
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      assertCloseInHandlerFinishesCommits(executor);
+    }
+  }
+
+  @Test
+  void closeOnTheEventLoopFinishesTheCommits() {
+    assertCloseInHandlerFinishesCommits(Runnable::run);
+  }
+
+  @Test
+  void closeWaitsForASharedLoopOnlyWhileThatRuns() {
+    NettyEventLoop loop = NettyEventLoop.start("shared", Throwable::printStackTrace);
+    ClientBuilder builder = TandemClient.builder().servers(address).eventLoop(loop);
+    TandemClient closedLate = builder.connect();
+    var results = commitAndClose(builder.connect());
+    loop.close();
+    closedLate.close();
+    assertThat(results).allMatch(result -> result.resultNow().getOffset(0) == 7);
+  }
+
+  private void assertCloseInHandlerFinishesCommits(Executor handlerExecutor) {
+    runOnServer(() -> cluster.append("input", 1, 1));
+    TandemClient closing =
+        TandemClient.builder().servers(address).handlerExecutor(handlerExecutor).connect();
+    var results = new CompletableFuture<List<CompletableFuture<CommitResult>>>();
+    closing.follow("input", 0, _ -> results.complete(commitAndClose(closing)));
+    assertThat(results.join()).allMatch(result -> result.join().getOffset(0) == 7);
+  }
+
+  private List<CompletableFuture<CommitResult>> commitAndClose(TandemClient closing) {
+    runOnServer(() -> cluster.commitHandler = commit -> commit.answerCommitted(7));
+    try (closing) {
+      return createNames(100).stream()
+          .map(stream -> closing.commit(Transaction.builder().append(stream, "x").build()))
+          .toList();
     }
   }
 }

@@ -8,6 +8,8 @@ import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
@@ -72,6 +74,11 @@ class ScriptedClientFixture {
   final TandemException awaitError(CompletableFuture<?> future) {
     runUntil(future::isDone);
     return (TandemException) future.exceptionNow();
+  }
+
+  final void setCommitWindow(int windowBytes) {
+    cluster.getGateway().send(FrameType.COMMIT_WINDOW, body -> Wire.writeVarint(body, windowBytes));
+    runUntilQuiet();
   }
 
   /** Asserts which transmissions have arrived since the last call, and returns them. */

@@ -22,12 +22,14 @@ class PartitionOutageTest extends TwoPartitionFixture {
   private static final String DATA = ".".repeat(10_000);
 
   private final List<CompletableFuture<CommitResult>> blocked = new ArrayList<>();
+  private final List<Transaction> blockedTransactions = new ArrayList<>();
 
   @Test
   void transactionsForTheUnavailablePartitionLeaveHalfOfTheSubmissionBuffer() {
     TandemClient shared = connectWithBuffer(2 << 20);
     participant.kill();
     for (int index = 0; index < 400; index++) {
+      shared.discardFailed(receiver);
       submitBlocked(shared, appendToAll(DATA, receiver));
       scenario.commit(shared, appendToAll(DATA, thirdStream));
       scenario.runFor(50 * MILLISECOND);
@@ -52,6 +54,7 @@ class PartitionOutageTest extends TwoPartitionFixture {
     assertThat(scenario.awaitError(firstAttempt).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
 
     participant.start();
+    commitBlockedAgain(shared);
     cluster.waitFor(shared.commit(keyed));
     assertThat(scenario.readTexts(receiver)).containsOnlyOnce("keyed");
   }
@@ -71,16 +74,35 @@ class PartitionOutageTest extends TwoPartitionFixture {
     if (hasCancelledRetry) {
       shared.commit(keyed, Duration.ofMinutes(2)).cancel(false);
     }
-    submitBlocked(shared, appendToAll("next", receiver));
-    var newest = shared.commit(appendToAll("newest", receiver).build(), Duration.ofMinutes(2));
     scenario.commit(shared, appendToAll(DATA, thirdStream));
-    assertThat(scenario.awaitError(newest)).hasMessageContaining("half of the submission buffer");
+    cluster.waitUntil("the drop", () -> !keyed.isPending());
 
     participant.start();
-    scenario.commit(shared, appendToAll("last", receiver));
+    Transaction last = appendToAll("last", receiver).build();
+    assertThat(scenario.awaitError(shared.commit(last)).getCode()).isEqualTo(ErrorCode.ABORTED);
+    assertThat(scenario.awaitError(shared.commit(keyed)).getCode()).isEqualTo(ErrorCode.ABORTED);
+    commitBlockedAgain(shared);
     cluster.waitFor(shared.commit(keyed));
-    assertThat(scenario.readTexts(receiver)).endsWith("keyed", "next", "last");
-    blocked.forEach(cluster::waitFor);
+    cluster.waitFor(shared.commit(last));
+    assertThat(scenario.readTexts(receiver)).hasSize(82).endsWith("keyed", "last");
+  }
+
+  @Test
+  void timedOutTransactionsLeaveTheSubmissionBufferToHealthyStreams() {
+    TandemClient shared = connectWithBuffer(1 << 20);
+    participant.kill();
+    for (int index = 0; shared.isWritable(); index++) {
+      var _ =
+          shared.commit(
+              appendToAll(DATA, receiver).idempotencyKey("key" + index).build(),
+              Duration.ofSeconds(1));
+    }
+    Transaction healthy = appendToAll(DATA, thirdStream).build();
+    assertThat(scenario.awaitError(shared.commit(healthy)).getCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+
+    cluster.waitFor(shared.whenWritable());
+    cluster.waitFor(shared.commit(healthy));
   }
 
   @Test
@@ -168,7 +190,12 @@ class PartitionOutageTest extends TwoPartitionFixture {
   }
 
   private void submitBlocked(TandemClient submitter, Transaction.Builder builder) {
-    blocked.add(submitter.commit(builder.build(), Duration.ofMinutes(2)));
+    blockedTransactions.add(builder.build());
+    blocked.add(submitter.commit(blockedTransactions.getLast(), Duration.ofMinutes(2)));
+  }
+
+  private void commitBlockedAgain(TandemClient submitter) {
+    blockedTransactions.stream().map(submitter::commit).toList().forEach(cluster::waitFor);
   }
 
   private TandemClient connectWithBuffer(int bufferBytes) {

@@ -37,7 +37,7 @@ final class InterruptHook implements AutoCloseable {
     try {
       inputStopper.run();
       if (!resultsWritten.await(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        client.close();
+        client.abort();
         if (!resultsWritten.await(OUTPUT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
           console.printNotice(
               "standard output is blocked; lines without a result may be committed");

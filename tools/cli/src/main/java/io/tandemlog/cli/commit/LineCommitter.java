@@ -17,6 +17,8 @@ import io.tandemlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,11 @@ final class LineCommitter {
 
   /** Whether the submission buffer has been full for a whole timeout. Owned by the input thread. */
   private boolean isBufferStalled;
+
+  /**
+   * The senders of which a line did not fit in the submission buffer. Owned by the input thread.
+   */
+  private final Set<String> refusedSenders = new HashSet<>();
 
   /** Held while a line is submitted, so that no line is submitted after {@link #stopInput}. */
   private final Object submissionLock = new Object();
@@ -140,26 +147,51 @@ final class LineCommitter {
   private void submitLine(LineReader lines) {
     long lineNumber = lines.getLineNumber();
     try {
-      Transaction transaction = parseLine(lines);
-      boolean hasKey = transaction.hasIdempotencyKey();
-      boolean isUnreachable = hasTimedOut && client.getGatewayAddress() == null;
-      var _ =
-          client
-              .commit(transaction, isUnreachable ? UNREACHABLE_TIMEOUT : timeout)
-              .whenComplete(
-                  (result, error) ->
-                      loop.execute(() -> printOutcome(lineNumber, hasKey, result, error)));
+      submitTransaction(lineNumber, parseLine(lines));
     } catch (MalformedLineException e) {
-      loop.execute(
-          () -> {
-            errorCount++;
-            printResult(
-                lineNumber,
-                json ->
-                    CommitResultFormat.writeError(
-                        json, FailureOutcome.FAILED, e.getCode(), e.getMessage()));
-          });
+      reportError(lineNumber, FailureOutcome.FAILED, e.getCode(), e.getMessage());
     }
+  }
+
+  private void submitTransaction(long lineNumber, Transaction transaction) {
+    boolean hasKey = transaction.hasIdempotencyKey();
+    String sender = transaction.getSender();
+    if (transaction.isOrdered() && refusedSenders.contains(sender)) {
+      reportStoppedSender(lineNumber, sender, hasKey);
+      return;
+    }
+    boolean isUnreachable = hasTimedOut && client.getGatewayAddress() == null;
+    CompletableFuture<CommitResult> commit =
+        client.commit(transaction, isUnreachable ? UNREACHABLE_TIMEOUT : timeout);
+    // The client stops a sender only for a transaction that it has accepted.
+    if (transaction.isOrdered()
+        && commit.isCompletedExceptionally()
+        && TandemException.unwrap(commit.exceptionNow()).isRetryable()) {
+      refusedSenders.add(sender);
+    }
+    var _ =
+        commit.whenComplete(
+            (result, error) -> loop.execute(() -> printOutcome(lineNumber, hasKey, result, error)));
+  }
+
+  private void reportStoppedSender(long lineNumber, String sender, boolean hasKey) {
+    reportError(
+        lineNumber,
+        hasKey ? FailureOutcome.UNKNOWN_WITH_KEY : FailureOutcome.FAILED,
+        ErrorCode.ABORTED,
+        "an earlier line of sender \""
+            + sender
+            + "\" was not committed; run the command again from that line on");
+  }
+
+  private void reportError(
+      long lineNumber, FailureOutcome outcome, ErrorCode code, String message) {
+    loop.execute(
+        () -> {
+          errorCount++;
+          printResult(
+              lineNumber, json -> CommitResultFormat.writeError(json, outcome, code, message));
+        });
   }
 
   private static Transaction parseLine(LineReader lines) throws MalformedLineException {
@@ -178,6 +210,10 @@ final class LineCommitter {
       return;
     }
     TandemException error = TandemException.unwrap(failure);
+    if (error.getCondition().equals(TandemException.STOPPED_SENDER_CONDITION)) {
+      reportStoppedSender(lineNumber, error.getStream(), hasKey);
+      return;
+    }
     hasTimedOut = error.isRetryable();
     errorCount++;
     printResult(lineNumber, json -> CommitResultFormat.writeFailure(json, error, hasKey));

@@ -162,6 +162,11 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     ioLoop.wakeUp();
   }
 
+  /** Returns whether the loop runs no further task. May be called on any thread. */
+  public final boolean isStopped() {
+    return isStopped || !thread.isAlive();
+  }
+
   /** Starts a socket callback, and returns false if it must do nothing. */
   final boolean beginCallback() {
     // The first callback after a wait starts the iteration's clock, so the wait is not work.
