@@ -96,9 +96,9 @@ def append_answer(reply: Transaction, record: Record, respond: Callable[[str], s
     headers = {IN_REPLY_TO_HEADER: str(record.offset)}
     try:
         reply.append(record.sender, answer, headers=headers)
-    except TandemError as error:
-        # The answer exceeds the size limit of a record.
-        reply.append(record.sender, b"", headers=headers | {ERROR_HEADER: error.message})
+    except (TandemError, UnicodeEncodeError) as error:
+        # The answer exceeds the size limit of a record, or has an unpaired surrogate.
+        reply.append(record.sender, b"", headers=headers | {ERROR_HEADER: str(error)})
 
 
 async def answer_inputs(

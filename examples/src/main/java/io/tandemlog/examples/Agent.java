@@ -187,11 +187,15 @@ public final class Agent {
   }
 
   private void appendAnswer(Transaction.Builder reply, StreamRecord input) {
-    byte[] answer = responder.apply(input.getText()).getBytes(UTF_8);
+    String text = responder.apply(input.getText());
+    byte[] answer = text.getBytes(UTF_8);
     Map<String, String> headers = new HashMap<>();
     headers.put(IN_REPLY_TO_HEADER, Long.toString(input.getOffset()));
     if (answer.length > Limits.MAX_RECORD_DATA_BYTES) {
       headers.put(ERROR_HEADER, "the answer of " + answer.length + " bytes exceeds the size limit");
+      answer = new byte[0];
+    } else if (!UTF_8.newEncoder().canEncode(text)) {
+      headers.put(ERROR_HEADER, "the answer has an unpaired surrogate");
       answer = new byte[0];
     }
     reply.append(input.getSender(), answer, headers);

@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.netty.Addresses;
@@ -52,6 +53,10 @@ public final class ClientBuilder {
 
   /** Sets the credential of the handshake: a token, or the cluster's secret. */
   public ClientBuilder token(String token) {
+    ErrorDetail error = NameChecks.checkText("token", token);
+    if (error != null) {
+      throw new IllegalArgumentException(error.message());
+    }
     secret = token;
     return this;
   }

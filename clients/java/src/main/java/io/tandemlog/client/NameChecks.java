@@ -7,23 +7,24 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Names;
 import org.jspecify.annotations.Nullable;
 
-/** Applies {@link Names} to strings, whose unpaired surrogates would silently encode as "?". */
+/** Checks names and other strings, whose unpaired surrogates would silently encode as "?". */
 final class NameChecks {
   private NameChecks() {}
 
   static @Nullable ErrorDetail checkStreamName(String name) {
-    ErrorDetail error = checkSurrogates("stream name", name);
+    ErrorDetail error = checkText("stream name", name);
     return error != null ? error : Names.checkStreamName(name.getBytes(UTF_8));
   }
 
   static @Nullable ErrorDetail checkName(String kind, String name) {
-    ErrorDetail error = checkSurrogates(kind, name);
+    ErrorDetail error = checkText(kind, name);
     return error != null ? error : Names.checkName(kind, name.getBytes(UTF_8));
   }
 
-  private static @Nullable ErrorDetail checkSurrogates(String kind, String name) {
-    for (int index = 0; index < name.length(); ) {
-      int codePoint = name.codePointAt(index);
+  /** Returns an error if {@code text} has no UTF-8 encoding. */
+  static @Nullable ErrorDetail checkText(String kind, String text) {
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
         return ErrorDetail.of(
             ErrorCode.INVALID_REQUEST, kind + " has an unpaired surrogate at index " + index);

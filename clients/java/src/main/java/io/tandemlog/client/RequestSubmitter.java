@@ -74,6 +74,11 @@ final class RequestSubmitter {
     if (limit > Limits.MAX_LIST_PAGE_STREAMS) {
       return refuse(ErrorDetail.ofLimit("page size", limit, Limits.MAX_LIST_PAGE_STREAMS));
     }
+    ErrorDetail error = NameChecks.checkText("prefix", prefix);
+    error = error != null ? error : NameChecks.checkText("after", after);
+    if (error != null) {
+      return refuse(error);
+    }
     ByteBuf body = encodeStrings(prefix, after);
     Wire.writeVarint(body, limit);
     return submit(FrameType.LIST_STREAMS, body, RequestSubmitter::readSummaries);
@@ -95,6 +100,11 @@ final class RequestSubmitter {
   }
 
   CompletableFuture<String> admin(String command, String argumentsJson) {
+    ErrorDetail error = NameChecks.checkText("command", command);
+    error = error != null ? error : NameChecks.checkText("argumentsJson", argumentsJson);
+    if (error != null) {
+      return refuse(error);
+    }
     return submit(FrameType.ADMIN, encodeStrings(command, argumentsJson), AdminResult::read)
         .thenCompose(
             result ->

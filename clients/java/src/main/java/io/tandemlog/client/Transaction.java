@@ -1,7 +1,5 @@
 package io.tandemlog.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,24 +48,28 @@ public final class Transaction {
     }
   }
 
-  /** Builds a transaction. An invalid name or an exceeded limit is reported by the commit. */
+  /**
+   * Builds a transaction. An invalid name, an unpaired surrogate or an exceeded limit is reported
+   * by the commit.
+   */
   public static final class Builder {
     private final TransactionEncoder encoder = new TransactionEncoder();
 
     private Builder() {}
 
-    /** Appends a record. {@code data} is copied by {@link #build}. */
+    /** Appends a record with a copy of {@code data}, so the caller may reuse the array at once. */
     public Builder append(String stream, byte[] data) {
       return append(stream, data, Map.of());
     }
 
     /** Appends {@code text} as UTF-8. */
     public Builder append(String stream, String text) {
-      return append(stream, text.getBytes(UTF_8));
+      encoder.addTextRecord(stream, text);
+      return this;
     }
 
     public Builder append(String stream, byte[] data, Map<String, String> headers) {
-      encoder.addRecord(stream, data, headers);
+      encoder.addRecord(stream, data.clone(), headers);
       return this;
     }
 

@@ -73,6 +73,11 @@ final class TransactionEncoder {
     long newValue;
   }
 
+  void addTextRecord(String stream, String text) {
+    addRecord(stream, encodeText("record text", text), Map.of());
+  }
+
+  /** Keeps {@code data}, which the caller must not change. */
   void addRecord(String stream, byte[] data, Map<String, String> headers) {
     StreamPart part = getPart(stream);
     Append append = new Append(part, encodeHeaders(headers), data);
@@ -225,19 +230,24 @@ final class TransactionEncoder {
   }
 
   /** Sorts by UTF-8 bytes, so that a key's digest is the same from clients in any language. */
-  private static byte[] encodeHeaders(Map<String, String> headers) {
+  private byte[] encodeHeaders(Map<String, String> headers) {
     if (headers.isEmpty()) {
       return EMPTY;
     }
     Map<byte[], String> sorted = new TreeMap<>(Arrays::compareUnsigned);
-    headers.forEach((name, value) -> sorted.put(name.getBytes(UTF_8), value));
+    headers.forEach((name, value) -> sorted.put(encodeText("header name", name), value));
     ByteBuf output = Unpooled.buffer();
     sorted.forEach(
         (name, value) -> {
           Wire.writeBytes(output, name);
-          Wire.writeString(output, value);
+          Wire.writeBytes(output, encodeText("header value", value));
         });
     return ByteBufUtil.getBytes(output);
+  }
+
+  private byte[] encodeText(String kind, String text) {
+    addError(NameChecks.checkText(kind, text));
+    return text.getBytes(UTF_8);
   }
 
   private StreamPart getPart(String stream) {

@@ -75,4 +75,15 @@ class TransactionTest {
     assertThat(getErrorMessage(contradictory.append("s", DATA).expectOffset(1)))
         .contains("impossible");
   }
+
+  @Test
+  void refilledArrayGivesBothContents() {
+    byte[] data = {'x'};
+    Transaction.Builder builder = Transaction.builder().append("a", data);
+    data[0] = 'y';
+    builder.append("a", data);
+    data[0] = 'z';
+    assertThat(builder.build().content.body)
+        .isEqualTo(Transaction.builder().append("a", "x").append("a", "y").build().content.body);
+  }
 }

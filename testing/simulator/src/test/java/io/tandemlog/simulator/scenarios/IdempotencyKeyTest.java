@@ -87,11 +87,11 @@ class IdempotencyKeyTest {
   }
 
   @Test
-  void mismatchOfALargeOriginalIsBoundedByTheSizeOfItsRequest() {
+  void mismatchOfALargeOriginalHasAllOffsetsOrNone() {
     String[] streams = Collections.nCopies(1000, "a").toArray(String[]::new);
     long[] offsets =
         scenario.commit(client, appendToAll("x", streams).idempotencyKey("k")).getOffsets();
-    assertThat(getMismatchedOffsets()).isEqualTo(Arrays.copyOf(offsets, 256));
+    assertThat(getMismatchedOffsets()).isEmpty();
     var large = client.commit(appendToAll("y", streams).idempotencyKey("k").build());
     assertThat(scenario.awaitError(large).getOriginalResult().getOffsets()).isEqualTo(offsets);
     Arrays.setAll(streams, index -> index == 0 ? "a" : "stream-" + index);

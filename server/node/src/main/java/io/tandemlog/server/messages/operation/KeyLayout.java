@@ -58,18 +58,18 @@ public record KeyLayout(long[] streamRanks, long[] appendRanks) {
   }
 
   /**
-   * Truncates the appends in the stored offsets of any transaction to the largest of {@code
-   * MAX_MISMATCH_OFFSETS}, that transaction's stream count and the append count of this layout's
+   * Returns the {@code stored} offsets of any transaction, or none if it has more appends than each
+   * of {@code MAX_MISMATCH_OFFSETS}, its stream count and the append count of this layout's
    * transaction, which has {@code ownStreamCount} streams.
    */
-  public long[] truncateStoredOffsets(long[] stored, int ownStreamCount) {
+  public long[] limitStoredOffsets(long[] stored, int ownStreamCount) {
     int streamCount = countStreams(stored);
     int appendCount =
         Math.max(
             MAX_MISMATCH_OFFSETS,
             Math.max(streamCount, isIdentity() ? ownStreamCount : appendRanks.length));
     int length = streamCount + 1 + appendCount;
-    return length < stored.length ? Arrays.copyOf(stored, length) : stored;
+    return length < stored.length ? Vote.NO_OFFSETS : stored;
   }
 
   /** Converts the stored offsets of any transaction to one per append. */

@@ -72,13 +72,13 @@ final class KeyChecker {
     }
 
     /** Returns the part of {@code original} that this transaction's result can contain. */
-    private @Nullable KeyResult truncateResult(@Nullable KeyResult original) {
+    private @Nullable KeyResult limitResult(@Nullable KeyResult original) {
       return original == null
           ? null
           : new KeyResult(
               original.timestamp(),
               original.contentDigest(),
-              key.layout().truncateStoredOffsets(original.offsets(), prepare.getStreamCount()),
+              key.layout().limitStoredOffsets(original.offsets(), prepare.getStreamCount()),
               original.peerIds());
     }
   }
@@ -93,7 +93,7 @@ final class KeyChecker {
    */
   boolean tryResolve(Lookup lookup) {
     boolean mayBeStored = keys.getStored().mayContain(lookup.hash);
-    lookup.result = lookup.truncateResult(keys.findRecent(lookup.key.scopedName(), lookup.hash));
+    lookup.result = lookup.limitResult(keys.findRecent(lookup.key.scopedName(), lookup.hash));
     if (lookup.result != null || !mayBeStored) {
       return true;
     }
@@ -130,7 +130,7 @@ final class KeyChecker {
           new KeyResult(
               holder.outcome,
               heldKey.contentDigest(),
-              lookup.key.layout().truncateStoredOffsets(offsets, lookup.prepare.getStreamCount()),
+              lookup.key.layout().limitStoredOffsets(offsets, lookup.prepare.getStreamCount()),
               holder.votes.listPartitions());
     } else if (original == null
         || original.timestamp() <= overlay.replica.getExpiredTimestamp(windowMicros)) {
@@ -190,7 +190,7 @@ final class KeyChecker {
   private List<Lookup> readKeys(List<Lookup> batch) {
     for (Lookup lookup : batch) {
       lookup.storedResult =
-          lookup.truncateResult(
+          lookup.limitResult(
               keys.getStored()
                   .readResult(overlay.context.store(), lookup.key.scopedName(), lookup.hash));
     }
