@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * An immutable map of cursors in their wire format, a tenth of the size of a map of short names.
  */
-final class EncodedCursors extends AbstractMap<String, Long> {
+public final class EncodedCursors extends AbstractMap<String, Long> {
   private final byte[] encoded;
   private final int cursorCount;
 
@@ -22,7 +22,7 @@ final class EncodedCursors extends AbstractMap<String, Long> {
     this.cursorCount = cursorCount;
   }
 
-  static Map<String, Long> read(ByteBuf input) {
+  public static Map<String, Long> read(ByteBuf input) {
     int cursorCount = Wire.readLength(input);
     int startIndex = input.readerIndex();
     for (int i = 0; i < cursorCount; i++) {
@@ -32,6 +32,15 @@ final class EncodedCursors extends AbstractMap<String, Long> {
         ? Map.of()
         : new EncodedCursors(
             ByteBufUtil.getBytes(input, startIndex, input.readerIndex() - startIndex), cursorCount);
+  }
+
+  public static void write(ByteBuf output, Map<String, Long> cursors) {
+    Wire.writeVarint(output, cursors.size());
+    cursors.forEach(
+        (name, value) -> {
+          Wire.writeString(output, name);
+          output.writeLong(value);
+        });
   }
 
   @Override

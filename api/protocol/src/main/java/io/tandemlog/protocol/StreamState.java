@@ -30,12 +30,7 @@ public record StreamState(
     Wire.writeVarint(output, firstOffset);
     Wire.writeVarint(output, nextOffset);
     output.writeBoolean(isDeleted);
-    Wire.writeVarint(output, cursors.size());
-    cursors.forEach(
-        (name, value) -> {
-          Wire.writeString(output, name);
-          output.writeLong(value);
-        });
+    EncodedCursors.write(output, cursors);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.Wire;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,6 +33,15 @@ public interface Decoder<T> {
     if (input.isReadable()) {
       throw new MalformedMessageException(input.readableBytes() + " bytes follow the last field");
     }
+  }
+
+  /** Reads a count, and then that many elements. */
+  static <E> List<E> readList(ByteBuf input, Decoder<E> elementDecoder) {
+    List<E> elements = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      elements.add(elementDecoder.read(input));
+    }
+    return List.copyOf(elements);
   }
 
   /** Reads elements up to the end of {@code input}. */

@@ -1,7 +1,11 @@
 package io.tandemlog.server.kernel;
 
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -47,6 +51,20 @@ public final class MessageType<M> {
       Supplier<Decoder<M>> decoderFactory,
       BiConsumer<M, ByteBuf> encoder) {
     return new MessageType<>(id, lane, decoderFactory, encoder);
+  }
+
+  /** Defines a message whose body is the Protocol Buffers form of a value. */
+  public static <M, P extends Message> MessageType<M> ofProto(
+      MessageId id, Lane lane, Parser<P> parser, Function<P, M> fromProto, Function<M, P> toProto) {
+    return of(
+        id,
+        lane,
+        input -> fromProto.apply(Protos.parse(parser, readBody(input), 0)),
+        (message, output) -> output.writeBytes(toProto.apply(message).toByteArray()));
+  }
+
+  private static byte[] readBody(ByteBuf input) {
+    return ByteBufUtil.getBytes(input.readSlice(input.readableBytes()));
   }
 
   public static MessageType<Long> ofLong(MessageId id, Lane lane) {

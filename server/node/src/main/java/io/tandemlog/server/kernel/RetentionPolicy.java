@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.RetentionPolicyProto;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -50,6 +51,23 @@ public record RetentionPolicy(
     writeRules(output, rules);
     writeRules(output, supersededRules);
     Wire.writeVarints(output, recentChangeIds.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  public static RetentionPolicy fromProto(RetentionPolicyProto proto) {
+    return new RetentionPolicy(
+        proto.getVersion(),
+        proto.getRulesList().stream().map(RetentionRule::fromProto).toList(),
+        proto.getSupersededRulesList().stream().map(RetentionRule::fromProto).toList(),
+        List.copyOf(proto.getRecentChangeIdsList()));
+  }
+
+  public RetentionPolicyProto toProto() {
+    return RetentionPolicyProto.newBuilder()
+        .setVersion(version)
+        .addAllRules(rules.stream().map(RetentionRule::toProto).toList())
+        .addAllSupersededRules(supersededRules.stream().map(RetentionRule::toProto).toList())
+        .addAllRecentChangeIds(recentChangeIds)
+        .build();
   }
 
   public boolean isMigrated() {

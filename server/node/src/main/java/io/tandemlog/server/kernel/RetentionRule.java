@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.RetentionRuleProto;
 
 /**
  * Limits for the streams whose longest matching prefix is {@code prefix}. A limit of 0 is off.
@@ -23,6 +24,20 @@ public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, lon
   public void write(ByteBuf output) {
     Wire.writeString(output, prefix);
     output.writeLong(maxAgeMicros).writeLong(maxBytes).writeLong(maxStreamBytes);
+  }
+
+  public static RetentionRule fromProto(RetentionRuleProto proto) {
+    return new RetentionRule(
+        proto.getPrefix(), proto.getMaxAgeMicros(), proto.getMaxBytes(), proto.getMaxStreamBytes());
+  }
+
+  public RetentionRuleProto toProto() {
+    return RetentionRuleProto.newBuilder()
+        .setPrefix(prefix)
+        .setMaxAgeMicros(maxAgeMicros)
+        .setMaxBytes(maxBytes)
+        .setMaxStreamBytes(maxStreamBytes)
+        .build();
   }
 
   public boolean isRemoval() {

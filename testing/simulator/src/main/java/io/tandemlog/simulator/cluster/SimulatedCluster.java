@@ -4,18 +4,15 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
-import io.tandemlog.protocol.StreamState;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
@@ -256,12 +253,7 @@ public final class SimulatedCluster {
         store.isDamaged()
             ? null
             : store.get(PartitionKeys.getStreamKey(getPartitionId(stream), name));
-    if (value == null) {
-      return false;
-    }
-    ByteBuf input = Unpooled.wrappedBuffer(value);
-    StreamState.readCompact(input);
-    return input.isReadable() && Wire.readVarint(input) > 0;
+    return value != null && StreamValueCodec.decode(value).getHistoryVersion() > 0;
   }
 
   /** Returns whether an operator has started a new history of the partition of {@code stream}. */

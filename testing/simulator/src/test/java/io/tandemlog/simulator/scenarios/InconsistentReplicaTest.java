@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.KeyValueStore;
@@ -253,9 +255,9 @@ class InconsistentReplicaTest {
         node,
         PartitionKeys.STREAM_TABLE,
         value -> {
-          byte[] changed = value.clone();
-          changed[1] += (byte) difference;
-          return changed;
+          StreamValue stored = StreamValueCodec.decode(value);
+          return StreamValueCodec.encode(
+              stored.toBuilder().setNextOffset(stored.getNextOffset() + difference).build());
         });
   }
 

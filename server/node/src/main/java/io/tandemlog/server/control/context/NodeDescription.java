@@ -1,7 +1,6 @@
 package io.tandemlog.server.control.context;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.NodeDescriptionProto;
 
 /**
  * What a node states about itself.
@@ -10,13 +9,15 @@ import io.tandemlog.protocol.Wire;
  * @param zone the failure domain, or empty
  */
 public record NodeDescription(long diskId, String address, String zone) {
-  public static NodeDescription read(ByteBuf input) {
-    return new NodeDescription(input.readLong(), Wire.readString(input), Wire.readString(input));
+  public static NodeDescription fromProto(NodeDescriptionProto proto) {
+    return new NodeDescription(proto.getDiskId(), proto.getAddress(), proto.getZone());
   }
 
-  public void write(ByteBuf output) {
-    output.writeLong(diskId);
-    Wire.writeString(output, address);
-    Wire.writeString(output, zone);
+  public NodeDescriptionProto toProto() {
+    return NodeDescriptionProto.newBuilder()
+        .setDiskId(diskId)
+        .setAddress(address)
+        .setZone(zone)
+        .build();
   }
 }

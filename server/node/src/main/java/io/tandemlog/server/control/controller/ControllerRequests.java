@@ -8,17 +8,27 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.schema.NodeDescriptionProto;
+import io.tandemlog.server.kernel.schema.TokenRecordProto;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.List;
 
 /** The messages that ask the controller's leader to change the metadata. */
 final class ControllerRequests {
   static final MessageType<NodeDescription> ADD_NODE =
-      MessageType.of(
-          MessageId.ADD_NODE, Lane.CONTROL, NodeDescription::read, NodeDescription::write);
+      MessageType.ofProto(
+          MessageId.ADD_NODE,
+          Lane.CONTROL,
+          NodeDescriptionProto.parser(),
+          NodeDescription::fromProto,
+          NodeDescription::toProto);
   static final MessageType<NodeDescription> CONFIRM_NODE =
-      MessageType.of(
-          MessageId.CONFIRM_NODE, Lane.CONTROL, NodeDescription::read, NodeDescription::write);
+      MessageType.ofProto(
+          MessageId.CONFIRM_NODE,
+          Lane.CONTROL,
+          NodeDescriptionProto.parser(),
+          NodeDescription::fromProto,
+          NodeDescription::toProto);
   static final MessageType<List<Integer>> DECLARE_LOST =
       MessageType.of(
           MessageId.DECLARE_LOST,
@@ -26,7 +36,12 @@ final class ControllerRequests {
           NodeIds::read,
           (nodeIds, output) -> NodeIds.write(output, nodeIds));
   static final MessageType<TokenRecord> CHANGE_TOKEN =
-      MessageType.of(MessageId.CHANGE_TOKEN, Lane.CONTROL, TokenRecord::read, TokenRecord::write);
+      MessageType.ofProto(
+          MessageId.CHANGE_TOKEN,
+          Lane.CONTROL,
+          TokenRecordProto.parser(),
+          TokenRecord::fromProto,
+          TokenRecord::toProto);
 
   private ControllerRequests() {}
 

@@ -1,15 +1,16 @@
 package io.tandemlog.server.control.metadata;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import com.google.protobuf.ByteString;
 import io.tandemlog.protocol.MalformedFrameException;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.schema.MetadataDeltaProto;
+import io.tandemlog.server.kernel.schema.NodeRecordProto;
+import io.tandemlog.server.kernel.schema.PlacementProto;
 import io.tandemlog.server.kernel.security.TokenTable;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -61,7 +62,8 @@ public record ClusterMetadata(
           0,
           RetentionPolicy.UNMIGRATED);
 
-  private static final int FORMAT_VERSION = 2;
+  /** The first byte of an encoded delta. A {@link MetadataDeltaProto} follows it. */
+  private static final byte ENCODING_VERSION = 3;
 
   public int getPartitionCount() {
     return placements.size() - 1;
@@ -193,66 +195,65 @@ public record ClusterMetadata(
         RecoveryNumbers.getNumber(knownVersion) == RecoveryNumbers.getNumber(version)
             ? knownVersion
             : 0;
-    ByteBuf output = Unpooled.buffer();
-    output.writeByte(FORMAT_VERSION).writeLong(clusterId).writeLong(baseVersion).writeLong(version);
-    Wire.writeVarint(output, replicationFactor);
-    Wire.writeVarint(output, nextNodeId);
     BitSet memberIds = new BitSet();
     nodes.keySet().forEach(memberIds::set);
-    Wire.writeBytes(output, memberIds.toByteArray());
-
-    List<NodeRecord> changedNodes =
-        nodes.values().stream().filter(node -> node.version() > baseVersion).toList();
-    Wire.writeVarint(output, changedNodes.size());
-    changedNodes.forEach(node -> node.write(output));
-
-    List<Placement> changedPlacements =
-        placements.stream().filter(placement -> placement.version() > baseVersion).toList();
-    Wire.writeVarint(output, changedPlacements.size());
-    changedPlacements.forEach(placement -> placement.write(output));
-    tokens.writeDelta(output, baseVersion);
-    Wire.writeVarint(output, formatLevel);
-    retention.write(output);
-    return ByteBufUtil.getBytes(output);
+    MetadataDeltaProto.Builder delta =
+        MetadataDeltaProto.newBuilder()
+            .setClusterId(clusterId)
+            .setBaseVersion(baseVersion)
+            .setVersion(version)
+            .setReplicationFactor(replicationFactor)
+            .setNextNodeId(nextNodeId)
+            .setMemberIds(ByteString.copyFrom(memberIds.toByteArray()))
+            .setTokens(tokens.createDelta(baseVersion))
+            .setFormatLevel(formatLevel)
+            .setRetention(retention.toProto());
+    nodes.values().stream()
+        .filter(node -> node.version() > baseVersion)
+        .forEach(node -> delta.addChangedNodes(node.toProto()));
+    placements.stream()
+        .filter(placement -> placement.version() > baseVersion)
+        .forEach(placement -> delta.addChangedPlacements(placement.toProto()));
+    return Protos.encodeWithPrefix(new byte[] {ENCODING_VERSION}, delta.build());
   }
 
   /**
    * Returns the metadata after {@code delta}: this object if the delta is not newer, and null if
    * its base version is newer than this version.
    */
-  public @Nullable ClusterMetadata applyDelta(byte[] delta) {
-    ByteBuf input = Unpooled.wrappedBuffer(delta);
-    int formatVersion = input.readUnsignedByte();
-    if (formatVersion != FORMAT_VERSION) {
-      throw new MalformedFrameException(
-          "cluster metadata has format version " + formatVersion + ", expected " + FORMAT_VERSION);
-    }
-    long newClusterId = input.readLong();
-    long baseVersion = input.readLong();
-    long newVersion = input.readLong();
-    if (version != 0 && newClusterId != clusterId) {
-      throw new MalformedFrameException(
-          "metadata has cluster id %016x, expected %016x".formatted(newClusterId, clusterId));
-    } else if (newVersion <= version) {
-      return this;
-    } else if (baseVersion > version) {
-      return null;
-    } else if (baseVersion == 0 && version != 0) {
-      return decode(delta);
-    }
-    int newReplicationFactor = Wire.readVarintAsInt(input);
-    int newNextNodeId = Wire.readVarintAsInt(input);
-    BitSet memberIds = BitSet.valueOf(Wire.readBytes(input));
+  public @Nullable ClusterMetadata applyDelta(byte[] encoded) {
+    return applyDelta(
+        switch (encoded[0]) {
+          case ENCODING_VERSION -> Protos.parse(MetadataDeltaProto.parser(), encoded, 1);
+          case LegacyMetadataDecoder.ENCODING_VERSION -> LegacyMetadataDecoder.decodeDelta(encoded);
+          default ->
+              throw new MalformedFrameException(
+                  "cluster metadata has encoding version %d, expected %d"
+                      .formatted(encoded[0], ENCODING_VERSION));
+        });
+  }
 
+  private @Nullable ClusterMetadata applyDelta(MetadataDeltaProto delta) {
+    if (version != 0 && delta.getClusterId() != clusterId) {
+      throw new MalformedFrameException(
+          "metadata has cluster id %016x, expected %016x"
+              .formatted(delta.getClusterId(), clusterId));
+    } else if (delta.getVersion() <= version) {
+      return this;
+    } else if (delta.getBaseVersion() > version) {
+      return null;
+    } else if (delta.getBaseVersion() == 0 && version != 0) {
+      return EMPTY.applyDelta(delta);
+    }
+    BitSet memberIds = BitSet.valueOf(delta.getMemberIds().toByteArray());
     SortedMap<Integer, NodeRecord> newNodes = new TreeMap<>(nodes);
     newNodes.keySet().removeIf(id -> !memberIds.get(id));
-    for (int count = Wire.readLength(input); count > 0; count--) {
-      NodeRecord node = NodeRecord.read(input);
-      newNodes.put(node.id(), node);
+    for (NodeRecordProto node : delta.getChangedNodesList()) {
+      newNodes.put(node.getId(), NodeRecord.fromProto(node));
     }
     List<Placement> newPlacements = new ArrayList<>(placements);
-    for (int count = Wire.readLength(input); count > 0; count--) {
-      Placement placement = Placement.read(input);
+    for (PlacementProto changed : delta.getChangedPlacementsList()) {
+      Placement placement = Placement.fromProto(changed);
       if (version == 0) {
         newPlacements.add(placement);
       } else {
@@ -260,15 +261,15 @@ public record ClusterMetadata(
       }
     }
     return new ClusterMetadata(
-        newClusterId,
-        newVersion,
-        newReplicationFactor,
-        newNextNodeId,
+        delta.getClusterId(),
+        delta.getVersion(),
+        delta.getReplicationFactor(),
+        delta.getNextNodeId(),
         newNodes,
         newPlacements,
-        tokens.applyDelta(input),
-        input.isReadable() ? Wire.readVarintAsInt(input) : FIRST_FORMAT_LEVEL,
-        input.isReadable() ? RetentionPolicy.read(input) : RetentionPolicy.UNMIGRATED);
+        tokens.applyDelta(delta.getTokens()),
+        delta.getFormatLevel(),
+        RetentionPolicy.fromProto(delta.getRetention()));
   }
 
   /** Decodes the result of {@code encodeDelta(0)}. */

@@ -11,6 +11,10 @@ import java.util.List;
 public final class NodeIds {
   private NodeIds() {}
 
+  public static IntList copyOf(List<Integer> ids) {
+    return ids.isEmpty() ? IntList.of() : new IntImmutableList(ids);
+  }
+
   public static IntList read(ByteBuf input) {
     int[] ids = new int[Wire.readLength(input)];
     Arrays.setAll(ids, _ -> Wire.readVarintAsInt(input));

@@ -1,9 +1,7 @@
 package io.tandemlog.server.control.metadata;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.MalformedFrameException;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.schema.NodeRecordProto;
 
 /**
  * A member of the cluster.
@@ -13,9 +11,6 @@ import io.tandemlog.server.control.context.NodeDescription;
  */
 public record NodeRecord(
     int id, long version, NodeState assignedState, Presence presence, NodeDescription description) {
-  /** One byte holds both ordinals. Release 0.1.0 stored only the state in it. */
-  private static final int STATES_PER_PRESENCE = 16;
-
   /** Returns the state in effect. */
   public NodeState state() {
     return presence == Presence.DISPLACED && assignedState != NodeState.RETIRED
@@ -31,29 +26,22 @@ public record NodeRecord(
     return description.zone();
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  static NodeRecord read(ByteBuf input) {
-    int id = Wire.readVarintAsInt(input);
-    long version = Wire.readVarint(input);
-    int code = input.readUnsignedByte();
-    int stateOrdinal = code % STATES_PER_PRESENCE;
-    int presenceOrdinal = code / STATES_PER_PRESENCE;
-    if (stateOrdinal >= NodeState.values().length || presenceOrdinal >= Presence.values().length) {
-      throw new MalformedFrameException("node " + id + " has the unknown state code " + code);
-    }
+  static NodeRecord fromProto(NodeRecordProto proto) {
     return new NodeRecord(
-        id,
-        version,
-        NodeState.values()[stateOrdinal],
-        Presence.values()[presenceOrdinal],
-        NodeDescription.read(input));
+        proto.getId(),
+        proto.getVersion(),
+        NodeState.fromProto(proto.getAssignedState()),
+        Presence.valueOf(proto.getPresence().name()),
+        NodeDescription.fromProto(proto.getDescription()));
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  void write(ByteBuf output) {
-    Wire.writeVarint(output, id);
-    Wire.writeVarint(output, version);
-    output.writeByte(presence.ordinal() * STATES_PER_PRESENCE + assignedState.ordinal());
-    description.write(output);
+  NodeRecordProto toProto() {
+    return NodeRecordProto.newBuilder()
+        .setId(id)
+        .setVersion(version)
+        .setAssignedState(assignedState.toProto())
+        .setPresence(NodeRecordProto.Presence.valueOf(presence.name()))
+        .setDescription(description.toProto())
+        .build();
   }
 }

@@ -2,8 +2,9 @@ package io.tandemlog.server.control.metadata;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.server.kernel.schema.NodeStateProto;
 
-/** A member's state in the metadata. The ordinal is the wire and disk format. */
+/** A member's state in the metadata. {@link NodeStateProto} has the same names. */
 public enum NodeState {
   /** It has an id but has not started yet, so it gets no replica and counts in no majority. */
   JOINING,
@@ -38,6 +39,14 @@ public enum NodeState {
   /** Returns whether the node is expected to be running. */
   public boolean isExpectedUp() {
     return this != JOINING && !isDiskLost();
+  }
+
+  public static NodeState fromProto(NodeStateProto proto) {
+    return valueOf(proto.name());
+  }
+
+  public NodeStateProto toProto() {
+    return NodeStateProto.valueOf(name());
   }
 
   public static NodeState read(ByteBuf input) {

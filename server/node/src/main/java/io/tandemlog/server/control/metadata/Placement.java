@@ -1,7 +1,6 @@
 package io.tandemlog.server.control.metadata;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.PlacementProto;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
@@ -75,22 +74,24 @@ public record Placement(
     return new Placement(groupId, newVersion, target, IntList.of(), IntList.of(), IntList.of());
   }
 
-  static Placement read(ByteBuf input) {
+  static Placement fromProto(PlacementProto proto) {
     return new Placement(
-        Wire.readVarintAsInt(input),
-        Wire.readVarint(input),
-        NodeIds.read(input),
-        NodeIds.read(input),
-        NodeIds.read(input),
-        NodeIds.read(input));
+        proto.getGroupId(),
+        proto.getVersion(),
+        NodeIds.copyOf(proto.getTargetList()),
+        NodeIds.copyOf(proto.getAddingReplicasList()),
+        NodeIds.copyOf(proto.getRemovingReplicasList()),
+        NodeIds.copyOf(proto.getInitialVotersList()));
   }
 
-  void write(ByteBuf output) {
-    Wire.writeVarint(output, groupId);
-    Wire.writeVarint(output, version);
-    NodeIds.write(output, target);
-    NodeIds.write(output, addingReplicas);
-    NodeIds.write(output, removingReplicas);
-    NodeIds.write(output, initialVoters);
+  PlacementProto toProto() {
+    return PlacementProto.newBuilder()
+        .setGroupId(groupId)
+        .setVersion(version)
+        .addAllTarget(target)
+        .addAllAddingReplicas(addingReplicas)
+        .addAllRemovingReplicas(removingReplicas)
+        .addAllInitialVoters(initialVoters)
+        .build();
   }
 }

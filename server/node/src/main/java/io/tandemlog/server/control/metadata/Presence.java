@@ -1,6 +1,6 @@
 package io.tandemlog.server.control.metadata;
 
-/** What the controller has recorded about a member's disk. The ordinal is the stored format. */
+/** What the controller has recorded about a member's disk. Its schema has the same names. */
 public enum Presence {
   /** The node runs, or is expected to run again soon. */
   PRESENT,

@@ -2,9 +2,8 @@ package io.tandemlog.server.kernel.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
-import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import io.tandemlog.server.kernel.schema.TokenRecordProto;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -30,8 +29,6 @@ public record TokenRecord(
     int maxConnectionCount,
     int maxFollowCount) {
   private static final int SALT_BYTES = 16;
-  private static final int REVOKED_FLAG = 1;
-  private static final int SALT_FLAG = 2;
 
   public static String createSalt(RandomGenerator random) {
     byte[] salt = new byte[SALT_BYTES];
@@ -39,36 +36,29 @@ public record TokenRecord(
     return HexFormat.of().formatHex(salt);
   }
 
-  public static TokenRecord read(ByteBuf input) {
-    String name = Wire.readString(input);
-    long version = input.readLong();
-    String hash = Wire.readString(input);
-    int flags = input.readByte();
-    byte[] salt = new byte[(flags & SALT_FLAG) == 0 ? 0 : SALT_BYTES];
-    input.readBytes(salt);
-    List<Grant> grants = new ArrayList<>();
-    for (int count = Wire.readLength(input); count > 0; count--) {
-      grants.add(Grant.parse(Wire.readString(input)));
-    }
+  public static TokenRecord fromProto(TokenRecordProto proto) {
     return new TokenRecord(
-        name,
-        version,
-        hash,
-        HexFormat.of().formatHex(salt),
-        (flags & REVOKED_FLAG) != 0,
-        grants,
-        Wire.readVarintAsInt(input),
-        Wire.readVarintAsInt(input));
+        proto.getName(),
+        proto.getVersion(),
+        proto.getHash(),
+        HexFormat.of().formatHex(proto.getClientIdSalt().toByteArray()),
+        proto.getIsRevoked(),
+        proto.getGrantsList().stream().map(Grant::parse).toList(),
+        proto.getMaxConnectionCount(),
+        proto.getMaxFollowCount());
   }
 
-  public void write(ByteBuf output) {
-    Wire.writeString(output, name);
-    Wire.writeString(output.writeLong(version), hash);
-    output.writeByte((isRevoked ? REVOKED_FLAG : 0) | (clientIdSalt.isEmpty() ? 0 : SALT_FLAG));
-    Wire.writeVarint(output.writeBytes(decodeSalt()), grants.size());
-    grants.forEach(grant -> Wire.writeString(output, grant.toString()));
-    Wire.writeVarint(output, maxConnectionCount);
-    Wire.writeVarint(output, maxFollowCount);
+  public TokenRecordProto toProto() {
+    return TokenRecordProto.newBuilder()
+        .setName(name)
+        .setVersion(version)
+        .setHash(hash)
+        .setClientIdSalt(ByteString.copyFrom(decodeSalt()))
+        .setIsRevoked(isRevoked)
+        .addAllGrants(grants.stream().map(Grant::toString).toList())
+        .setMaxConnectionCount(maxConnectionCount)
+        .setMaxFollowCount(maxFollowCount)
+        .build();
   }
 
   /** Returns the record that replaces this one when the token is revoked. */

@@ -1,7 +1,7 @@
 package io.tandemlog.server.kernel.security;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.TokenDeltaProto;
+import io.tandemlog.server.kernel.schema.TokenRecordProto;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -129,30 +129,30 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
             name, version, replaced.hash(), replaced.clientIdSalt(), true, List.of(), 0, 0));
   }
 
-  /** Writes what brings the table of {@code baseVersion}, or of a later one, up to this one. */
-  public void writeDelta(ByteBuf output, long baseVersion) {
+  /** Returns what brings the table of {@code baseVersion}, or of a later one, up to this one. */
+  public TokenDeltaProto createDelta(long baseVersion) {
     boolean isWhole = baseVersion < prunedVersion;
-    List<TokenRecord> changed =
-        records.values().stream()
-            .filter(record -> isWhole || record.version() > baseVersion)
-            .toList();
-    Wire.writeVarint(output.writeLong(prunedVersion).writeBoolean(isWhole), changed.size());
-    changed.forEach(record -> record.write(output));
+    return TokenDeltaProto.newBuilder()
+        .setPrunedVersion(prunedVersion)
+        .setIsWhole(isWhole)
+        .addAllChangedRecords(
+            records.values().stream()
+                .filter(record -> isWhole || record.version() > baseVersion)
+                .map(TokenRecord::toProto)
+                .toList())
+        .build();
   }
 
-  /** Returns the table after the delta in {@code input}, or this object if that is empty. */
-  public TokenTable applyDelta(ByteBuf input) {
-    long newPrunedVersion = input.readLong();
-    boolean isWhole = input.readBoolean();
-    int count = Wire.readLength(input);
-    if (count == 0 && !isWhole) {
+  /** Returns the table after {@code delta}, or this object if that is empty. */
+  public TokenTable applyDelta(TokenDeltaProto delta) {
+    if (delta.getChangedRecordsCount() == 0 && !delta.getIsWhole()) {
       return this;
     }
-    SortedMap<String, TokenRecord> newRecords = isWhole ? new TreeMap<>() : new TreeMap<>(records);
-    for (; count > 0; count--) {
-      TokenRecord record = TokenRecord.read(input);
-      newRecords.put(record.name(), record);
+    SortedMap<String, TokenRecord> newRecords =
+        delta.getIsWhole() ? new TreeMap<>() : new TreeMap<>(records);
+    for (TokenRecordProto record : delta.getChangedRecordsList()) {
+      newRecords.put(record.getName(), TokenRecord.fromProto(record));
     }
-    return new TokenTable(newPrunedVersion, newRecords);
+    return new TokenTable(delta.getPrunedVersion(), newRecords);
   }
 }

@@ -1,7 +1,5 @@
 package io.tandemlog.server.partition.index;
 
-import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueReader;
@@ -91,7 +89,7 @@ public final class IndexWalk {
           PartitionKeys.getStreamKey(partitionId, name),
           StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1),
           (key, value) -> {
-            long firstOffset = StreamState.readCompact(Unpooled.wrappedBuffer(value)).firstOffset();
+            long firstOffset = StreamValueCodec.decode(value).getFirstOffset();
             nextStreams.add(new StreamStart(key, firstOffset));
             return nextStreams.size() < READ_AHEAD_STREAMS;
           });

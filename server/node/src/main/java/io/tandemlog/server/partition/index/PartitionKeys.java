@@ -1,7 +1,5 @@
 package io.tandemlog.server.partition.index;
 
-import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueReader;
@@ -17,9 +15,7 @@ public final class PartitionKeys {
   /** One value: where the payloads of the unpublished transactions are in the log. */
   public static final int PAYLOAD_TABLE = STATE_TABLE + 1;
 
-  /**
-   * Stream name to {@code StreamState}, followed by its epoch and timeline starts, if it has any.
-   */
+  /** Stream name to its state; see {@link StreamValueCodec}. */
   public static final int STREAM_TABLE = STATE_TABLE + 2;
 
   /** Stream name, a zero byte and end offset to {@link IndexChunk}. It sorts like the names. */
@@ -101,6 +97,6 @@ public final class PartitionKeys {
   /** Returns the stream's first offset as of its last checkpoint. */
   public static long readFirstOffset(KeyValueReader store, int partitionId, StreamName name) {
     byte[] value = store.get(getStreamKey(partitionId, name));
-    return value == null ? 0 : StreamState.read(Unpooled.wrappedBuffer(value)).firstOffset();
+    return value == null ? 0 : StreamValueCodec.decode(value).getFirstOffset();
   }
 }

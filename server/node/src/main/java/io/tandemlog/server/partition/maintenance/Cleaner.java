@@ -1,7 +1,5 @@
 package io.tandemlog.server.partition.maintenance;
 
-import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageId;
@@ -10,6 +8,7 @@ import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
@@ -145,7 +144,7 @@ public final class Cleaner {
     private int streamCount;
 
     boolean visitStream(byte[] key, byte[] value) {
-      hasTrim = StreamState.readCompact(Unpooled.wrappedBuffer(value)).firstOffset() > 0;
+      hasTrim = StreamValueCodec.decode(value).getFirstOffset() > 0;
       nextKey = ++streamCount == STREAMS_PER_PAGE ? StoreKeys.getSuccessor(key) : null;
       return !hasTrim && nextKey == null;
     }

@@ -1,11 +1,12 @@
 package io.tandemlog.server.partition.read;
 
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamMessages.ListEntry;
 import io.tandemlog.server.messages.StreamMessages.ListRange;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.storage.KeyValueReader;
@@ -70,7 +71,7 @@ public final class StreamListing {
         PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, startName),
         PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, endName),
         (key, value) -> {
-          StreamState state = removeCursors(StreamState.readCompact(Unpooled.wrappedBuffer(value)));
+          StreamState state = decodeWithoutCursors(value);
           if (isListed(state) && page.putIfAbsent(PartitionKeys.getSuffix(key), state) == null) {
             storedCount[0]++;
           }
@@ -86,8 +87,10 @@ public final class StreamListing {
         .toList();
   }
 
-  private static StreamState removeCursors(StreamState state) {
-    return new StreamState(state.firstOffset(), state.nextOffset(), state.isDeleted(), Map.of());
+  private static StreamState decodeWithoutCursors(byte[] encoded) {
+    StreamValue value = StreamValueCodec.decode(encoded);
+    return new StreamState(
+        value.getFirstOffset(), value.getNextOffset(), value.getIsDeleted(), Map.of());
   }
 
   private static boolean isListed(StreamState state) {

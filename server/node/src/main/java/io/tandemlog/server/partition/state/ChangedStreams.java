@@ -1,6 +1,6 @@
 package io.tandemlog.server.partition.state;
 
-import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -91,29 +91,44 @@ final class ChangedStreams {
     fields.set(FIELD_COUNT * slot + EPOCH_AND_SEAL, packEpochAndSeal(stream));
   }
 
-  long[] getTimelineStarts(int slot) {
-    return timelineStarts.get(slot);
-  }
-
-  long getHistoryVersion(int slot) {
-    return fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) >> 1;
-  }
-
   private static long packEpochAndSeal(Stream stream) {
     return 2L * stream.historyVersion + (stream.hasDeleteRow ? 1 : 0);
   }
 
   /**
-   * Returns the state of a stream that got {@code recordCount} records since it was added, without
-   * omitted cursors.
+   * Returns the value, without cursors, of a stream that got {@code recordCount} records since it
+   * was added.
    */
-  StreamState getState(int slot, int recordCount) {
+  StreamValue.Builder createValue(int slot, int recordCount) {
+    StreamValue.Builder value =
+        StreamValue.newBuilder()
+            .setFirstOffset(getFirstOffset(slot))
+            .setNextOffset(getStartOffset(slot) + recordCount)
+            .setIsDeleted(isDeleted(slot))
+            .setHistoryVersion((int) (fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) >> 1));
+    for (long start : timelineStarts.get(slot)) {
+      value.addTimelineStarts(start);
+    }
+    return value;
+  }
+
+  long getFirstOffset(int slot) {
+    return fields.getLong(FIELD_COUNT * slot + FIRST_OFFSET);
+  }
+
+  /** Returns the stream's next offset at the time when it was added. */
+  long getStartOffset(int slot) {
+    return fields.getLong(FIELD_COUNT * slot + START_OFFSET);
+  }
+
+  boolean isDeleted(int slot) {
+    return (fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) & 1) != 0;
+  }
+
+  /** Returns the stream's cursors, apart from the omitted ones. */
+  Map<String, Long> getCursors(int slot) {
     CursorMap slotCursors = cursors.get(slot);
-    return new StreamState(
-        fields.getLong(FIELD_COUNT * slot + FIRST_OFFSET),
-        fields.getLong(FIELD_COUNT * slot + START_OFFSET) + recordCount,
-        (fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) & 1) != 0,
-        slotCursors == null ? Map.of() : slotCursors);
+    return slotCursors == null ? Map.of() : slotCursors;
   }
 
   /** Returns whether the stream has unchanged cursors that are only in the store. */

@@ -2,16 +2,14 @@ package io.tandemlog.server.partition.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.StreamState;
-import io.tandemlog.protocol.Wire;
+import com.google.protobuf.ByteString;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecentIndex;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.retention.IndexUpdate;
 import io.tandemlog.server.replication.api.StateMachine;
@@ -90,40 +88,37 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     List<Stream> streams = changes.getStreams();
     RecentIndex.SlotGroups records = index.groupBySlot(streams.size());
     int[] slots = changes.sortSlots();
-    ByteBuf scratch = Unpooled.buffer();
     for (int slot : slots) {
       byte[] key = PartitionKeys.getStreamKey(partitionId, streams.get(slot));
-      StreamState stream = changes.getState(slot, records.getRecordCount(slot));
-      if (changes.hasOmittedCursors(slot)) {
-        stream = addStoredCursors(stream, key);
-      }
-      stream.write(scratch.clear());
-      if (changes.getHistoryVersion(slot) > 0 || changes.getTimelineStarts(slot).length > 0) {
-        Wire.writeVarint(scratch, changes.getHistoryVersion(slot));
-        Wire.writeVarints(scratch, changes.getTimelineStarts(slot));
-      }
-      batch.put(key, ByteBufUtil.getBytes(scratch));
+      StreamValue.Builder value = changes.createValue(slot, records.getRecordCount(slot));
+      batch.put(key, StreamValueCodec.encode(value.setCursors(encodeCursors(slot, key)).build()));
     }
     IndexUpdate retention = retentionUpdater.apply(batch);
     for (int slot : slots) {
-      StreamState stream = changes.getState(slot, records.getRecordCount(slot));
+      long nextOffset = changes.getStartOffset(slot) + records.getRecordCount(slot);
       // A running read may still need trimmed entries. The cleaner drops them.
-      long fromOffset = stream.isDeleted() ? stream.nextOffset() : 0;
-      IndexChunk chunk = records.getChunk(slot, fromOffset, stream.nextOffset());
+      long fromOffset = changes.isDeleted(slot) ? nextOffset : 0;
+      IndexChunk chunk = records.getChunk(slot, fromOffset, nextOffset);
       chunk.store(batch, partitionId, streams.get(slot));
-      retention.addStream(streams.get(slot), stream.firstOffset(), chunk);
+      retention.addStream(streams.get(slot), changes.getFirstOffset(slot), chunk);
     }
     retention.storeTotals();
   }
 
-  private StreamState addStoredCursors(StreamState stream, byte[] key) {
-    StreamState stored =
-        StreamState.readCompact(Unpooled.wrappedBuffer(requireNonNull(store.get(key))));
-    Map<String, Long> cursors = stored.cursors();
-    if (!stream.cursors().isEmpty()) {
-      cursors = new TreeMap<>(cursors);
-      cursors.putAll(stream.cursors());
+  /**
+   * Encodes the changed cursors of the stream in {@code slot}, over those stored at {@code key}.
+   */
+  private ByteString encodeCursors(int slot, byte[] key) {
+    Map<String, Long> changed = changes.getCursors(slot);
+    if (!changes.hasOmittedCursors(slot)) {
+      return StreamValueCodec.encodeCursors(changed);
     }
-    return new StreamState(stream.firstOffset(), stream.nextOffset(), stream.isDeleted(), cursors);
+    StreamValue stored = StreamValueCodec.decode(requireNonNull(store.get(key)));
+    if (changed.isEmpty()) {
+      return stored.getCursors();
+    }
+    Map<String, Long> merged = new TreeMap<>(StreamValueCodec.decodeCursors(stored));
+    merged.putAll(changed);
+    return StreamValueCodec.encodeCursors(merged);
   }
 }

@@ -2,13 +2,12 @@ package io.tandemlog.server.partition.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
-import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.RecentIndex;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -195,21 +194,24 @@ public final class Stream extends StreamName {
    */
   void load(byte @Nullable [] stored, int maxBytes, List<CursorChange> needed) {
     if (stored != null && !isLoaded(true)) {
-      ByteBuf input = Unpooled.wrappedBuffer(stored);
-      StreamState state = StreamState.readCompact(input);
+      StreamValue value = StreamValueCodec.decode(stored);
+      Map<String, Long> storedCursors = StreamValueCodec.decodeCursors(value);
       if (!isLoaded) {
-        firstOffset = state.firstOffset();
-        nextOffset = state.nextOffset();
-        hasDeleteRow = state.isDeleted();
-        historyVersion = input.isReadable() ? Wire.readVarintAsInt(input) : 0;
-        timelineStarts = input.isReadable() ? Wire.readVarints(input) : TimelineStarts.NONE;
-        cursors = state.cursors().isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
+        firstOffset = value.getFirstOffset();
+        nextOffset = value.getNextOffset();
+        hasDeleteRow = value.getIsDeleted();
+        historyVersion = value.getHistoryVersion();
+        if (value.getTimelineStartsCount() > 0) {
+          timelineStarts =
+              value.getTimelineStartsList().stream().mapToLong(Long::longValue).toArray();
+        }
+        cursors = storedCursors.isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
       }
       UnaryOperator<CursorMap> addStored =
           map ->
               stored.length > maxBytes
-                  ? map.addStored(state.cursors(), stored.length, needed)
-                  : map.addAllStored(state.cursors());
+                  ? map.addStored(storedCursors, stored.length, needed)
+                  : map.addAllStored(storedCursors);
       if (cursors != null) {
         cursors = addStored.apply(cursors);
       }

@@ -3,9 +3,8 @@ package io.tandemlog.server.kernel.security;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,10 +12,16 @@ import org.junit.jupiter.api.Test;
 class TokenTableTest {
   @Test
   void tokenOfFormat4KeepsItsClientIds() {
-    byte[] encoded =
-        HexFormat.of()
-            .parseHex("066167656e74730000000000000009046162313200010b726561643a6167656e742f0506");
-    TokenRecord token = TokenRecord.read(Unpooled.wrappedBuffer(encoded));
+    String header =
+        "02" + "0000000000000001" + "0000000000000000" + "0000000000000009" + "0301000000";
+    String tokens =
+        "00000000000000000001"
+            + "066167656e74730000000000000009046162313200010b726561643a6167656e742f0506";
+    TokenRecord token =
+        ClusterMetadata.decode(HexFormat.of().parseHex(header + tokens))
+            .tokens()
+            .records()
+            .get("agents");
     byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
 
     assertThat(new Access(token, new TokenVersions()).deriveClientId(identity))
@@ -69,9 +74,7 @@ class TokenTableTest {
       TokenRecord token = createRecord("t" + version);
       table = table.applyChange(token, version).applyChange(token.toRevoked(), version + 1);
     }
-    ByteBuf delta = Unpooled.buffer();
-    table.writeDelta(delta, 1);
-    TokenTable updated = stale.applyDelta(delta);
+    TokenTable updated = stale.applyDelta(table.createDelta(1));
     authenticator.updateTokens(updated, updated.prunedVersion());
 
     assertThat(updated).isEqualTo(table);
