@@ -41,3 +41,41 @@ The cluster time in `PONG` differs between gateways, and wall clocks differ by t
 instead times 32 round trips to shard 0 through streams, and keeps the fastest. The bound is half a round
 trip of two commits: 6.3 ms with three shards on one loaded machine. That is coarse, but needs no port or
 connection besides the cluster's. It has not been tried on separate machines.
+
+On 48 machines that bound was 15 to 41 ms, against a goal of 50 ms. Shards now also exchange UDP datagrams with shard 0. The fastest request and the
+fastest reply each set one bound, and the streams' bounds remain as the start, so a blocked port costs only precision. Three shards on one machine
+report 0.08 ms. Clocks drift by milliseconds in a run of ten minutes, so each round of 100 samples moves the clock, but only as far as into that
+round's bounds. Taking each round's midpoint would have turned a congested round into an error. This has not run on separate machines either.
+
+## Slow nodes
+
+| Fault | Options | Choice |
+|---|---|---|
+| `starve` | A control group's quota needs root. The `kill` program takes about as long to start as a slice lasts. | `kill(2)` through the foreign function interface. The measured stopped time sets the next running slice, so late wake-ups do not change the share. |
+| `delay` | `netem` needs root and a kernel module. A preloaded library needs a C compiler. | The proxy of `isolate`. Clients must pass through it too, because pinned clients ignore `MOVE`, and moving them off a slow node is what the fault tests. |
+
+The proxy's cost is in the load process, so figures with `delay` compare only with each other.
+
+`uneven-hosts`, on 12 nodes that share 20 cores, at the code of 0.2.0 with the new formats, gave these window p99 values in three runs:
+
+| Before and after the fault | Two nodes stopped for 60% of the time | Worst delivery |
+|---|---|---|
+| 20 to 21 ms | 53 to 56 ms | 109 ms |
+| 20 to 21 ms | 50 to 52 ms | 110 ms |
+| 21 to 23 ms | 53 to 60 ms | 168 ms |
+
+The p99 does not fall during the 30 s, so nothing moves the load off the starved nodes. But the symptoms of the 48 machines, clients and follows that stay
+seconds behind, **did not appear**. The likely reason is that a starved node here can use all 20 cores while it runs, and so has no lasting backlog.
+
+## Unaffected exchanges
+
+The receiver's follow measures the latency, and may be on another machine than the sender. So the sender marks an exchange as affected, or as large, in
+the record's identity. The histograms count only those rare exchanges a second time, and the report subtracts them, so a plain exchange costs nothing more.
+
+An exchange that is in flight when the outage begins cannot be marked afterwards. The load therefore learns of a fault on several nodes 250 ms early.
+Polling `status` would have worked with `--servers` too, but it is a second late, and a fifth of the first window would then count as unaffected.
+
+## A wrong baseline
+
+The first version of `bin/bench-main-job` gave 390 to 410 µs per exchange on 12 nodes, against 253 to 261 through `bench --nodes`. It passed
+`-XX:ActiveProcessorCount=4` to `cluster start`, whose launcher then saw 12 nodes on 4 processors, and turned off their optimizing compiler.
