@@ -26,6 +26,13 @@ public record RecordStamp(long timestamp, int ordinal) {
     return 1;
   }
 
+  /** Returns the stamp after {@code recordCount} further records, all with {@code newTimestamp}. */
+  public RecordStamp addRecords(long newTimestamp, long recordCount) {
+    int firstOrdinal = getNextOrdinal(timestamp, ordinal, newTimestamp);
+    return new RecordStamp(
+        newTimestamp, firstOrdinal == 0 ? 0 : Math.toIntExact(firstOrdinal + recordCount - 1));
+  }
+
   public boolean hasTimestamp() {
     return timestamp != UNKNOWN_TIMESTAMP;
   }

@@ -79,7 +79,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
             context, state.getStreams(), commits.getClock(), settings.deliveryBudgetBytes());
     history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
     stampFinder = new StampFinder(context, state);
-    requests = new StreamRequests(context, replica, state, commits, barriers, history);
+    requests = new StreamRequests(context, replica, state, commits, barriers, history, stampFinder);
     followStarter = new FollowStarter(context, state, requests, barriers, history, stampFinder);
     listings = new ListingQueue(context, replica, state.getStreams(), commits, listingPages);
     LongSupplier batchBytes =

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.EntryWriter;
@@ -35,9 +36,9 @@ record RetentionAdapter(
   }
 
   @Override
-  public void appendTrim(StreamName name, long firstOffset, int stateBytes) {
+  public void appendTrim(StreamName name, long firstOffset, RecordStamp stamp, int stateBytes) {
     entries.reserveStreamState(name, stateBytes);
-    Rows.writeTrim(entries.addRemovalRow(/* seenTimestamp= */ 0), name, firstOffset);
+    Rows.writeTrim(entries.addRemovalRow(/* seenTimestamp= */ 0), name, firstOffset, stamp);
   }
 
   @Override

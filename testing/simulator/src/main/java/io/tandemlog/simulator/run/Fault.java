@@ -55,6 +55,8 @@ enum Fault {
 
   /** Happens once, after the history has been checked; see {@link ClusterCopy}. */
   CLUSTER_COPY(15),
+  /** Happens once, after the history has been checked; see {@link ClusterRestore}. */
+  CLUSTER_RESTORE(15),
 
   /** Happens once, after the history has been checked; see {@link MajorityLoss}. */
   MAJORITY_LOSS(12),

@@ -40,6 +40,7 @@ final class FaultInjector {
   private final FaultyClients faultyClients;
   private final ClockFaults clockFaults;
   private final boolean isClusterCopyChosen;
+  private final boolean isClusterRestoreChosen;
   private final boolean isMajorityLossChosen;
   private final Map<String, Long> counts = new TreeMap<>();
   private boolean hasObstructedSnapshot;
@@ -60,6 +61,7 @@ final class FaultInjector {
       }
     }
     isClusterCopyChosen = faults.remove(Fault.CLUSTER_COPY);
+    isClusterRestoreChosen = faults.remove(Fault.CLUSTER_RESTORE);
     isMajorityLossChosen = faults.remove(Fault.MAJORITY_LOSS);
     transientFaults = new TransientFaults(cluster, random);
     clockFaults = new ClockFaults(cluster, random, transientFaults);
@@ -100,6 +102,10 @@ final class FaultInjector {
         && diskLossFaults.canLoseDisk()) {
       counts.putAll(ClusterCopy.runCopy(cluster, random));
       counts.put("fault." + Fault.CLUSTER_COPY, 1L);
+    }
+    if (isClusterRestoreChosen && diskLossFaults.canLoseDisk()) {
+      ClusterRestore.runRestore(cluster, random, counts);
+      counts.put("fault." + Fault.CLUSTER_RESTORE, 1L);
     }
     if (isMajorityLossChosen
         && diskLossFaults.canLoseDisk()
@@ -158,7 +164,7 @@ final class FaultInjector {
       case UNREAD_RESPONSES -> faultyClients.sendRequestsWithoutReading(node);
       case LOAD_SPIKE -> issueLoadSpike(node);
       case BUSY_LOOPS -> transientFaults.changeLoopUtilization();
-      case CLUSTER_COPY, MAJORITY_LOSS ->
+      case CLUSTER_COPY, CLUSTER_RESTORE, MAJORITY_LOSS ->
           throw new IllegalStateException(fault + " is not injected under the workload");
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();

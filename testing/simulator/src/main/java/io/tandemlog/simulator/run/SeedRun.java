@@ -17,6 +17,7 @@ import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
 import io.tandemlog.simulator.workload.AgentWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
+import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
 import io.tandemlog.simulator.workload.Workload;
 import io.tandemlog.simulator.workload.WorkloadSettings;
@@ -112,6 +113,11 @@ public final class SeedRun {
         workloadSettings.features().contains(WorkloadSettings.Feature.AGENTS)
             ? AgentWorkload.startWorkload(cluster, counts)
             : null;
+    PositionWorkload positions =
+        random.nextBoolean() ? new PositionWorkload(cluster, "positions-", counts) : null;
+    if (positions != null) {
+      positions.start();
+    }
     injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
 
     scheduler.trace(() -> "faults have ended");
@@ -124,6 +130,9 @@ public final class SeedRun {
     }
     if (agent != null) {
       agent.stop();
+    }
+    if (positions != null) {
+      positions.stop();
     }
     List<SeenState> finalStates;
     try {
@@ -150,6 +159,9 @@ public final class SeedRun {
     }
     if (agent != null) {
       agent.finish();
+    }
+    if (positions != null) {
+      positions.finish();
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();

@@ -327,6 +327,41 @@ class RestoreTest {
     }
   }
 
+  /** The removal ends inside a transaction, unless it is a delete. */
+  @ParameterizedTest
+  @ValueSource(strings = {"trim", "retention", "delete"})
+  void lastRemovedRecordIsComparedAfterARevertWithMemory(String removal) {
+    startCluster(1, 3, 3);
+    List<SimulatedNode.Snapshot> snapshots = takeMachineSnapshots();
+    appendTexts("lost", "lost");
+    Position lost = readPositions(Position.earliest()).get(1);
+    revertMachines(snapshots);
+    String text = "x".repeat(10_000);
+    int recordCount = removal.equals("delete") ? 2 : 3;
+    scenario.commit(
+        client, appendToAll(text, Collections.nCopies(recordCount, STREAM).toArray(String[]::new)));
+    Position current = readPositions(Position.earliest()).get(1);
+
+    switch (removal) {
+      case "trim" -> scenario.cluster.waitFor(client.trim(STREAM, 2));
+      case "delete" -> scenario.cluster.waitFor(client.delete(STREAM));
+      default ->
+          scenario.cluster.waitFor(
+              client.admin("retention", "{\"prefix\":\"\",\"max_stream_bytes\":15000}"));
+    }
+    scenario.runFor(120 * SECOND);
+    // A rebuilt replica has no index entry of a trimmed record.
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      node.wipe();
+      node.start();
+      scenario.cluster.waitUntilReplicated();
+    }
+
+    assertThat(scenario.cluster.waitFor(client.stat(STREAM)).firstOffset()).isEqualTo(2);
+    assertHistoryChanged(resumeFollow(lost));
+    assertThat(resumeFollow(current).openedOffset).isEqualTo(2);
+  }
+
   @Test
   void disksOfDifferentTimesServeOnlyAfterTheLossIsAccepted() {
     startCluster(1, 5, 10);

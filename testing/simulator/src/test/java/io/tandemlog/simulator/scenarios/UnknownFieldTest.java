@@ -58,6 +58,20 @@ class UnknownFieldTest {
     assertOneRefusal();
   }
 
+  @Test
+  void followIsRefusedOnlyForARequiredField() {
+    Consumer<ByteBuf> bodyWriter =
+        body -> body.writeBytes(ByteBufUtil.decodeHexDump("000161000000000000"));
+
+    sendWithField(FrameType.FOLLOW_OPEN, bodyWriter, REQUIRED_TAG);
+    client.sendFrame(FrameType.FOLLOW_CLOSE, body -> body.writeByte(0));
+    sendWithField(FrameType.FOLLOW_OPEN, bodyWriter, OPTIONAL_TAG);
+
+    assertThat(client.getReceivedFrameTypes()).containsOnlyOnce(FrameType.FOLLOW_OPENED);
+    assertThat(client.getReceivedFrameTypes())
+        .containsSubsequence(FrameType.FOLLOW_ENDED, FrameType.FOLLOW_OPENED);
+  }
+
   private void assertOneRefusal() {
     assertThat(client.getErrors())
         .extracting(ErrorDetail::code)

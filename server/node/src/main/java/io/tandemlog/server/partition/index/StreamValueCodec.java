@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.EncodedCursors;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import java.util.Arrays;
@@ -15,6 +14,9 @@ import java.util.Map;
 public final class StreamValueCodec {
   /** No value of data formats 1 to 5 starts with this, because it is not a shortest varint. */
   private static final byte[] PREFIX = {(byte) 0x80, 0};
+
+  private static final int MAX_TIMELINE_START_COUNT = 8;
+  private static final int TIMELINE_START_OFFSET_BITS = 48;
 
   private StreamValueCodec() {}
 
@@ -57,8 +59,27 @@ public final class StreamValueCodec {
       value.setHistoryVersion(Wire.readVarintAsInt(input));
     }
     if (input.isReadable()) {
-      value.addAllTimelineStarts(Decoder.readList(input, Wire::readVarint));
+      value.setTrimmedTimelineNumber(
+          findTimelineNumber(Wire.readVarints(input), value.getFirstOffset() - 1));
     }
     return value.build();
+  }
+
+  /**
+   * Returns the latest timeline that the record at {@code offset} may be from. Each of data format
+   * 5's {@code starts} is a timeline's number, above the stream's first offset in that timeline.
+   */
+  private static int findTimelineNumber(long[] starts, long offset) {
+    // A full array may have dropped the starts of any lower timelines.
+    long number =
+        starts.length == MAX_TIMELINE_START_COUNT
+            ? (starts[0] >> TIMELINE_START_OFFSET_BITS) - 1
+            : 0;
+    for (long start : starts) {
+      if ((start & ((1L << TIMELINE_START_OFFSET_BITS) - 1)) <= offset) {
+        number = start >> TIMELINE_START_OFFSET_BITS;
+      }
+    }
+    return (int) number;
   }
 }

@@ -85,7 +85,9 @@ record PositionChecker(
     boolean isInAncestor =
         stamp.hasTimestamp()
             ? stamp.timestamp() <= ancestor.ceiling()
-            : stream.isKnownToPrecedeEnd(offset - 1, ancestor.id());
+            : offset == stream.getFirstOffset()
+                && stream.getTrimBoundary().maxTimelineNumber()
+                    <= Timelines.getNumber(ancestor.id());
     return isInAncestor
         ? null
         : createError(

@@ -81,6 +81,10 @@ public final class StampFinder {
     }
   }
 
+  void findStamp(Stream stream, long offset, Consumer<RecordStamp> callback) {
+    findStamps(stream, List.of(offset), stamps -> callback.accept(stamps.apply(offset)));
+  }
+
   private void startJobs() {
     while (jobCount < MAX_JOB_COUNT && !waitingLookups.isEmpty()) {
       List<Lookup> batch = new ArrayList<>();
@@ -115,6 +119,11 @@ public final class StampFinder {
   }
 
   private void finishLookup(Lookup lookup) {
-    lookup.callback.accept(lookup::getStamp);
+    if (lookup.isComplete() || lookup.stream.getFirstOffset() == lookup.firstOffset) {
+      lookup.callback.accept(lookup::getStamp);
+    } else {
+      // A trim has removed index entries meanwhile, and its boundary may have the stamp.
+      findStamps(lookup.stream, lookup.scans.keySet(), lookup.callback);
+    }
   }
 }

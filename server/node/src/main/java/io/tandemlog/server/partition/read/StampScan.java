@@ -21,6 +21,8 @@ final class StampScan {
 
   private final StreamName name;
   private final long endOffset;
+  private final long firstOffset;
+  private final RecordStamp trimmedStamp;
 
   /** The records from this offset to {@code endOffset} have {@code timestamp}. */
   private long startOffset;
@@ -33,7 +35,9 @@ final class StampScan {
     name = stream;
     this.endOffset = endOffset;
     startOffset = endOffset;
-    result = endOffset == 0 ? RecordStamp.START : null;
+    firstOffset = stream.getFirstOffset();
+    trimmedStamp = stream.getTrimBoundary().getStamp();
+    result = isAtTrimBoundary() ? trimmedStamp : endOffset == 0 ? RecordStamp.START : null;
     for (long count = MIN_RECORD_COUNT; !isComplete(); count *= 2) {
       if (!addChunk(state.findRecent(stream, Math.max(0, startOffset - count), startOffset))) {
         break;
@@ -82,10 +86,16 @@ final class StampScan {
         timestamp = previousTimestamp;
         startOffset--;
       }
-      if (!isEqual || startOffset == 0) {
+      if (isAtTrimBoundary()) {
+        result = trimmedStamp.addRecords(timestamp, endOffset - startOffset);
+      } else if (!isEqual || startOffset == 0) {
         result = new RecordStamp(timestamp, Math.toIntExact(endOffset - startOffset));
       }
     }
     return startOffset < previousStartOffset;
+  }
+
+  private boolean isAtTrimBoundary() {
+    return startOffset == firstOffset && trimmedStamp.hasTimestamp();
   }
 }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Lane;
@@ -37,6 +38,7 @@ public final class StreamRequests {
   private final EntryWriter entries;
   private final StreamBarriers barriers;
   private final StreamHistory history;
+  private final StampFinder stampFinder;
 
   public StreamRequests(
       LoopContext context,
@@ -44,7 +46,8 @@ public final class StreamRequests {
       PartitionState state,
       CommitDriver commits,
       StreamBarriers barriers,
-      StreamHistory history) {
+      StreamHistory history,
+      StampFinder stampFinder) {
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -52,6 +55,7 @@ public final class StreamRequests {
     this.entries = commits.getEntries();
     this.barriers = barriers;
     this.history = history;
+    this.stampFinder = stampFinder;
   }
 
   public void onStat(RequestResponder<StatResult> responder, Stat request) {
@@ -130,18 +134,24 @@ public final class StreamRequests {
                     name, offset, stream.getNextOffset()));
             return;
           }
-          if (refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
-            return;
-          }
-          if (offset <= stream.getFirstOffset()) {
+          if (offset > stream.getFirstOffset()) {
+            stampFinder.findStamp(
+                stream, offset, stamp -> logTrim(responder, request, stream, stamp));
+          } else if (!refuseIfWriteForbidden(
+              responder, request.tokenVersion(), request.seenTimestamp())) {
             sendState(responder, stream);
-            return;
           }
-          entries.reserveStreamState(name, stream.getCheckpointBytes());
-          Rows.writeTrim(entries.addRemovalRow(request.seenTimestamp()), name, offset);
-          entries.commitRows(
-              () -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
         });
+  }
+
+  private void logTrim(
+      RequestResponder<StreamState> responder, Trim request, Stream stream, RecordStamp stamp) {
+    if (!refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
+      StreamName name = request.name();
+      entries.reserveStreamState(name, stream.getCheckpointBytes());
+      Rows.writeTrim(entries.addRemovalRow(request.seenTimestamp()), name, request.offset(), stamp);
+      entries.commitRows(() -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
+    }
   }
 
   /** Logs the delete after the stream's last publication, so a deleted stream never changes. */
@@ -154,20 +164,28 @@ public final class StreamRequests {
           commits.finishDeletion(name);
           refuseToWait(responder);
         },
-        stream -> {
-          if (refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
-            commits.finishDeletion(name);
-            return;
-          }
-          if (!stream.isDeleted()) {
-            entries.reserveStreamState(name, stream.getCheckpointBytes());
-            Rows.writeDelete(entries.addRemovalRow(request.seenTimestamp()), name);
-          }
-          entries.commitRows(
-              () -> {
-                commits.finishDeletion(name);
-                barriers.whenLoaded(name, deleted -> sendState(responder, deleted));
-              });
+        stream ->
+            stampFinder.findStamp(
+                stream,
+                stream.getNextOffset(),
+                stamp -> logDelete(responder, request, stream, stamp)));
+  }
+
+  private void logDelete(
+      RequestResponder<StreamState> responder, Delete request, Stream stream, RecordStamp stamp) {
+    StreamName name = request.name();
+    if (refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
+      commits.finishDeletion(name);
+      return;
+    }
+    if (!stream.isDeleted()) {
+      entries.reserveStreamState(name, stream.getCheckpointBytes());
+      Rows.writeDelete(entries.addRemovalRow(request.seenTimestamp()), name, stamp);
+    }
+    entries.commitRows(
+        () -> {
+          commits.finishDeletion(name);
+          barriers.whenLoaded(name, deleted -> sendState(responder, deleted));
         });
   }
 

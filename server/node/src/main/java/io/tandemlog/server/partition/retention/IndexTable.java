@@ -209,9 +209,8 @@ record IndexTable(KeyValueReader store, int partitionId) {
     return PartitionKeys.readFirstOffset(store, partitionId, name);
   }
 
-  int readStateBytes(StreamName name) {
-    byte[] state = store.get(PartitionKeys.getStreamKey(partitionId, name));
-    return state == null ? 0 : state.length;
+  byte @Nullable [] readValue(StreamName name) {
+    return store.get(PartitionKeys.getStreamKey(partitionId, name));
   }
 
   RecordScan createRecordScan() {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.retention;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
 import java.util.List;
@@ -22,7 +23,7 @@ public interface RetainedPartition {
   long getBatchBudgetBytes();
 
   /** {@code stateBytes} is the size of the stream's stored state. */
-  void appendTrim(StreamName name, long firstOffset, int stateBytes);
+  void appendTrim(StreamName name, long firstOffset, RecordStamp stamp, int stateBytes);
 
   /** Appends an entry, and runs {@code callback} once that and all before it are applied. */
   void whenApplied(Runnable callback);

@@ -5,9 +5,9 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,19 +176,19 @@ public final class RetentionEnforcer {
       if (!runningPasses.isEmpty()) {
         context.counters().increment("retention.page_read");
         RetentionPass pass = runningPasses.element();
-        Map<StreamName, Integer> stateBytes = new HashMap<>();
+        List<TrimPlan.Trim> trims = new ArrayList<>();
         readIndex(
             table -> {
               RetentionPass.Page page = pass.selectTrims(table);
-              page.forEachTrim((name, _) -> stateBytes.put(name, table.readStateBytes(name)));
+              trims.addAll(pass.listTrims(table, page));
               return page;
             },
-            page -> appendTrims(pass, page, stateBytes));
+            page -> appendTrims(pass, page, trims));
       }
     }
 
     private void appendTrims(
-        RetentionPass pass, RetentionPass.Page page, Map<StreamName, Integer> stateBytes) {
+        RetentionPass pass, RetentionPass.Page page, List<TrimPlan.Trim> trims) {
       if (page.getTrimCount() == 0) {
         runNextPage();
         return;
@@ -200,8 +200,10 @@ public final class RetentionEnforcer {
         return;
       }
       context.counters().increment("retention.trimmed");
-      page.forEachTrim(
-          (name, offset) -> partition.appendTrim(name, offset, stateBytes.getOrDefault(name, 0)));
+      trims.forEach(
+          trim ->
+              partition.appendTrim(
+                  trim.name(), trim.firstOffset(), trim.stamp(), trim.stateBytes()));
       unappliedPageCount++;
       partition.whenApplied(
           () -> {

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
@@ -45,6 +48,7 @@ final class RetentionPass {
   /** The rest of the current batch, in descending order of name. */
   private final ArrayList<ExpiredStream> batch = new ArrayList<>();
 
+  private TrimPlan plan = new TrimPlan();
   private boolean isLastBatch;
   private long trimmedRevision;
   private long cutoffTimestamp;
@@ -104,6 +108,7 @@ final class RetentionPass {
   /** Returns the next page. {@code table} must be an immutable view. */
   Page selectTrims(IndexTable table) {
     Page page = new Page(cutoffTimestamp, new LinkedHashMap<>(), new LinkedHashMap<>());
+    plan = new TrimPlan();
     RangeSummary summary = table.readSummary(range.id());
     if (summary == null || !summary.range.equals(range.names())) {
       phase = Phase.FINISHED; // The index was changed for a newer policy.
@@ -116,6 +121,13 @@ final class RetentionPass {
       selectExcesses(table, summary, page.excesses);
     }
     return page;
+  }
+
+  /** Returns one trim for each stream of {@code page}, which must be the latest page. */
+  List<TrimPlan.Trim> listTrims(IndexTable table, Page page) {
+    Set<StreamName> names = new LinkedHashSet<>();
+    page.forEachTrim((name, _) -> names.add(name));
+    return names.stream().map(name -> plan.createTrim(table, name)).toList();
   }
 
   private void selectExpiries(IndexTable table, RangeSummary summary, Map<StreamName, Long> trims) {
@@ -187,6 +199,7 @@ final class RetentionPass {
         return false;
       }
       trims.put(name, offset + 1);
+      plan.addRecord(name, offset, timestamp);
       return true;
     };
   }
@@ -204,7 +217,8 @@ final class RetentionPass {
           scan.addStream(
               name,
               firstOffset,
-              (offset, _, length) -> {
+              (offset, timestamp, length) -> {
+                plan.addRecord(name, offset, timestamp);
                 trims.merge(name, offset + 1, Math::max);
                 remainingBytes[0] -= length;
                 return remainingBytes[0] > 0;

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.state;
 
 import io.tandemlog.server.kernel.schema.StreamValue;
+import io.tandemlog.server.partition.index.TrimBoundary;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ final class ChangedStreams {
 
   private final List<Stream> streams = new ArrayList<>();
   private final List<@Nullable CursorMap> cursors = new ArrayList<>();
-  private final List<long[]> timelineStarts = new ArrayList<>();
+  private final List<TrimBoundary> trimBoundaries = new ArrayList<>();
   private final LongArrayList fields = new LongArrayList();
 
   /** The first streams of the list. Only listings extend it, so commits do not pay for it. */
@@ -70,10 +71,10 @@ final class ChangedStreams {
           SLOT_BYTES
               + Stream.OVERHEAD_BYTES
               + stream.getBytes().length
-              + TimelineStarts.getHeapBytes(stream.timelineStarts)
+              + stream.getTrimBoundaryBytes()
               + getCheckpointBytes(stream.getCursorMap());
       cursors.add(stream.getCursorMap());
-      timelineStarts.add(stream.timelineStarts);
+      trimBoundaries.add(stream.trimBoundary);
       fields.add(stream.firstOffset);
       fields.add(stream.nextOffset);
       fields.add(packEpochAndSeal(stream));
@@ -81,12 +82,12 @@ final class ChangedStreams {
     return (int) (stream.changeNumber - firstNumber);
   }
 
-  /** Records a change of the stream's first offset, seal, epoch, timeline starts or cursors. */
+  /** Records a change of the stream's first offset, seal, epoch or cursors. */
   void updateStream(Stream stream) {
     int slot = addStream(stream);
     CursorMap previous = cursors.set(slot, stream.getCursorMap());
     heapBytes += getCheckpointBytes(stream.getCursorMap()) - getCheckpointBytes(previous);
-    timelineStarts.set(slot, stream.timelineStarts);
+    trimBoundaries.set(slot, stream.trimBoundary);
     fields.set(FIELD_COUNT * slot + FIRST_OFFSET, stream.firstOffset);
     fields.set(FIELD_COUNT * slot + EPOCH_AND_SEAL, packEpochAndSeal(stream));
   }
@@ -106,9 +107,7 @@ final class ChangedStreams {
             .setNextOffset(getStartOffset(slot) + recordCount)
             .setIsDeleted(isDeleted(slot))
             .setHistoryVersion((int) (fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) >> 1));
-    for (long start : timelineStarts.get(slot)) {
-      value.addTimelineStarts(start);
-    }
+    trimBoundaries.get(slot).writeFields(value);
     return value;
   }
 

@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.state;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
@@ -208,9 +209,12 @@ public final class EntryApplier {
         case Rows.PUBLISH -> applyPublish(input, streams.get(streamIndex++));
         case Rows.TRIM -> {
           input.skipBytes(input.readVarintAsInt());
-          state.trimStream(streams.get(streamIndex++), input.readVarint());
+          state.trimStream(streams.get(streamIndex++), input.readVarint(), readStamp(rows));
         }
-        case Rows.DELETE -> state.deleteStream(streams.get(streamIndex++));
+        case Rows.DELETE -> {
+          input.skipBytes(input.readVarintAsInt());
+          state.deleteStream(streams.get(streamIndex++), readStamp(rows));
+        }
         case Rows.EPOCH -> state.raiseEpoch(streams.get(streamIndex++));
         case Rows.DECIDE, Rows.ABORT -> state.transactions.checkLive(input.readVarint());
         case Rows.DEPENDENCY ->
@@ -231,6 +235,13 @@ public final class EntryApplier {
       }
     }
     state.transactions.retainEntry(operations, state.recoveryNumber);
+  }
+
+  /** Reads the end of a TRIM or DELETE row, which data formats 4 and 5 lack. */
+  private static RecordStamp readStamp(RowCursor row) {
+    return row.hasRemaining()
+        ? new RecordStamp(row.body.readLong(), row.body.readVarintAsInt())
+        : RecordStamp.UNKNOWN;
   }
 
   /** Returns the length of the PREPARE's payload. */
@@ -273,7 +284,7 @@ public final class EntryApplier {
     }
     if (stream.hasDeleteRow) {
       // Earlier formats sealed a stream before its pending writes were published.
-      state.deleteStream(stream);
+      state.deleteStream(stream, RecordStamp.UNKNOWN);
     }
   }
 

@@ -1,10 +1,12 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.RecentIndex;
+import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.server.partition.keys.KeyTable;
 import io.tandemlog.server.partition.retention.RetentionIndex;
 import java.util.ArrayList;
@@ -208,10 +210,6 @@ public final class PartitionState {
     historyHash += (31L * stream.hashCode() + stream.nextOffset) * (timestamp + length);
     stream.appendRecord(
         recentIndex, streams.prepareAppend(stream), position, length, checksum, timestamp);
-    int timelineNumber = timelines.findNumber(timestamp);
-    if (TimelineStarts.needsStart(stream.timelineStarts, timelineNumber)) {
-      streams.addTimelineStart(stream, timelineNumber);
-    }
     publishedCount++;
     lowestPublishedTimestamp = Math.min(lowestPublishedTimestamp, timestamp);
   }
@@ -226,24 +224,29 @@ public final class PartitionState {
     return timestamp;
   }
 
-  void trimStream(Stream stream, long firstOffset) {
+  /** {@code stamp} is that at {@code firstOffset}. Data formats 1 to 5 logged none. */
+  void trimStream(Stream stream, long firstOffset, RecordStamp stamp) {
     long newFirstOffset = Math.min(firstOffset, stream.nextOffset);
     if (newFirstOffset > stream.firstOffset) {
       observer.beforeTrim(stream);
       retentionIndex.recordTrim(stream, stream.firstOffset, newFirstOffset);
-      stream.firstOffset = newFirstOffset;
       hasUnstoredTrims = true;
-      streams.markDirty(stream);
+      streams.trimStream(
+          stream,
+          newFirstOffset,
+          stamp.hasTimestamp()
+              ? TrimBoundary.ofStamp(stamp)
+              : TrimBoundary.ofTimeline(Timelines.getNumber(timelines.id())));
     }
   }
 
-  void deleteStream(Stream stream) {
+  void deleteStream(Stream stream, RecordStamp lastStamp) {
     if (!stream.hasDeleteRow) {
       observer.beforeDelete(stream);
     }
     stream.hasDeleteRow = true;
     streams.markDirty(stream);
-    trimStream(stream, stream.nextOffset);
+    trimStream(stream, stream.nextOffset, lastStamp);
     observer.onTailChanged(stream);
   }
 

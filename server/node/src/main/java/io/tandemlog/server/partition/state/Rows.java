@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.state;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
@@ -190,22 +191,28 @@ public final class Rows {
     return operations;
   }
 
-  /** Raises a stream's first offset. */
-  public static void writeTrim(ArrayWriter output, StreamName name, long firstOffset) {
+  /** Raises a stream's first offset. {@code stamp} is that of the last trimmed record. */
+  public static void writeTrim(
+      ArrayWriter output, StreamName name, long firstOffset, RecordStamp stamp) {
     int startIndex = beginRow(output, TRIM);
-    output.writeBytes(name.getBytes()).writeVarint(firstOffset).endSection(startIndex);
+    writeStamp(output.writeBytes(name.getBytes()).writeVarint(firstOffset), stamp)
+        .endSection(startIndex);
   }
 
-  /** Seals a stream, and trims all of it. */
-  public static void writeDelete(ArrayWriter output, StreamName name) {
+  /** Seals a stream, and trims all of it. {@code stamp} is that of its last record. */
+  public static void writeDelete(ArrayWriter output, StreamName name, RecordStamp stamp) {
     int startIndex = beginRow(output, DELETE);
-    output.writeBytes(name.getBytes()).endSection(startIndex);
+    writeStamp(output.writeBytes(name.getBytes()), stamp).endSection(startIndex);
   }
 
   /** Counts an event after which the offsets that an earlier leader delivered may differ. */
   public static void writeEpoch(ArrayWriter output, StreamName name) {
     int startIndex = beginRow(output, EPOCH);
     output.writeBytes(name.getBytes()).endSection(startIndex);
+  }
+
+  private static ArrayWriter writeStamp(ArrayWriter output, RecordStamp stamp) {
+    return output.writeLong(stamp.timestamp()).writeVarint(stamp.ordinal());
   }
 
   private static int beginRow(ArrayWriter output, int type) {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
@@ -65,16 +66,16 @@ public final class StateEditor {
   }
 
   public void trimStream(StreamName name, long firstOffset) {
-    state.trimStream(getStream(name), firstOffset);
+    state.trimStream(getStream(name), firstOffset, RecordStamp.UNKNOWN);
   }
 
   public void deleteStream(StreamName name) {
-    state.deleteStream(getStream(name));
+    state.deleteStream(getStream(name), RecordStamp.UNKNOWN);
   }
 
   public void trimIfSealed(Stream stream) {
     if (stream.hasDeleteRow) {
-      state.deleteStream(stream);
+      state.deleteStream(stream, RecordStamp.UNKNOWN);
     }
   }
 

@@ -8,6 +8,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.StreamValueCodec;
+import io.tandemlog.server.partition.index.TrimBoundary;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,7 @@ public final class Stream extends StreamName {
   boolean hasDeleteRow;
   int historyVersion;
 
-  /** See {@link TimelineStarts}. */
-  long[] timelineStarts = TimelineStarts.NONE;
+  TrimBoundary trimBoundary = TrimBoundary.UNTRIMMED;
 
   /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
   private @Nullable CursorMap cursors;
@@ -76,14 +76,8 @@ public final class Stream extends StreamName {
     return historyVersion;
   }
 
-  /**
-   * Returns true if the record at {@code offset} was appended by the end of the timeline {@code
-   * timelineId}, and false if only its timestamp can tell.
-   */
-  public boolean isKnownToPrecedeEnd(long offset, long timelineId) {
-    return offset < nextOffset
-        && TimelineStarts.isRecordAtOrBefore(
-            timelineStarts, offset, Timelines.getNumber(timelineId));
+  public TrimBoundary getTrimBoundary() {
+    return trimBoundary;
   }
 
   /** Returns whether no further transaction can be prepared. */
@@ -169,10 +163,11 @@ public final class Stream extends StreamName {
 
   /** Returns an estimate of the heap that evicting this stream releases. */
   int getHeapBytes() {
-    return OVERHEAD_BYTES
-        + getBytes().length
-        + getCursorBytes()
-        + TimelineStarts.getHeapBytes(timelineStarts);
+    return OVERHEAD_BYTES + getBytes().length + getCursorBytes() + getTrimBoundaryBytes();
+  }
+
+  int getTrimBoundaryBytes() {
+    return firstOffset == 0 ? 0 : TrimBoundary.HEAP_BYTES;
   }
 
   void setCursors(List<CursorChange> changes) {
@@ -201,10 +196,7 @@ public final class Stream extends StreamName {
         nextOffset = value.getNextOffset();
         hasDeleteRow = value.getIsDeleted();
         historyVersion = value.getHistoryVersion();
-        if (value.getTimelineStartsCount() > 0) {
-          timelineStarts =
-              value.getTimelineStartsList().stream().mapToLong(Long::longValue).toArray();
-        }
+        trimBoundary = TrimBoundary.readFields(value);
         cursors = storedCursors.isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
       }
       UnaryOperator<CursorMap> addStored =

@@ -8,6 +8,7 @@ import io.tandemlog.server.messages.NameTable;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
@@ -366,11 +367,11 @@ public final class StreamCache {
     changes.updateStream(stream);
   }
 
-  /** Records that a cached stream's last record is its first one of the timeline. */
-  void addTimelineStart(Stream stream, int timelineNumber) {
+  /** Raises the first offset of a cached stream. */
+  void trimStream(Stream stream, long firstOffset, TrimBoundary boundary) {
     cachedBytes -= stream.getHeapBytes();
-    stream.timelineStarts =
-        TimelineStarts.withStart(stream.timelineStarts, timelineNumber, stream.nextOffset - 1);
+    stream.firstOffset = firstOffset;
+    stream.trimBoundary = boundary;
     cachedBytes += stream.getHeapBytes();
     markDirty(stream);
   }

@@ -48,15 +48,8 @@ public record Timelines(
   public record Ancestor(long id, long lastEntryIndex, long ceiling) {}
 
   /** Returns a number that is higher for each later timeline. */
-  static int getNumber(long id) {
+  public static int getNumber(long id) {
     return (int) (id >>> RANDOM_BITS);
-  }
-
-  /**
-   * Returns the number of the timeline that may first have delivered a record of {@code timestamp}.
-   */
-  int findNumber(long timestamp) {
-    return getNumber(findId(timestamp));
   }
 
   /**

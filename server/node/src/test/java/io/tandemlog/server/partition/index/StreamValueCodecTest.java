@@ -11,6 +11,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StreamValueCodecTest {
   private static StreamValue decodeHex(String hex) {
@@ -29,6 +31,16 @@ class StreamValueCodecTest {
     assertThat(decodeHex(state + "02").getHistoryVersion()).isEqualTo(2);
     assertThat(decodeHex(state + "02" + "0105").getHistoryVersion()).isEqualTo(2);
     assertThat(StreamValueCodec.decode(StreamValueCodec.encode(value))).isEqualTo(value);
+  }
+
+  /** Timeline 3 has the offsets from 5, and timeline 4 those from 9. */
+  @ParameterizedTest
+  @CsvSource({"05, 0", "06, 3", "09, 3", "0a, 4"})
+  void derivesTheLastTrimmedRecordsTimelineFromDataFormat5(String firstOffset, int timelineNumber) {
+    StreamValue value =
+        decodeHex(firstOffset + "0a000000" + "02" + "858080808080c001" + "8980808080808002");
+
+    assertThat(TrimBoundary.readFields(value)).isEqualTo(TrimBoundary.ofTimeline(timelineNumber));
   }
 
   @Test

@@ -22,4 +22,9 @@ public final class StreamCaches {
     cache.inspectStore(store);
     return cache;
   }
+
+  /** Has the effect of a checkpoint on the index in memory. */
+  public static void discardRecentIndex(PartitionState state) {
+    state.recentIndex.discard(state.recentIndex.createView());
+  }
 }
