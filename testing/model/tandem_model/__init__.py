@@ -1,0 +1,1 @@
+"""Randomized models of partition splits. See journal/decisions/partition-splits.md."""
