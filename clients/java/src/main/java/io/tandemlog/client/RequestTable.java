@@ -7,6 +7,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Timer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -74,10 +75,11 @@ final class RequestTable {
   /** The number of requests that wait to be repeated. */
   private int backoffCount;
 
-  private boolean isCheckScheduled;
+  private final Timer timeoutTimer;
 
   RequestTable(ClientContext context, GatewayConnection gateway, long timeoutNanos) {
     this.context = context;
+    this.timeoutTimer = new Timer(context.loop, this::checkTimeouts);
     this.gateway = gateway;
     this.timeoutNanos = timeoutNanos;
   }
@@ -212,14 +214,13 @@ final class RequestTable {
   }
 
   private void scheduleTimeoutCheck() {
-    if (!isCheckScheduled && !unfinished.isEmpty()) {
-      isCheckScheduled = true;
-      context.loop.schedule(TIMEOUT_CHECK_INTERVAL_NANOS, this::checkTimeouts);
+    if (!unfinished.isEmpty()) {
+      timeoutTimer.scheduleWithin(TIMEOUT_CHECK_INTERVAL_NANOS);
     }
   }
 
   private void checkTimeouts() {
-    isCheckScheduled = false;
+
     while (!unfinished.isEmpty()) {
       Request<?> request = unfinished.iterator().next();
       if (request.deadlineNanos - context.loop.getNanos() > 0) {

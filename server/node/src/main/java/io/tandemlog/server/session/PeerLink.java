@@ -5,6 +5,8 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.Timer;
+import io.tandemlog.protocol.transport.TimerScope;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.session.LinkListener.Cause;
 import java.util.Arrays;
@@ -17,8 +19,6 @@ final class PeerLink implements ConnectionHandler {
   /** The receiver of any frame has a cluster time at most this far below its sender's. */
   private static final long TIME_RESOLUTION_MICROS = ClusterTime.MAX_TIMESTAMP_LEAD_MICROS / 2;
 
-  private static final long NOT_HELD = Long.MAX_VALUE;
-
   private final SessionShard shard;
   private final PeerSession session;
   private final OutboundLanes outbound;
@@ -28,13 +28,15 @@ final class PeerLink implements ConnectionHandler {
   private final InboundLane[] inbound = new InboundLane[PeerFrames.LANE_COUNT];
   private final SilenceDetector silenceDetector;
   private final Runnable flushTask = this::flush;
-  private final Runnable endHoldTask = this::endHold;
+  private final TimerScope timers;
+  private final Timer holdTimer;
+  private final Timer largeMessageTimer;
   private boolean isFlushDeferred;
-  private long holdEndNanos = NOT_HELD;
+
   private long lastWriteNanos = Long.MIN_VALUE / 2;
   private long sentClusterMicros;
   private long sentRevocationVersion;
-  private boolean isWatchScheduled;
+
   private boolean isPingDue;
   private boolean isPongDue;
   private boolean isClosed;
@@ -46,6 +48,9 @@ final class PeerLink implements ConnectionHandler {
   PeerLink(SessionShard shard, PeerSession session, Connection connection) {
     this.shard = shard;
     this.session = session;
+    this.timers = new TimerScope(shard.loop);
+    this.holdTimer = timers.createTimer(this::requestFlush);
+    this.largeMessageTimer = timers.createTimer(this::probeIfMessageIsLarge);
     this.outbound = session.outbound;
     this.connection = connection;
     this.output = new FrameOutput(connection, shard.loop.getAllocator());
@@ -101,21 +106,14 @@ final class PeerLink implements ConnectionHandler {
     long writeNanos = shard.holdPolicy.computeWriteNanos(urgency, lastWriteNanos);
     if (writeNanos <= nowNanos || outbound.getQueuedBytes() >= MAX_HELD_BYTES) {
       requestFlush();
-    } else if (writeNanos < holdEndNanos) {
-      holdEndNanos = writeNanos;
-      shard.loop.schedule(writeNanos - nowNanos, endHoldTask);
-    }
-  }
-
-  /** Timers cannot be cancelled, so this one may belong to a hold that a write has ended. */
-  private void endHold() {
-    if (holdEndNanos <= shard.loop.getNanos()) {
-      requestFlush();
+    } else {
+      holdTimer.scheduleBy(writeNanos);
     }
   }
 
   void close() {
     isClosed = true;
+    timers.close();
     silenceDetector.stop();
     for (InboundLane lane : inbound) {
       lane.releasePartialMessage();
@@ -208,17 +206,16 @@ final class PeerLink implements ConnectionHandler {
 
   /** A silent peer must not keep the memory that the large messages of other peers wait for. */
   private void watchLargeMessages() {
-    if (!isWatchScheduled && hasLargeMessage()) {
-      isWatchScheduled = true;
-      shard.loop.schedule(
-          shard.layer.settings.silenceTimeout().toNanos() / SilenceDetector.PROBE_DELAY_DIVISOR,
-          () -> {
-            isWatchScheduled = false;
-            if (!isClosed && hasLargeMessage()) {
-              silenceDetector.probe();
-              watchLargeMessages();
-            }
-          });
+    if (!largeMessageTimer.isScheduled() && hasLargeMessage()) {
+      largeMessageTimer.scheduleWithin(
+          shard.layer.settings.silenceTimeout().toNanos() / SilenceDetector.PROBE_DELAY_DIVISOR);
+    }
+  }
+
+  private void probeIfMessageIsLarge() {
+    if (hasLargeMessage()) {
+      silenceDetector.probe();
+      watchLargeMessages();
     }
   }
 
@@ -245,7 +242,7 @@ final class PeerLink implements ConnectionHandler {
 
   private void flush() {
     isFlushDeferred = false;
-    holdEndNanos = NOT_HELD;
+    holdTimer.cancel();
     if (isClosed || !connection.isWritable()) {
       return;
     }

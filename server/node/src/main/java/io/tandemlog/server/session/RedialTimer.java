@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.Timer;
 import java.util.concurrent.TimeUnit;
 
 /** Spaces a session's dials: exponential backoff with jitter, capped lower while messages wait. */
@@ -9,18 +10,17 @@ final class RedialTimer {
   private static final long LIVE_PEER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_DELAY_WITH_MESSAGES_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
-  private static final long NOT_SCHEDULED = Long.MAX_VALUE;
 
   private final EventLoop loop;
-  private final Runnable dial;
+  private final Timer timer;
   private long delayNanos;
   private long lastFailureNanos;
-  private long deadlineNanos = NOT_SCHEDULED;
+
   private double jitterFactor = 1;
 
   RedialTimer(EventLoop loop, Runnable dial) {
     this.loop = loop;
-    this.dial = dial;
+    this.timer = new Timer(loop, dial);
   }
 
   void recordFailure() {
@@ -47,20 +47,10 @@ final class RedialTimer {
         delayNanos == 0
             ? nowNanos
             : Math.max(nowNanos, lastFailureNanos + (long) (cappedNanos * jitterFactor));
-    if (dialNanos < deadlineNanos) {
-      deadlineNanos = dialNanos;
-      loop.schedule(
-          dialNanos - nowNanos,
-          () -> {
-            if (deadlineNanos == dialNanos) {
-              cancel();
-              dial.run();
-            }
-          });
-    }
+    timer.scheduleBy(dialNanos);
   }
 
   void cancel() {
-    deadlineNanos = NOT_SCHEDULED;
+    timer.cancel();
   }
 }

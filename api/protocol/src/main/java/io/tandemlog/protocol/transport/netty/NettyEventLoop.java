@@ -38,7 +38,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredWork = new ArrayDeque<>();
   private final Queue<Runnable> deferredFlushes = new ArrayDeque<>();
-  private final Queue<Timer> timers = new PriorityQueue<>();
+  private final Queue<ScheduledTask> timers = new PriorityQueue<>();
   private long timerCount;
   private long cachedNanos;
   private boolean isClockCached;
@@ -117,7 +117,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   public final void schedule(long delayNanos, Runnable task) {
     long boundedDelayNanos = Math.max(0, Math.min(delayNanos, Long.MAX_VALUE / 4));
     // The extra nanosecond defers a timer that reschedules itself to the next iteration.
-    timers.add(new Timer(getNanos() + boundedDelayNanos + 1, timerCount++, task));
+    timers.add(new ScheduledTask(getNanos() + boundedDelayNanos + 1, timerCount++, task));
   }
 
   @Override
@@ -226,7 +226,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private long computeWaitNanos() {
-    Timer timer = timers.peek();
+    ScheduledTask timer = timers.peek();
     if (timer == null) {
       return UNLIMITED_WAIT;
     }
@@ -254,10 +254,10 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  private record Timer(long deadlineNanos, long sequence, Runnable task)
-      implements Comparable<Timer> {
+  private record ScheduledTask(long deadlineNanos, long sequence, Runnable task)
+      implements Comparable<ScheduledTask> {
     @Override
-    public int compareTo(Timer other) {
+    public int compareTo(ScheduledTask other) {
       int order = Long.signum(deadlineNanos - other.deadlineNanos);
       return order != 0 ? order : Long.compare(sequence, other.sequence);
     }

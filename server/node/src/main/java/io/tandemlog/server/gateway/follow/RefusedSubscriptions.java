@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway.follow;
 
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.Timer;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -13,14 +14,13 @@ final class RefusedSubscriptions {
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int RETRIES_PER_INTERVAL = 128;
 
-  private final EventLoop loop;
   private final Consumer<Subscription> sender;
   private final ObjectLinkedOpenHashSet<Subscription> subscriptions =
       new ObjectLinkedOpenHashSet<>();
-  private boolean isRetryScheduled;
+  private final Timer retryTimer;
 
   RefusedSubscriptions(EventLoop loop, Consumer<Subscription> sender) {
-    this.loop = loop;
+    this.retryTimer = new Timer(loop, this::retrySubscriptions);
     this.sender = sender;
   }
 
@@ -36,14 +36,13 @@ final class RefusedSubscriptions {
   }
 
   private void scheduleRetry() {
-    if (!isRetryScheduled && !subscriptions.isEmpty()) {
-      isRetryScheduled = true;
-      loop.schedule(RETRY_INTERVAL_NANOS, this::retrySubscriptions);
+    if (!subscriptions.isEmpty()) {
+      retryTimer.scheduleWithin(RETRY_INTERVAL_NANOS);
     }
   }
 
   private void retrySubscriptions() {
-    isRetryScheduled = false;
+
     for (int i = 0; i < RETRIES_PER_INTERVAL && !subscriptions.isEmpty(); i++) {
       sender.accept(subscriptions.removeFirst());
     }

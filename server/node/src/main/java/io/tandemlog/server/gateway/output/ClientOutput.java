@@ -8,6 +8,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.security.Access;
 import java.util.ArrayDeque;
@@ -70,7 +71,7 @@ public final class ClientOutput {
   private boolean isReadingSuspended;
   private boolean isHeld;
   private boolean isFlushDeferred;
-  private boolean isTokenPollScheduled;
+  private final Timer tokenPollTimer;
 
   /** A buffer stays allocated in whole until the byte before {@code endPosition} is sent. */
   private record UnsentBuffer(long endPosition, int capacity) {}
@@ -89,6 +90,7 @@ public final class ClientOutput {
     this.coalescer = coalescer;
     this.loop = loop;
     this.access = access;
+    this.tokenPollTimer = new Timer(loop, this::requestFlush);
     this.connection = connection;
   }
 
@@ -198,14 +200,8 @@ public final class ClientOutput {
       writeBuffer();
     } else if (isClosed) {
       discardBuffer();
-    } else if (!isTokenPollScheduled) {
-      isTokenPollScheduled = true;
-      loop.schedule(
-          TOKEN_POLL_NANOS,
-          () -> {
-            isTokenPollScheduled = false;
-            requestFlush();
-          });
+    } else {
+      tokenPollTimer.scheduleWithin(TOKEN_POLL_NANOS);
     }
   }
 

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.transport.Timer;
+import io.tandemlog.protocol.transport.TimerScope;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.ArrayWriter;
@@ -48,8 +50,8 @@ public final class EntryWriter {
   private final int targetEntryBytes;
   private final Runnable deferralTask = this::deferSeal;
   private final Runnable sealTask = this::sealAndPropose;
-  private final Runnable busyTimeoutTask = this::onBusyTimeout;
-  private final Runnable flushTask = this::onFlushTimeout;
+  private final Timer sealTimer;
+  private final Timer flushTimer;
   private final ArrayDeque<SealedEntry> unproposedEntries = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
@@ -78,10 +80,6 @@ public final class EntryWriter {
 
   private long sampledSealNanos;
 
-  /** Whether the open entry waits for the next multiple of {@link #BUSY_SEAL_NANOS}. */
-  private boolean isSealPostponed;
-
-  private boolean isFlushScheduled;
   private boolean isClosed;
 
   private record SealedEntry(ByteBuf operations, ByteBuf payload) {
@@ -99,6 +97,7 @@ public final class EntryWriter {
 
   EntryWriter(
       LoopContext context,
+      TimerScope timers,
       Replica replica,
       LeaderClock clock,
       DependencyLogger dependencies,
@@ -112,6 +111,8 @@ public final class EntryWriter {
     this.queueBudget = queueBudget;
     this.targetEntryBytes = targetEntryBytes;
     this.recoveryNumber = recoveryNumber;
+    sealTimer = timers.createTimer(this::requestSeal);
+    flushTimer = timers.createTimer(this::onFlushTimeout);
   }
 
   /** Returns the output for one row. The row is logged with the next entry, or after a timeout. */
@@ -259,7 +260,7 @@ public final class EntryWriter {
       }
       unproposedEntries.remove();
       queueBudget.releaseBytes(entry.getSize());
-      if (isFlushScheduled
+      if (flushTimer.isScheduled()
           && entry.payload.capacity() > 0
           && entry.payload.capacity() <= MAX_SPARE_BYTES) {
         releaseSpareBuffers();
@@ -301,24 +302,14 @@ public final class EntryWriter {
     if (!isOpen) {
       isOpen = true;
       lastNumber++;
-      if (!isFlushScheduled) {
-        isFlushScheduled = true;
-        context.loop().schedule(FLUSH_TIMEOUT_NANOS, flushTask);
-      }
+      flushTimer.scheduleWithin(FLUSH_TIMEOUT_NANOS);
     }
   }
 
   private void onFlushTimeout() {
-    isFlushScheduled = false;
+
     releaseSpareBuffers();
     if (isOpen) {
-      requestSeal();
-    }
-  }
-
-  private void onBusyTimeout() {
-    if (isSealPostponed) {
-      isSealPostponed = false;
       requestSeal();
     }
   }
@@ -344,9 +335,8 @@ public final class EntryWriter {
     if (isApplied(lastNumber - 1) || period != lastSealPeriod) {
       lastSealPeriod = period;
       sealOpenEntry();
-    } else if (!isSealPostponed) {
-      isSealPostponed = true;
-      context.loop().schedule((period + 1) * BUSY_SEAL_NANOS - nowNanos, busyTimeoutTask);
+    } else {
+      sealTimer.scheduleBy((period + 1) * BUSY_SEAL_NANOS);
     }
   }
 
@@ -383,6 +373,6 @@ public final class EntryWriter {
     hasRows = false;
     changedStateBytes = 0;
     largeStates.clear();
-    isSealPostponed = false;
+    sealTimer.cancel();
   }
 }

@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.partition.state.ClientTable;
@@ -17,12 +18,17 @@ final class ExpiryDriver {
   private final ClientTable clients;
   private final long horizonIntervalNanos;
 
-  /** Null once it is closed, because the timers outlive the term and its share of the budget. */
+  private final Timer horizonTimer;
+
+  /**
+   * Null once it is closed, because the replica keeps the source of its age marks after the term.
+   */
   private @Nullable Overlay openOverlay;
 
   ExpiryDriver(Overlay overlay) {
     openOverlay = overlay;
     context = overlay.context;
+    horizonTimer = overlay.timers.createTimer(this::advanceHorizon);
     clients = overlay.state.getClients();
     horizonIntervalNanos =
         Math.min(
@@ -39,7 +45,7 @@ final class ExpiryDriver {
     context.cluster().raiseClusterTime(Math.max(clockMicros, clients.getHorizonMicros()));
     overlay.replica.startAgeMarks(
         overlay.settings.maintenanceIntervalNanos(), this::getCompleteTimestamp);
-    context.loop().schedule(horizonIntervalNanos, this::advanceHorizon);
+    horizonTimer.scheduleWithin(horizonIntervalNanos);
   }
 
   /** The logged clock is the limit, so that an election alone causes no age mark. */
@@ -51,10 +57,7 @@ final class ExpiryDriver {
   }
 
   private void advanceHorizon() {
-    Overlay overlay = openOverlay;
-    if (overlay == null) {
-      return;
-    }
+    Overlay overlay = requireNonNull(openOverlay);
     long horizonMicros = overlay.replica.getExpiredTimestamp(overlay.settings.retryWindowMicros());
     if (clients.hasStateBefore(horizonMicros)) {
       overlay.countEvent("commit.horizon_advanced");
@@ -66,6 +69,6 @@ final class ExpiryDriver {
       overlay.clock.raiseToClusterTime();
       overlay.entries.commitEntry(() -> {});
     }
-    context.loop().schedule(horizonIntervalNanos, this::advanceHorizon);
+    horizonTimer.scheduleWithin(horizonIntervalNanos);
   }
 }

@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.messages.operation.AbortReason;
 import java.util.Arrays;
@@ -29,11 +30,12 @@ final class InDoubtResolver {
   private final BitSet resetPartitions = new BitSet();
   private final BitSet resetNodes = new BitSet();
 
-  private boolean isTickScheduled;
+  private final Timer tickTimer;
 
   InDoubtResolver(
       Overlay overlay, Admission admission, AttemptDriver driver, CommitMessages messages) {
     this.overlay = overlay;
+    tickTimer = overlay.timers.createTimer(this::runTick);
     this.admission = admission;
     this.driver = driver;
     this.messages = messages;
@@ -43,9 +45,8 @@ final class InDoubtResolver {
 
   /** Makes sure that ticks run. They stop when the overlay is empty. */
   void scheduleTick() {
-    if (!isTickScheduled && overlay.hasAttempts()) {
-      isTickScheduled = true;
-      overlay.context.loop().schedule(TICK_NANOS, this::runTick);
+    if (!tickTimer.isScheduled() && overlay.hasAttempts()) {
+      tickTimer.scheduleWithin(TICK_NANOS);
     }
   }
 
@@ -96,10 +97,7 @@ final class InDoubtResolver {
   }
 
   private void runTick() {
-    isTickScheduled = false;
-    if (overlay.isClosed()) {
-      return;
-    }
+
     long nowNanos = overlay.getNanos();
     forgetter.sweepRecentAttempts(nowNanos, recent -> reviewAttempt(recent, nowNanos));
     for (Attempt attempt = overlay.timeouts.pollDue(nowNanos);

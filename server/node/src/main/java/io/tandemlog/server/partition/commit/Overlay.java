@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.protocol.transport.TimerScope;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.RecoveryNumbers;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Overlay {
   final LoopContext context;
+
+  /** Closes when the term ends. */
+  final TimerScope timers;
+
   final Replica replica;
   final PartitionState state;
   final LeaderSettings settings;
@@ -46,6 +51,7 @@ final class Overlay {
 
   Overlay(LoopContext context, Replica replica, PartitionState state, LeaderServices services) {
     this.context = context;
+    timers = new TimerScope(context.loop());
     this.replica = replica;
     this.state = state;
     settings = services.settings();
@@ -58,6 +64,7 @@ final class Overlay {
     entries =
         new EntryWriter(
             context,
+            timers,
             replica,
             clock,
             dependencies,
@@ -197,6 +204,7 @@ final class Overlay {
 
   void close() {
     isClosed = true;
+    timers.close();
     closeListener.run();
     entries.close();
     for (Attempt attempt : listAttempts()) {

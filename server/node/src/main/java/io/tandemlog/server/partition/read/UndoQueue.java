@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.read;
 
+import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -16,13 +17,14 @@ public final class UndoQueue {
   private final long budgetBytes;
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private long usedBytes;
-  private boolean isExpiryScheduled;
+  private final Timer expiryTimer;
 
   private record Item(UndoLog<?>.Change change, int bytes, long addedNanos) {}
 
   public UndoQueue(NodeLoop loop, long budgetBytes, RecentTrims recentTrims) {
     this.recentTrims = recentTrims;
     this.loop = loop;
+    this.expiryTimer = new Timer(loop, this::discardExpired);
     this.budgetBytes = budgetBytes;
   }
 
@@ -36,14 +38,13 @@ public final class UndoQueue {
   }
 
   private void scheduleExpiry() {
-    if (!isExpiryScheduled && !items.isEmpty()) {
-      isExpiryScheduled = true;
-      loop.schedule(EXPIRY_INTERVAL_NANOS, this::discardExpired);
+    if (!items.isEmpty()) {
+      expiryTimer.scheduleWithin(EXPIRY_INTERVAL_NANOS);
     }
   }
 
   private void discardExpired() {
-    isExpiryScheduled = false;
+
     long nowNanos = loop.getNanos();
     while (!items.isEmpty() && nowNanos - items.element().addedNanos >= MAX_AGE_NANOS) {
       discardOldest();

@@ -1,6 +1,7 @@
 package io.tandemlog.server.replication.transfer;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.LargeReadQueue;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
@@ -40,10 +41,11 @@ public final class BulkScheduler {
   private long idleFromNanos;
   private int runningCount;
   private int rateSuspensionCount;
-  private boolean isTimerScheduled;
+  private final Timer rateTimer;
 
   public BulkScheduler(NodeLoop loop, LargeReadQueue largeReads, long bytesPerSecond) {
     this.loop = loop;
+    this.rateTimer = new Timer(loop, this::startJobs);
     this.largeReads = largeReads;
     this.bytesPerNano = bytesPerSecond / 1e9;
     this.burstBytes = bytesPerSecond * BURST_SECONDS;
@@ -117,15 +119,10 @@ public final class BulkScheduler {
       runningCount++;
       queue.removeFirst().run();
     }
-    if (!queue.isEmpty() && availableBytes < 0 && !isTimerScheduled) {
-      isTimerScheduled = true;
+    if (!queue.isEmpty() && availableBytes < 0 && !rateTimer.isScheduled()) {
       // An allowance can repay the debt early, so the wait is short whatever the debt is.
-      loop.schedule(
-          (long) Math.min(1 - availableBytes / bytesPerNano, BURST_SECONDS * 1e9),
-          () -> {
-            isTimerScheduled = false;
-            startJobs();
-          });
+      rateTimer.scheduleWithin(
+          (long) Math.min(1 - availableBytes / bytesPerNano, BURST_SECONDS * 1e9));
     }
   }
 }
