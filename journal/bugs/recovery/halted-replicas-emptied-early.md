@@ -1,5 +1,7 @@
 # Halted replicas are emptied before their snapshots arrive
 
+Superseded by [the recovery of halted replicas](../../decisions/halted-replicas.md).
+
 **Found by** an independent tester (a model) by reading, and staged in `testing/faults/storage/halted_replicas_emptied_early.py`: 2 of 2 runs, and the control passes. **Open.**
 
 **Symptom.** Both followers halt at an inconsistent leader's entry, and the operator runs `trust-disk`. If the leader's disk is lost during the snapshots, `partition recover` finds no surviving replica.

@@ -2,12 +2,13 @@
 """A follower's store loses a stream's row, with valid checksums. No node may exit, and the cluster
 must become healthy with every record.
 
---leader removes the row from the leader's store instead. --control removes nothing.
+--leader removes the row from the leader's store instead. Both followers then halt, and
+`partition recover` restarts the partition from them. --control removes nothing.
 """
 
 import sys
 
-from rig import IS_CONTROL, Cluster, asyncio, run_scenario, wait_until
+from rig import IS_CONTROL, Cluster, asyncio, print_progress, run_scenario, wait_until
 from stream_row import STREAM, append_text, delete_stream_row, find_leader
 
 
@@ -25,6 +26,11 @@ async def run():
     assert wait_until(lambda: find_leader(cluster) == leader, 90), "the leader has changed"
     await append_text(cluster, "second")
     await asyncio.sleep(3)
+    if "--leader" in sys.argv and not IS_CONTROL:
+        if not wait_until(lambda: "partition recover" in str(cluster.get_status(leader)), 30):
+            return True, "status does not advise `partition recover`"
+        result = cluster.run_command("partition", "recover", "--accept-data-loss")
+        print_progress(result.stdout + result.stderr)
 
     is_healthy = bool(cluster.wait_healthy(leader, 30))
     exited_nodes = [node for node in range(3) if not cluster.is_running(node)]

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""A follower is halted, the other one has a new disk, and all nodes have restarted. One
-`node trust-disk --all` must succeed, since no node restarts while it runs.
+"""A follower is halted, the other one has a new disk, and all nodes have restarted.
+`node trust-disk --all` must not report a restart, since none happens while it runs. It must name
+`partition recover`, which must make the cluster healthy.
 
 --control keeps the other follower's disk.
 """
@@ -36,7 +37,13 @@ async def run():
     await asyncio.sleep(12)
     result = cluster.run_command("node", "trust-disk", "--all", "--accept-data-loss")
     output = (result.stdout + result.stderr).strip()
-    return result.returncode != 0, f"exit code {result.returncode}: {output}"
+    if "partition recover" not in output:
+        return True, f"exit code {result.returncode}: {output}"
+    arguments = ["--keep", cluster.get_address(halted_node), "--accept-data-loss"]
+    result = cluster.run_command("partition", "recover", *arguments)
+    output = (result.stdout + result.stderr).strip()
+    is_recovered = result.returncode == 0 and cluster.wait_healthy()
+    return not is_recovered, f"exit code {result.returncode}: {output}"
 
 
 run_scenario(run)

@@ -188,8 +188,7 @@ final class EntrySender {
 
   /** Returns whether it sent a batch, so that another may follow at once. */
   private boolean sendNextBatch() {
-    if (follower.getNextIndex() <= state.raftLog.getBaseIndex()
-        || member.failureHandler.needsSnapshot(follower.getMemberId(), follower.getNextIndex())) {
+    if (follower.getNextIndex() <= state.raftLog.getBaseIndex()) {
       requireSnapshot();
       return false;
     }

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves the entries that a replica's group has given up to a file, and then empties the replica.
- * The file has the newest entry first, each as a varint length and an {@link EntryRecord}.
+ * Saves the entries that a replica's group has given up to a file. The file has the newest entry
+ * first, each as a varint length and an {@link EntryRecord}.
  */
 final class ForkArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ForkArchiver.class);
@@ -31,10 +31,24 @@ final class ForkArchiver {
   private final EntryId lastEntry;
   private final long lowestIndex;
   private final String fileName;
+  private final Outcome outcome;
+  private final Runnable onSaved;
   private long nextIndex;
   private long writtenBytes;
 
-  ForkArchiver(HostServices host, GroupMember member, long sharedIndex) {
+  /** What happens to the replica once its entries are saved. */
+  enum Outcome {
+    REBUILD,
+    TRUNCATION
+  }
+
+  /**
+   * Saves the entries after {@code sharedIndex}, and runs {@code onSaved} unless the member closes.
+   */
+  ForkArchiver(
+      HostServices host, GroupMember member, long sharedIndex, Outcome outcome, Runnable onSaved) {
+    this.outcome = outcome;
+    this.onSaved = onSaved;
     this.host = host;
     this.member = member;
     state = member.group.state;
@@ -55,7 +69,7 @@ final class ForkArchiver {
         || nextIndex <= state.raftLog.getBaseIndex()
         || nextIndex > state.raftLog.getLastIndex()
         || !hasDiskSpace()) {
-      resetReplica();
+      finishArchive();
       return;
     }
     EntryId nextEntry = new EntryId(state.raftLog.getTerm(nextIndex), nextIndex);
@@ -106,7 +120,7 @@ final class ForkArchiver {
     if (entries.isReadable()) {
       saveNextBatch();
     } else if (!member.isClosed()) {
-      resetReplica();
+      finishArchive();
     }
   }
 
@@ -116,13 +130,17 @@ final class ForkArchiver {
     return !host.log.isNearlyFull() && writtenBytes * groupCount <= host.log.getFreeBytes();
   }
 
-  private void resetReplica() {
+  private void finishArchive() {
     LOGGER.warn(
-        "Group {} has continued with a history that differs from this replica's, so acknowledged records may be lost. The replica is discarded; its last {} entries are saved as tandem.forked/{}",
+        "Group {} has continued with a history that differs from this replica's, so acknowledged records may be lost. The replica is {}; its last {} entries are saved as tandem.forked/{}",
         state.groupId,
+        outcome == Outcome.REBUILD ? "discarded" : "truncated",
         lastEntry.index() - nextIndex,
         fileName);
-    host.counters.increment("replication.forked_replica_rebuilt");
-    member.group.reset();
+    host.counters.increment(
+        outcome == Outcome.REBUILD
+            ? "replication.forked_replica_rebuilt"
+            : "replication.halted_replica_truncated");
+    onSaved.run();
   }
 }

@@ -50,7 +50,8 @@ final class GroupMember implements RaftEnvironment {
   private boolean isReportedAsCommitted = true;
   private long timerNanos = Raft.NO_DEADLINE;
   private boolean isUpdateScheduled;
-  private boolean isRebuildRequested;
+  private boolean isArchiving;
+  private boolean isResetDue;
   private boolean isClosed;
 
   GroupMember(HostServices host, ReplicaGroup group) {
@@ -127,6 +128,43 @@ final class GroupMember implements RaftEnvironment {
     return RecoveryNumbers.getFirstTerm(recoveryNumber + 1);
   }
 
+  /** Starts a {@link ForkArchiver}, unless one is running. Every caller repeats its request. */
+  void archiveEntries(long sharedIndex, ForkArchiver.Outcome outcome, Runnable onSaved) {
+    if (!isArchiving) {
+      isArchiving = true;
+      Runnable finish =
+          () -> {
+            isArchiving = false;
+            onSaved.run();
+          };
+      new ForkArchiver(host, this, sharedIndex, outcome, finish).start();
+    }
+  }
+
+  /** See {@link Raft#restartAsOnlyVoter}. Does nothing if the replica has reached {@code term}. */
+  void restartAsOnlyVoter(long term) {
+    long lastIndex = state.raftLog.getLastIndex();
+    exportDamage.acceptDamage();
+    scheduleUpdate();
+    if (term > raft.getTerm() && raft.restartAsOnlyVoter(term)) {
+      host.counters.increment("cluster.group_restarted");
+      LOGGER.warn(
+          "Group {} restarts from entry {} of this replica alone. Any later entry is lost",
+          state.groupId,
+          lastIndex);
+    }
+  }
+
+  /** Sends a snapshot whatever the follower's log has. Does nothing unless this replica leads. */
+  void sendSnapshot(int followerId) {
+    for (Progress follower : raft.getFollowers()) {
+      if (follower.getMemberId() == followerId && follower.getMode() != Progress.Mode.SNAPSHOT) {
+        raft.requireSnapshot(follower);
+        scheduleUpdate();
+      }
+    }
+  }
+
   void onProposalStored(int length, long hash) {
     raft.onProposalStored(hash);
     for (EntrySender sender : senders) {
@@ -193,6 +231,7 @@ final class GroupMember implements RaftEnvironment {
         raft.hasProof(),
         !state.detached.isEmpty(),
         getRebuildState(),
+        failureHandler.getRestartPoint(),
         raft.getVoterState(),
         followers);
   }
@@ -214,7 +253,7 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public boolean canLead() {
-    return !failureHandler.isHalted();
+    return !failureHandler.isHalted() && !isResetDue;
   }
 
   @Override
@@ -303,9 +342,12 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public void requestRebuild(long sharedIndex) {
-    if (!isRebuildRequested) {
-      isRebuildRequested = true;
-      new ForkArchiver(host, this, sharedIndex).start();
+    if (failureHandler.isHalted()) {
+      failureHandler.onEntriesGivenUp(sharedIndex);
+    } else if (!isArchiving) {
+      isResetDue = true;
+      scheduleUpdate();
+      archiveEntries(sharedIndex, ForkArchiver.Outcome.REBUILD, group::reset);
     }
   }
 

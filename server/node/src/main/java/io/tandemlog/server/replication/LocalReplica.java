@@ -423,12 +423,7 @@ final class LocalReplica implements Replica {
       }
       // Paused beforehand, so that a call of resumeApply from within apply is not lost.
       isApplyPaused = true;
-      boolean isApplied =
-          operations.isInternal()
-              || loaded.apply(
-                  index,
-                  operations.bytes,
-                  state.entries.locations.getPosition(index) + operations.payloadOffset);
+      boolean isApplied = operations.isInternal() || applyOperations(loaded, index, operations);
       if (!isApplied || member.isClosed()) {
         return;
       }
@@ -445,7 +440,19 @@ final class LocalReplica implements Replica {
     }
   }
 
-  /** Reads committed operations that are not on the heap. Only a repair moves a committed entry. */
+  private boolean applyOperations(StateMachine loaded, long index, Operations operations) {
+    try {
+      return loaded.apply(
+          index,
+          operations.bytes,
+          state.entries.locations.getPosition(index) + operations.payloadOffset);
+    } catch (RuntimeException e) {
+      member.failureHandler.onApplyFailure(e);
+      return false;
+    }
+  }
+
+  /** Reads committed operations that are not on the heap. */
   private void reloadOperations(long startIndex) {
     if (isReloading) {
       return;
@@ -475,6 +482,9 @@ final class LocalReplica implements Replica {
       member.group.repair.onEntryDamaged(startIndex, locations.getPosition(startIndex));
     }
     for (long index = startIndex; entries.isReadable() && index <= state.commitIndex; index++) {
+      if (state.entries.locations.getPosition(index) != locations.getPosition(index)) {
+        break; // A repair has moved the entry during the read, or a recovery has replaced it.
+      }
       state.entries.setOperations(
           index, EntryRecord.parse(entries.readSlice(Wire.readLength(entries))).copyOperations());
     }

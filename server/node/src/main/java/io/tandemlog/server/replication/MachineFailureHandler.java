@@ -1,8 +1,12 @@
 package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
+import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.server.replication.api.RestartPoint;
 import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.wire.AppliedQuery;
 import io.tandemlog.server.replication.wire.AppliedReport;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.ReadOutageException;
@@ -18,9 +22,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Confines an exception of a group's state machine to its replica. The replica returns to its last
  * checkpoint and applies its entries again. If that fails too, it halts: it keeps its data and
- * votes, but neither applies, stores nor leads. It is rebuilt from a snapshot once a majority of
- * the voters has applied all its committed entries. See {@code
- * journal/bugs/recovery/inconsistent-replica-stops-node.md}.
+ * votes, but neither applies, stores nor leads. A halt ends in one of two ways. A snapshot replaces
+ * the replica once a majority of the voters has applied all its committed entries. Or a recovery
+ * gives up the entry that failed, and the replica truncates its log. See {@code
+ * journal/decisions/halted-replicas.md}.
  */
 final class MachineFailureHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineFailureHandler.class);
@@ -37,18 +42,20 @@ final class MachineFailureHandler {
   /** The answers to the latest query that cover this replica's commit index, by node id. */
   private final Map<Integer, AppliedReport> reports = new TreeMap<>();
 
-  /** The index at which a peer has halted, by node id. */
-  private final Map<Integer, Long> peerHaltIndexes = new TreeMap<>();
-
   /** The index of the checkpoint that was loaded after the last failure. */
   private long reloadedIndex = -1;
 
   /** The entry at which the state machine last failed. Its leader may be the inconsistent one. */
   private long disputedIndex;
 
+  /** The state before the last failure, from which a recovery can restart the group. */
+  private RestartPoint restartPoint = RestartPoint.NONE;
+
   private boolean isRewindDue;
   private boolean isHalted;
-  private boolean isLossAccepted;
+  private boolean isAwaitingSnapshot;
+  private boolean areCopiesCounted;
+  private boolean isQueryScheduled;
 
   MachineFailureHandler(HostServices host, GroupMember member) {
     this.host = host;
@@ -70,8 +77,40 @@ final class MachineFailureHandler {
     return isHalted;
   }
 
-  /** Drops the state machine, whose memory may be half changed. */
+  /**
+   * Returns whether the replica has halted and saved its entries, so that a snapshot may replace
+   * it.
+   */
+  boolean isAwaitingSnapshot() {
+    return isAwaitingSnapshot;
+  }
+
+  /** Returns {@link RestartPoint#NONE} unless the replica has halted, and can restart its group. */
+  RestartPoint getRestartPoint() {
+    // Damage can have shortened the log since the failure.
+    return isHalted && restartPoint.lastEntry().index() <= state.commitIndex
+        ? restartPoint
+        : RestartPoint.NONE;
+  }
+
+  /** The state machine has failed to apply the entry after the applied index. */
+  void onApplyFailure(RuntimeException failure) {
+    dropStateMachine(failure, captureRestartPoint());
+  }
+
+  /** The state machine has failed to load, to start leading or to write a checkpoint. */
   void onFailure(RuntimeException failure) {
+    dropStateMachine(failure, RestartPoint.NONE);
+  }
+
+  private RestartPoint captureRestartPoint() {
+    return new RestartPoint(
+        new EntryId(state.raftLog.getTerm(state.appliedIndex), state.appliedIndex),
+        state.ageMarks.getLatest().timestamp());
+  }
+
+  /** The state machine's memory may be half changed after {@code failure}. */
+  private void dropStateMachine(RuntimeException failure, RestartPoint pointBeforeFailure) {
     rethrowStorageFailure(failure);
     host.loop.onReplicaFailure(failure);
     LOGGER.error(
@@ -82,6 +121,7 @@ final class MachineFailureHandler {
     if (!member.isClosed() && !isRewindDue) {
       host.counters.increment("replication.state_machine_failed");
       isRewindDue = true;
+      restartPoint = pointBeforeFailure;
       disputedIndex = member.replica.isLoaded() ? state.appliedIndex + 1 : NO_DISPUTED_ENTRY;
       member.raft.resign();
       member.replica.close();
@@ -112,26 +152,48 @@ final class MachineFailureHandler {
           state.commitIndex);
       host.counters.increment("replication.replica_halted");
       isHalted = true;
-      member.group.closeReceiver();
+      if (disputedIndex != NO_DISPUTED_ENTRY && restartPoint.equals(RestartPoint.NONE)) {
+        restartPoint = captureRestartPoint();
+      }
+      member.group.discardImport();
       member.scheduleUpdate();
       queryPeers();
     }
   }
 
-  /** Lets the leader's state replace a halted replica without a majority, on an operator's word. */
-  void acceptLoss() {
-    isLossAccepted = isHalted;
+  /**
+   * On an operator's word, counts the peers that have received the disputed entry in a snapshot.
+   */
+  void countCopies() {
+    areCopiesCounted = isHalted;
   }
 
-  /** Returns whether the peer has halted at or after {@code nextIndex}, and so may do so again. */
-  boolean needsSnapshot(int peerId, long nextIndex) {
-    return !peerHaltIndexes.isEmpty() && nextIndex <= peerHaltIndexes.getOrDefault(peerId, 0L);
+  /**
+   * Saves and drops a halted replica's entries after its restart point, and makes it the only voter
+   * from {@code term} on.
+   */
+  void restartGroup(long term) {
+    long lastIndex = getRestartPoint().lastEntry().index();
+    if (lastIndex > 0) {
+      truncateLog(lastIndex, () -> member.restartAsOnlyVoter(term));
+    }
+  }
+
+  /** A later history has given up the entries of this halted replica after {@code sharedIndex}. */
+  void onEntriesGivenUp(long sharedIndex) {
+    if (sharedIndex >= Math.max(1, state.checkpointIndex)
+        && sharedIndex <= getRestartPoint().lastEntry().index()) {
+      truncateLog(sharedIndex, () -> {});
+    } else {
+      requestSnapshot();
+    }
   }
 
   /** Does not answer if the entry came in a snapshot, which only repeats its leader's state. */
-  void onQuery(int sourceNodeId, long haltIndex) {
-    peerHaltIndexes.put(sourceNodeId, Math.min(haltIndex, state.appliedIndex));
-    if (member.replica.isLoaded() && snapshotIndex < haltIndex) {
+  void onQuery(int sourceNodeId, AppliedQuery query) {
+    if (query.needsSnapshot()) {
+      member.sendSnapshot(sourceNodeId);
+    } else if (member.replica.isLoaded() && snapshotIndex < query.disputedIndex()) {
       AppliedReport report =
           new AppliedReport(state.appliedIndex, state.raftLog.getConfiguration());
       host.messenger.send(sourceNodeId, state.groupId, AppliedReport.TYPE, report);
@@ -145,14 +207,46 @@ final class MachineFailureHandler {
     }
     reports.put(sourceNodeId, report);
     AppliedReport leaderReport = reports.get(member.raft.getLeaderId());
-    if (leaderReport != null
-        && (isLossAccepted || leaderReport.configuration().hasQuorum(reports::containsKey))) {
-      member.requestRebuild(0);
+    if (leaderReport != null && leaderReport.configuration().hasQuorum(reports::containsKey)) {
+      requestSnapshot();
     }
   }
 
+  /** The replica keeps its data until the snapshot is durable, because the sender may be lost. */
+  private void requestSnapshot() {
+    if (!isAwaitingSnapshot) {
+      member.archiveEntries(
+          0,
+          ForkArchiver.Outcome.REBUILD,
+          () -> {
+            isAwaitingSnapshot = true;
+            queryPeers();
+          });
+    }
+  }
+
+  /** The truncation is durable with the next entry or checkpoint. A crash before that undoes it. */
+  private void truncateLog(long lastIndex, Runnable onTruncated) {
+    member.archiveEntries(
+        lastIndex,
+        ForkArchiver.Outcome.TRUNCATION,
+        () -> {
+          int leaderId = member.raft.getLeaderId();
+          isHalted = false;
+          isAwaitingSnapshot = false;
+          areCopiesCounted = false;
+          state.truncateLog(lastIndex);
+          member.group.repair.onLogRewritten();
+          member.group.reloadStateMachine();
+          if (leaderId != Raft.NO_MEMBER) {
+            member.send(leaderId, new LeaderQuery(member.raft.getTerm()));
+          }
+          onTruncated.run();
+        });
+  }
+
   private void queryPeers() {
-    if (member.isClosed()) {
+    if (member.isClosed() || !isHalted) {
       return;
     }
     AppliedReport leaderReport = reports.get(member.raft.getLeaderId());
@@ -161,12 +255,21 @@ final class MachineFailureHandler {
         leaderReport != null ? leaderReport.configuration() : state.raftLog.getConfiguration();
     Set<Integer> peerIds = new TreeSet<>(configuration.voters());
     peerIds.add(member.raft.getLeaderId());
-    long haltIndex = isLossAccepted ? NO_DISPUTED_ENTRY : disputedIndex;
+    AppliedQuery query =
+        new AppliedQuery(areCopiesCounted ? NO_DISPUTED_ENTRY : disputedIndex, isAwaitingSnapshot);
     for (int peerId : peerIds) {
       if (peerId != Raft.NO_MEMBER && peerId != host.cluster.getLocalNodeId()) {
-        host.messenger.send(peerId, state.groupId, AppliedReport.QUERY, haltIndex);
+        host.messenger.send(peerId, state.groupId, AppliedQuery.TYPE, query);
       }
     }
-    host.loop.schedule(QUERY_INTERVAL_NANOS, this::queryPeers);
+    if (!isQueryScheduled) {
+      isQueryScheduled = true;
+      host.loop.schedule(
+          QUERY_INTERVAL_NANOS,
+          () -> {
+            isQueryScheduled = false;
+            queryPeers();
+          });
+    }
   }
 }

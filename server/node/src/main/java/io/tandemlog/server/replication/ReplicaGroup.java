@@ -114,21 +114,34 @@ final class ReplicaGroup {
 
   void abandonImport() {
     host.counters.increment("replication.import_abandoned");
+    discardImport();
+  }
+
+  /**
+   * Until the state machine has loaded or halted, the staged tables belong to the previous
+   * snapshot.
+   */
+  boolean areStagedTablesFree() {
+    return requireNonNull(member).replica.isLoaded() || member.failureHandler.isHalted();
+  }
+
+  void discardImport() {
     closeReceiver();
-    // Until the state machine is loaded, the staged tables belong to the previous snapshot.
-    if (requireNonNull(member).replica.isLoaded()) {
+    if (areStagedTablesFree()) {
       HostServices.runMaintenance(
           host.loop, () -> StagedTables.discardImport(host.store, state.groupId), () -> {});
     }
   }
 
   void onSnapshotChunk(int sourceNodeId, SnapshotChunk chunk) {
-    if (!requireNonNull(member).acceptLeader(sourceNodeId, chunk.term())
-        || member.failureHandler.isHalted()) {
+    boolean isRequested = requireNonNull(member).failureHandler.isAwaitingSnapshot();
+    if (!member.acceptLeader(sourceNodeId, chunk.term())
+        || (member.failureHandler.isHalted() && !isRequested)) {
       return;
     }
     EntryDigest lastEntry = chunk.header().getLastEntry();
-    if (lastEntry.index() <= state.commitIndex || state.raftLog.containsEntry(lastEntry)) {
+    if (!isRequested
+        && (lastEntry.index() <= state.commitIndex || state.raftLog.containsEntry(lastEntry))) {
       SnapshotReply.ofEnd(chunk.transferId()).send(host.messenger, sourceNodeId, state.groupId);
     } else if (receiver != null && receiver.getTransferId() == chunk.transferId()) {
       receiver.onChunk(chunk);
@@ -145,6 +158,12 @@ final class ReplicaGroup {
 
   /** Replaces the replica by the staged, flushed snapshot. Returns false if the log is full. */
   boolean installSnapshot(SnapshotHeader header, long importPosition) {
+    if (requireNonNull(member).failureHandler.isHalted()) {
+      // The snapshot can end before entries that the halted replica has acknowledged.
+      member.withdrawProof();
+      state.hardState = state.hardState.withDiscardedLog(state.getLastKnownEntry());
+      writer.writeHardState(RecordType.VOTE);
+    }
     ByteBuf record = Unpooled.buffer();
     RaftCodec.writeFields(record, RecordType.SNAPSHOT, state.groupId, importPosition);
     header.write(record);
@@ -190,7 +209,7 @@ final class ReplicaGroup {
   }
 
   /** Ends an import, and with it its pin on the log. */
-  void closeReceiver() {
+  private void closeReceiver() {
     if (receiver != null) {
       receiver.close();
       receiver = null;

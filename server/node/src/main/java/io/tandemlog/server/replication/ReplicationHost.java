@@ -16,6 +16,7 @@ import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.wire.AppliedQuery;
 import io.tandemlog.server.replication.wire.AppliedReport;
 import io.tandemlog.server.replication.wire.RaftEnvelope;
 import io.tandemlog.server.replication.wire.RepairReply;
@@ -63,7 +64,7 @@ public final class ReplicationHost {
     host.messenger.register(RepairRequest.TYPE, this::onRepairRequest);
     host.messenger.register(RepairReply.TYPE, this::onRepairReply);
     host.messenger.register(RepairRequest.HINT, this::onRepairHint);
-    host.messenger.register(AppliedReport.QUERY, this::onAppliedQuery);
+    host.messenger.register(AppliedQuery.TYPE, this::onAppliedQuery);
     host.messenger.register(AppliedReport.TYPE, this::onAppliedReport);
     PeerListener listener = new PeerListener();
     host.messenger.addListener(listener);
@@ -133,11 +134,32 @@ public final class ReplicationHost {
     }
   }
 
-  /** Restarts the group from this replica alone, in {@code term}, which must be a new term. */
-  public ChangeResult restartAsOnlyVoter(int groupId, long term) {
-    acceptDamage(groupId);
-    return requestChange(
-        groupId, raft -> raft.restartAsOnlyVoter(term) ? ChangeResult.STARTED : ChangeResult.BUSY);
+  /**
+   * Restarts the group from this replica alone, in the new term {@code term}. A halted replica
+   * first drops the entries that it could not apply. The caller repeats the request until it has an
+   * effect.
+   */
+  public void restartAsOnlyVoter(int groupId, long term) {
+    GroupMember member = findMember(groupId);
+    if (member != null && member.failureHandler.isHalted()) {
+      member.failureHandler.restartGroup(term);
+    } else if (member != null) {
+      member.restartAsOnlyVoter(term);
+    }
+  }
+
+  /**
+   * Saves a running replica's entries after {@code lastKeptEntry}, and empties it. Does nothing if
+   * it has no such entry, or has left {@code term}.
+   */
+  public void discardReplica(int groupId, long term, EntryId lastKeptEntry) {
+    GroupMember member = findMember(groupId);
+    if (member != null
+        && !member.failureHandler.isHalted()
+        && member.raft.getTerm() == term
+        && member.group.state.raftLog.getLastEntry().compareTo(lastKeptEntry) > 0) {
+      member.requestRebuild(lastKeptEntry.index());
+    }
   }
 
   /** See {@link Raft#enterHigherTerm}. */
@@ -180,11 +202,11 @@ public final class ReplicationHost {
     }
   }
 
-  /** See {@link MachineFailureHandler#acceptLoss}. */
+  /** See {@link MachineFailureHandler#countCopies}. */
   public void discardHaltedReplica(int groupId) {
     GroupMember member = findMember(groupId);
     if (member != null) {
-      member.failureHandler.acceptLoss();
+      member.failureHandler.countCopies();
     }
   }
 
@@ -350,10 +372,10 @@ public final class ReplicationHost {
     }
   }
 
-  private void onAppliedQuery(int sourceNodeId, int groupId, long commitIndex) {
+  private void onAppliedQuery(int sourceNodeId, int groupId, AppliedQuery query) {
     GroupMember member = findMember(groupId);
     if (member != null) {
-      member.failureHandler.onQuery(sourceNodeId, commitIndex);
+      member.failureHandler.onQuery(sourceNodeId, query);
     }
   }
 

@@ -136,8 +136,7 @@ final class SnapshotReceiver {
 
   /** Takes the next step, unless it must wait for a job, the log or the disk. */
   void advanceImport() {
-    // Until the state machine is loaded, the staged tables may hold the previous snapshot.
-    if (isBusy || isClosed || !member.replica.isLoaded()) {
+    if (isBusy || isClosed || !group.areStagedTablesFree()) {
       return;
     }
     if (isObsolete()) {

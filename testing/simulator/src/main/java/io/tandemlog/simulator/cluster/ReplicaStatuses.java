@@ -57,7 +57,7 @@ public final class ReplicaStatuses {
    *
    * @throws IllegalStateException if replicas differ at one applied index
    */
-  @Nullable String findQuiescenceProblem(int partitionId) {
+  public @Nullable String findQuiescenceProblem(int partitionId) {
     Member leader = findLeaderMember(partitionId);
     if (leader == null) {
       return "a leader of partition " + partitionId + ": " + getMembers(partitionId);

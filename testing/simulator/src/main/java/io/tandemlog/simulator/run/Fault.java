@@ -60,6 +60,8 @@ enum Fault {
 
   /** Happens once, after the history has been checked; see {@link MajorityLoss}. */
   MAJORITY_LOSS(12),
+  /** Happens once, after the history has been checked; see {@link InconsistentLeader}. */
+  INCONSISTENT_LEADER(6),
   MISDIRECTED_WRITES(15),
   LOST_WRITES(10);
 

@@ -42,6 +42,7 @@ final class FaultInjector {
   private final boolean isClusterCopyChosen;
   private final boolean isClusterRestoreChosen;
   private final boolean isMajorityLossChosen;
+  private final boolean isInconsistentLeaderChosen;
   private final Map<String, Long> counts = new TreeMap<>();
   private boolean hasObstructedSnapshot;
 
@@ -63,6 +64,7 @@ final class FaultInjector {
     isClusterCopyChosen = faults.remove(Fault.CLUSTER_COPY);
     isClusterRestoreChosen = faults.remove(Fault.CLUSTER_RESTORE);
     isMajorityLossChosen = faults.remove(Fault.MAJORITY_LOSS);
+    isInconsistentLeaderChosen = faults.remove(Fault.INCONSISTENT_LEADER);
     transientFaults = new TransientFaults(cluster, random);
     clockFaults = new ClockFaults(cluster, random, transientFaults);
     faultyClients = new FaultyClients(cluster, random, transientFaults);
@@ -106,6 +108,10 @@ final class FaultInjector {
     if (isClusterRestoreChosen && diskLossFaults.canLoseDisk()) {
       ClusterRestore.runRestore(cluster, random, counts);
       counts.put("fault." + Fault.CLUSTER_RESTORE, 1L);
+    }
+    if (isInconsistentLeaderChosen && diskLossFaults.canLoseDisk()) {
+      new InconsistentLeader(cluster, random, administrator).run();
+      counts.put("fault." + Fault.INCONSISTENT_LEADER, 1L);
     }
     if (isMajorityLossChosen
         && diskLossFaults.canLoseDisk()
@@ -164,7 +170,7 @@ final class FaultInjector {
       case UNREAD_RESPONSES -> faultyClients.sendRequestsWithoutReading(node);
       case LOAD_SPIKE -> issueLoadSpike(node);
       case BUSY_LOOPS -> transientFaults.changeLoopUtilization();
-      case CLUSTER_COPY, CLUSTER_RESTORE, MAJORITY_LOSS ->
+      case CLUSTER_COPY, CLUSTER_RESTORE, MAJORITY_LOSS, INCONSISTENT_LEADER ->
           throw new IllegalStateException(fault + " is not injected under the workload");
       case CLIENT_CUT -> cutClient();
       case MINORITY -> isolateMinority();

@@ -8,6 +8,7 @@ import io.tandemlog.raft.Role;
 import io.tandemlog.server.replication.api.RebuildState;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.server.replication.api.ReplicaStatus.Follower;
+import io.tandemlog.server.replication.api.RestartPoint;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,7 @@ class SaturationDetectorTest {
               true,
               false,
               RebuildState.NONE,
+              RestartPoint.NONE,
               null,
               List.of(followerAtSecond.apply(second)));
       if (detector.detectSaturation(List.of(leader), second * SECOND)) {

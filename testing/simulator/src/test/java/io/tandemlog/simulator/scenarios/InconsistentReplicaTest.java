@@ -4,7 +4,9 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.StreamValue;
@@ -20,11 +22,17 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stored state that passes its checksums, but contradicts the log of its group. */
 class InconsistentReplicaTest {
   private static final String HALT_COUNTER = "replication.replica_halted";
   private static final String REBUILD_COUNTER = "replication.forked_replica_rebuilt";
+
+  private static final String TRUNCATION_COUNTER = "replication.halted_replica_truncated";
+  private static final String TRUST_ALL = "{\"all\":true,\"accept_data_loss\":true}";
 
   private final Scenario scenario = Scenario.startCluster(3, 3);
   private final SimulatedCluster cluster = scenario.cluster;
@@ -131,20 +139,112 @@ class InconsistentReplicaTest {
   }
 
   @Test
-  void inconsistentLeaderReplacesItsFollowersOnlyOnAnOperatorsWord() {
-    changeTable(leader, PartitionKeys.STREAM_TABLE, _ -> null);
-    changeTable(leader, PartitionKeys.CHUNK_TABLE, _ -> null);
-    appendRecord();
+  void recoveryRestartsFromTheHaltedFollowersOfAnInconsistentLeader() {
+    haltBothFollowers();
+    FollowEvents follow = FollowEvents.followStream(client, stream, Position.earliest());
     scenario.runFor(60 * SECOND);
-
+    scenario.commit(client, appendToAll("other", otherStream));
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("an inconsistent replica", "partition recover");
+    assertThat(scenario.awaitError(client.admin("trust-disk", TRUST_ALL)))
+        .hasMessageContaining("partition recover");
+    assertThat(cluster.waitFor(client.admin("recover", "{}"))).contains("\"halted\":true");
+    scenario.runFor(5 * SECOND);
     assertThat(scenario.getCount(HALT_COUNTER)).isEqualTo(2);
     assertThat(scenario.getCount(REBUILD_COUNTER)).isZero();
-    scenario.commit(client, appendToAll("other", otherStream));
 
-    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
-    cluster.waitUntilReplicated();
+    recoverPartitions("");
     appendRecord();
-    assertThat(scenario.getCount(REBUILD_COUNTER)).isEqualTo(2);
+
+    assertEveryMajorityHasAllRecords();
+    assertThat(follow.error.getCode()).isEqualTo(ErrorCode.HISTORY_CHANGED);
+    assertThat(scenario.getCount(TRUNCATION_COUNTER)).isEqualTo(2);
+    assertThat(scenario.getCount(REBUILD_COUNTER)).isOne();
+    assertThat(cluster.getNodes())
+        .noneMatch(node -> node.getDisk().getStorage().getForkFiles().isEmpty());
+  }
+
+  /** The disk is lost once {@code counter} has reached {@code count}. */
+  @ParameterizedTest
+  @CsvSource({REBUILD_COUNTER + ", 1", TRUNCATION_COUNTER + ", 1", TRUNCATION_COUNTER + ", 2"})
+  void recoverySurvivesTheLossOfTheChosenFollower(String counter, int count) {
+    haltBothFollowers();
+    while (scenario.getCount(counter) < count) {
+      var _ = client.admin("recover", "{\"accept_data_loss\":true}");
+      cluster.getScheduler().runUntil(() -> scenario.getCount(counter) == count, SECOND);
+      assertThat(scenario.getNanos()).isLessThan(1000 * SECOND);
+    }
+
+    loseDiskAndRecover(otherFollower);
+
+    assertEveryMajorityHasAllRecords();
+  }
+
+  @Test
+  void haltedFollowersRestartThePartitionAfterTheLossOfTheLeader() {
+    haltBothFollowers();
+
+    loseDiskAndRecover(leader);
+
+    assertEveryMajorityHasAllRecords();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void operatorChoosesBetweenOneHaltedAndOneRunningReplica(boolean isLeaderInconsistent) {
+    String lostArgument = formatNodeList("lost", otherFollower);
+    otherFollower.wipe();
+    if (isLeaderInconsistent) {
+      appendAtInconsistentLeader();
+    } else {
+      addToNextOffset(follower, 1);
+      appendRecord();
+    }
+    cluster.waitUntil("the halt", () -> scenario.getCount(HALT_COUNTER) > 0);
+    assertThat(scenario.awaitError(client.admin("recover", formatRecovery(lostArgument))))
+        .hasMessageContaining("--keep");
+
+    recoverPartitions(
+        lostArgument + formatNodeList("keep", isLeaderInconsistent ? follower : leader));
+    otherFollower.start();
+
+    assertEveryMajorityHasAllRecords();
+  }
+
+  @Test
+  void operatorKeepsTheLeaderAgainstTwoInconsistentFollowers() {
+    addToNextOffset(follower, 1);
+    addToNextOffset(otherFollower, 1);
+    appendRecord();
+    cluster.waitUntil("the halts", () -> scenario.getCount(HALT_COUNTER) == 2);
+
+    recoverPartitions(formatNodeList("keep", leader));
+
+    assertEveryMajorityHasAllRecords();
+  }
+
+  @Test
+  void operatorKeepsAHaltedFollowerAgainstTheLeaderAndItsCopy() {
+    haltFollowerBesideACopyOfTheLeader();
+
+    recoverPartitions(formatNodeList("keep", follower));
+
+    assertEveryMajorityHasAllRecords();
+  }
+
+  @Test
+  void haltedReplicasKeepTheirDataUntilASnapshotHasArrived() {
+    haltBothFollowers();
+    var _ = client.admin("recover", formatRecovery(formatNodeList("keep", leader)));
+    leader.getProcess().setWorkersBlocked(true);
+    cluster.waitUntil("the saved entries", () -> scenario.getCount(REBUILD_COUNTER) == 2);
+    assertThat(scenario.getCount("replication.snapshot_started")).isZero();
+    String arguments = formatNodeList("lost", leader);
+    leader.wipe();
+
+    recoverPartitions(arguments);
+
+    assertThat(scenario.readTexts(stream)).isEqualTo(texts);
   }
 
   @Test
@@ -167,44 +267,86 @@ class InconsistentReplicaTest {
 
   @Test
   void copyOfAnInconsistentLeaderIsNoEvidenceAgainstAHaltedFollower() {
-    otherFollower.kill();
-    appendRecord();
-    writeGarbage();
-    scenario.restartNode(leader);
-    cluster.waitUntil("the first leader", () -> leader.equals(cluster.findLeader(0)));
-    changeTable(leader, PartitionKeys.STREAM_TABLE, _ -> null);
-    changeTable(leader, PartitionKeys.CHUNK_TABLE, _ -> null);
-    appendRecord();
-    cluster.waitUntil("the halt", () -> scenario.getCount(HALT_COUNTER) > 0);
-    otherFollower.start();
-    scenario.runFor(60 * SECOND);
-
+    haltFollowerBesideACopyOfTheLeader();
     assertThat(scenario.getCount(HALT_COUNTER)).isOne();
     assertThat(scenario.getCount(REBUILD_COUNTER)).isZero();
-    assertThat(cluster.waitFor(client.admin("status", "{}"))).contains("an inconsistent replica");
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("an inconsistent replica", "trust-disk");
 
-    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
+    cluster.waitFor(client.admin("trust-disk", TRUST_ALL));
     cluster.waitUntilReplicated();
     assertThat(scenario.getCount(REBUILD_COUNTER)).isOne();
   }
 
   @Test
   void trustDiskContinuesWithANodeThatHadNoStepAtFirst() {
+    haltFollowerBesideACopyOfTheLeader();
+    follower.getDisk().setHung(true);
+    var command = client.admin("trust-disk", TRUST_ALL);
+    scenario.runFor(2 * SECOND);
+    assertThat(command).isNotDone();
+
+    SimulatedNode laterNode = otherFollower.equals(cluster.findLeader(1)) ? leader : otherFollower;
+    changeValues(
+        laterNode,
+        StoreKeys.getTableStart(1, PartitionKeys.STREAM_TABLE),
+        StoreKeys.getTableStart(1, PartitionKeys.STREAM_TABLE + 1),
+        _ -> null);
+    scenario.commit(client, appendToAll("other", otherStream));
+    cluster.waitUntil("the second halt", () -> scenario.getCount(HALT_COUNTER) == 2);
+    laterNode.getDisk().setHung(true);
+    scenario.runFor(3 * SECOND);
+    cluster.getNodes().forEach(node -> node.getDisk().setHung(false));
+
+    cluster.waitFor(command);
+    appendRecord();
+    assertThat(scenario.readTexts(stream)).endsWith(texts.getLast());
+  }
+
+  private void haltBothFollowers() {
+    appendAtInconsistentLeader();
+    cluster.waitUntil("the halts", () -> scenario.getCount(HALT_COUNTER) == 2);
+  }
+
+  private void haltFollowerBesideACopyOfTheLeader() {
+    otherFollower.kill();
+    appendRecord();
+    writeGarbage();
+    scenario.restartNode(leader);
+    cluster.waitUntil("the first leader", () -> leader.equals(cluster.findLeader(0)));
+    appendAtInconsistentLeader();
+    cluster.waitUntil("the halt", () -> scenario.getCount(HALT_COUNTER) > 0);
+    otherFollower.start();
+    scenario.runFor(60 * SECOND);
+  }
+
+  private void appendAtInconsistentLeader() {
     changeTable(leader, PartitionKeys.STREAM_TABLE, _ -> null);
     changeTable(leader, PartitionKeys.CHUNK_TABLE, _ -> null);
     appendRecord();
-    cluster.waitUntil("the halts", () -> scenario.getCount(HALT_COUNTER) == 2);
-    otherFollower.kill();
-    otherFollower.wipe();
-    otherFollower.start();
-    scenario.runFor(10 * SECOND);
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    scenario.runFor(12 * SECOND);
+  }
 
-    cluster.waitFor(client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
-    appendRecord();
-    assertThat(scenario.readTexts(stream)).endsWith(texts.getLast());
+  private void loseDiskAndRecover(SimulatedNode node) {
+    String lostArgument = formatNodeList("lost", node);
+    node.wipe();
+    recoverPartitions(lostArgument);
+    node.start();
+  }
+
+  private void recoverPartitions(String arguments) {
+    cluster.waitUntilNoProblem(
+        () -> {
+          String result = cluster.waitFor(client.admin("recover", formatRecovery(arguments)));
+          return result.contains("\"done\":true") ? null : result;
+        });
+  }
+
+  private static String formatRecovery(String arguments) {
+    return "{" + arguments + "\"accept_data_loss\":true}";
+  }
+
+  private static String formatNodeList(String name, SimulatedNode node) {
+    return "\"%s\":[\"%d\"],".formatted(name, node.readNodeId());
   }
 
   private void writeGarbage() {

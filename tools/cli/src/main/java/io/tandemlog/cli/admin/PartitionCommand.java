@@ -27,6 +27,7 @@ public final class PartitionCommand {
       name = "recover",
       description = {
         "Restart every partition, and the controller, that can elect no leader without the lost nodes, from its best surviving replica.",
+        "Replicas that have halted as inconsistent count as missing. If more have halted at one entry than run with it, the group gives up that entry and all later ones.",
         "Without --accept-data-loss, only report what may be lost."
       })
   static final class RecoverCommand implements Callable<Integer> {
@@ -39,6 +40,14 @@ public final class PartitionCommand {
         description =
             "The ids or addresses of the nodes whose data is gone. Replaced nodes always count.")
     private List<String> lostNodes = List.of();
+
+    @Option(
+        names = "--keep",
+        paramLabel = "NODE",
+        split = ",",
+        description =
+            "In a group with inconsistent replicas, keep the state of these nodes instead of the larger side's. Required if both sides are equal.")
+    private List<String> keptNodes = List.of();
 
     @Option(
         names = "--accept-data-loss",
@@ -58,6 +67,7 @@ public final class PartitionCommand {
     public Integer call() throws InterruptedException {
       ObjectNode arguments = AdminClient.createArguments();
       lostNodes.forEach(arguments.putArray("lost")::add);
+      keptNodes.forEach(arguments.putArray("keep")::add);
       // A survivor at a new address can report only after it has stopped waiting for the lost
       // nodes.
       arguments.put("precedes_recovery", acceptsDataLoss);
@@ -101,19 +111,27 @@ public final class PartitionCommand {
           : "commits after " + Instant.EPOCH.plus(appliedMicros, ChronoUnit.MICROS);
     }
 
+    private static String describeRestart(JsonNode group) {
+      boolean isHalted = group.path("halted").asBoolean(false);
+      String source =
+          (isHalted ? "the halted replica on node " : "node ") + group.path("survivor").asInt(0);
+      if (group.has("controller")) {
+        return "The controller restarts from " + source + ".";
+      }
+      return "Partition %d restarts from %s: %s may be lost, and %s."
+          .formatted(
+              group.path("partition").asInt(0),
+              source,
+              describeLostCommits(group.path("applied_timestamp").asLong(0)),
+              isHalted
+                  ? "the replicas that have applied them are rebuilt"
+                  : group.path("in_doubt").asInt(0) + " transactions are in doubt");
+    }
+
     private static String formatPlan(JsonNode plan) {
       List<String> lines = new ArrayList<>();
       for (JsonNode group : plan.path("groups")) {
-        int survivorId = group.path("survivor").asInt(0);
-        lines.add(
-            group.has("controller")
-                ? "The controller restarts from node " + survivorId + "."
-                : "Partition %d restarts from node %d: %s may be lost, and %d transactions are in doubt."
-                    .formatted(
-                        group.path("partition").asInt(0),
-                        survivorId,
-                        describeLostCommits(group.path("applied_timestamp").asLong(0)),
-                        group.path("in_doubt").asInt(0)));
+        lines.add(describeRestart(group));
       }
       plan.path("unrecoverable_partitions")
           .forEach(

@@ -22,7 +22,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
-import io.tandemlog.server.replication.api.RebuildState;
+import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The command {@code trust-disk}, which ends the waits of groups without a leader. It gives proof
  * to their replicas, lets damaged ones give up the entries that no replica can supply, and selects
- * one side of a fork. Each of these starts a new history. It also lets a leader replace halted
- * replicas.
+ * one side of a fork. Each of these starts a new history. It also lets a majority of running
+ * replicas replace a halted one.
  */
 public final class DiskTrust {
   static final String COMMAND = "trust-disk";
@@ -67,6 +67,16 @@ public final class DiskTrust {
 
     void write(ByteBuf output) {
       output.writeInt(groupId).writeByte(TYPES.indexOf(type)).writeLong(term);
+    }
+
+    void applyTo(ReplicationHost host) {
+      switch (type) {
+        case GRANT_PROOF -> host.trustDisk(groupId);
+        case ACCEPT_LOSS -> host.acceptLoss(groupId);
+        case SELECT_BRANCH -> host.selectBranch(groupId, term);
+        case ACCEPT_DAMAGE -> host.acceptDamage(groupId);
+        case DISCARD_HALTED -> host.discardHaltedReplica(groupId);
+      }
     }
   }
 
@@ -135,7 +145,20 @@ public final class DiskTrust {
               + ProblemList.formatIds("node", oldIds)
               + " has lost synced data, and cannot be trusted; start the awaited nodes, or see \"tandem partition recover --help\"");
     }
+    checkNoReplicaIsHalted(status, nodeIds);
     return Action.ofResult(new JsonObject().put("trusted", arguments.get("starts") != null));
+  }
+
+  /** Called when no step is left, so a replica that is still halted has no majority beside it. */
+  private static void checkNoReplicaIsHalted(ClusterStatus status, Collection<Integer> nodeIds) {
+    for (Placement placement : status.getMetadata().placements()) {
+      List<Integer> haltedIds = status.findHaltedNodes(placement.groupId());
+      if (haltedIds.stream().anyMatch(nodeIds::contains)) {
+        throw CommandException.ofInvalid(
+            "group %d has no majority without the inconsistent replicas on %s; start its other nodes, or see \"tandem partition recover --help\""
+                .formatted(placement.groupId(), ProblemList.formatIds("node", haltedIds)));
+      }
+    }
   }
 
   /**
@@ -217,11 +240,8 @@ public final class DiskTrust {
     ReplicaReport replica = status.getReplica(groupId, nodeId);
     if (replica == null || status.isReplayingLog(groupId)) {
       return null;
-    } else if (replica.rebuildState() == RebuildState.HALTED) {
-      // Without a running replica there is no state to rebuild it from.
-      return status.findHaltedNodes(groupId).size() < status.getReplicas(groupId).size()
-          ? StepType.DISCARD_HALTED
-          : null;
+    } else if (replica.isHalted()) {
+      return status.hasRunningMajority(groupId) ? StepType.DISCARD_HALTED : null;
     } else if (status.findBlockedExporters(groupId).contains(nodeId)) {
       return StepType.ACCEPT_DAMAGE;
     }
@@ -244,18 +264,11 @@ public final class DiskTrust {
     if (request.startId == startId) {
       LOGGER.warn("An operator vouches for this disk in {} groups", request.steps.size());
       for (Step step : request.steps) {
-        switch (step.type) {
-          case GRANT_PROOF -> replicas.trustDisk(step.groupId);
-          case ACCEPT_LOSS -> replicas.acceptLoss(step.groupId);
-          case ACCEPT_DAMAGE -> replicas.acceptDamage(step.groupId);
-          case DISCARD_HALTED -> replicas.discardHaltedReplica(step.groupId);
-          case SELECT_BRANCH -> {
-            if (step.groupId == MessageTargets.CONTROLLER_GROUP) {
-              controller.publishSelectedBranch();
-            }
-            replicas.selectBranch(step.groupId, step.term);
-          }
+        if (step.type == StepType.SELECT_BRANCH
+            && step.groupId == MessageTargets.CONTROLLER_GROUP) {
+          controller.publishSelectedBranch();
         }
+        replicas.runOnHost(step.groupId, step::applyTo);
       }
     }
   }

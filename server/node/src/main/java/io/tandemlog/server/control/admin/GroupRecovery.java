@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
@@ -28,29 +30,49 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.replication.log.RaftCodec;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code recover} command, which restarts the groups that have lost a majority for good, and
  * the partitions whose {@link TimelineStatus timelines} cannot be verified.
  *
  * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
- * repeats it: retire the lost nodes, and then restart the groups. See {@code
- * journal/decisions/recovery.md}.
+ * repeats it: retire the lost nodes, discard the replicas that oppose a halted {@link Survivor},
+ * and then restart the groups. See {@code journal/decisions/recovery.md}.
  */
 public final class GroupRecovery {
   private final ControlContext context;
   private final RouteTable routes;
   private final ControllerService controller;
 
-  /** A group that can elect no leader, and the replica with its most recent log. */
-  private record LostGroup(int groupId, int survivorId, ReplicaReport survivor) {}
+  /**
+   * The command's arguments.
+   *
+   * @param keptIds the nodes whose side wins in a group with halted replicas
+   */
+  record Request(List<Integer> lostIds, List<Integer> keptIds, boolean acceptsDataLoss) {}
+
+  /** See {@link io.tandemlog.server.replication.ReplicationHost#discardReplica}. */
+  private record DiscardReplica(int groupId, long term, EntryId lastKeptEntry) {
+    static final MessageType<DiscardReplica> TYPE =
+        MessageType.of(
+            MessageId.DISCARD_REPLICA, Lane.CONTROL, DiscardReplica::read, DiscardReplica::write);
+
+    private static DiscardReplica read(ByteBuf input) {
+      return new DiscardReplica(input.readInt(), input.readLong(), RaftCodec.readEntryId(input));
+    }
+
+    private void write(ByteBuf output) {
+      RaftCodec.writeEntryId(output.writeInt(groupId).writeLong(term), lastKeptEntry);
+    }
+  }
 
   private record RestartGroup(int groupId, List<Integer> lostMemberIds, long term, int minEpoch) {
     static final MessageType<RestartGroup> TYPE =
@@ -83,13 +105,23 @@ public final class GroupRecovery {
             (_, _, restart) ->
                 replicas.restartGroup(
                     restart.groupId, restart.lostMemberIds, restart.term, restart.minEpoch));
+    context
+        .messenger()
+        .register(
+            DiscardReplica.TYPE,
+            (_, _, discard) ->
+                replicas.runOnHost(
+                    discard.groupId,
+                    host ->
+                        host.discardReplica(discard.groupId, discard.term, discard.lastKeptEntry)));
   }
 
   /**
-   * The returned action reports what remains to do, and takes the next step if {@code
-   * acceptsDataLoss}.
+   * The returned action reports what remains to do, and takes the next step if {@code request}
+   * accepts the loss of data.
    */
-  Action advanceRecovery(ClusterStatus status, List<Integer> namedIds, boolean acceptsDataLoss) {
+  Action advanceRecovery(ClusterStatus status, Request request) {
+    List<Integer> namedIds = request.lostIds();
     ClusterMetadata metadata = status.getMetadata();
     for (int nodeId : namedIds) {
       if (status.getReport(nodeId) != null && !metadata.isRetired(nodeId)) {
@@ -105,7 +137,7 @@ public final class GroupRecovery {
                 || metadata.isRetired(nodeId)
                 || (metadata.hasState(nodeId, NodeState.DISPLACED)
                     && status.getReport(nodeId) == null);
-    List<LostGroup> lostGroups = new ArrayList<>();
+    List<Survivor> survivors = new ArrayList<>();
     List<Integer> unrecoverableIds = new ArrayList<>();
     List<Integer> electingIds = new ArrayList<>();
     boolean hasControllerReplica = true;
@@ -115,15 +147,21 @@ public final class GroupRecovery {
         electingIds.add(groupId);
         continue;
       }
-      LostGroup best = findBestReplica(status, groupId, isLost);
-      if (best != null && best.survivor().configuration().hasQuorum(isLost.negate())) {
+      Map<Integer, ReplicaReport> replicas = findSurvivingReplicas(status, groupId, isLost);
+      Survivor.Choice choice = Survivor.chooseSurvivor(replicas, request.keptIds());
+      Survivor best = choice.best();
+      Configuration configuration = Electability.findLatestConfiguration(replicas);
+      List<Integer> haltedIds = status.findHaltedNodes(groupId);
+      if (best != null
+          && configuration.hasQuorum(id -> !isLost.test(id) && !haltedIds.contains(id))
+          && !(best.replica().isHalted() && request.keptIds().contains(best.nodeId()))) {
         if (status.getLeader(groupId) != ClusterView.NO_NODE) {
           continue;
         }
         checkNodesAnswer(status, placement.streamHosts(), isLost);
         if ((Electability.canElectLeader(status.getReplicas(groupId))
                 && status.findBlockedExporters(groupId).isEmpty())
-            || isOpeningReplica(status, placement, best.survivor(), isLost)) {
+            || isOpeningReplica(status, placement, configuration, isLost)) {
           electingIds.add(groupId);
           continue;
         }
@@ -133,7 +171,8 @@ public final class GroupRecovery {
       checkNodesAnswer(
           status, isController ? streamStartedNodes(metadata) : placement.streamHosts(), isLost);
       if (best != null) {
-        lostGroups.add(best);
+        choice.checkUnambiguous();
+        survivors.add(best);
       } else if (isController) {
         hasControllerReplica = false;
         electingIds.add(groupId);
@@ -147,18 +186,17 @@ public final class GroupRecovery {
         electingIds.add(groupId);
       } else if (timeline == TimelineStatus.CONFLICTING) {
         int leaderId = status.getLeader(groupId);
-        lostGroups.add(
-            new LostGroup(groupId, leaderId, requireNonNull(status.getReplica(groupId, leaderId))));
+        survivors.add(new Survivor(leaderId, requireNonNull(status.getReplica(groupId, leaderId))));
       }
     }
     // A displaced disk may return until it is retired, and must not once a group has restarted.
     List<Integer> lostIds =
-        lostGroups.isEmpty() && hasControllerReplica
+        survivors.isEmpty() && hasControllerReplica
             ? namedIds
             : metadata.nodes().keySet().stream().filter(isLost::test).toList();
     boolean areNodesRetired = lostIds.stream().allMatch(metadata::isRetired);
     List<JsonObject> groups =
-        new ArrayList<>(lostGroups.stream().map(GroupRecovery::describeGroup).toList());
+        new ArrayList<>(survivors.stream().map(GroupRecovery::describeGroup).toList());
     if (!hasControllerReplica) {
       groups.add(
           new JsonObject()
@@ -168,17 +206,17 @@ public final class GroupRecovery {
     Action answer =
         Action.ofResult(
             new JsonObject()
-                .put("done", areNodesRetired && lostGroups.isEmpty() && electingIds.isEmpty())
+                .put("done", areNodesRetired && survivors.isEmpty() && electingIds.isEmpty())
                 .put("lost_nodes", namedIds)
                 .put("groups", groups)
                 .put("electing_groups", electingIds.size())
                 .put("unrecoverable_partitions", unrecoverableIds));
-    if (!acceptsDataLoss) {
+    if (!request.acceptsDataLoss()) {
       return answer;
     }
     Runnable nextStep =
         hasControllerReplica
-            ? planNextStep(status, lostIds, lostGroups, isLost)
+            ? planNextStep(status, lostIds, survivors, isLost)
             : planControllerReplica(metadata, lostIds, isLost);
     return reply -> {
       // Metadata that arrived during the evaluation invalidates the step.
@@ -211,25 +249,25 @@ public final class GroupRecovery {
   }
 
   private Runnable planNextStep(
-      ClusterStatus status,
-      List<Integer> lostIds,
-      List<LostGroup> lostGroups,
-      IntPredicate isLost) {
+      ClusterStatus status, List<Integer> lostIds, List<Survivor> survivors, IntPredicate isLost) {
     ClusterMetadata metadata = status.getMetadata();
     boolean isControllerLost =
-        lostGroups.stream().anyMatch(group -> group.groupId() == MessageTargets.CONTROLLER_GROUP);
+        survivors.stream()
+            .anyMatch(survivor -> survivor.getGroupId() == MessageTargets.CONTROLLER_GROUP);
     if (lostIds.stream().allMatch(metadata::isRetired)) {
       // A survivor that still accepts the lost nodes could elect a leader with them.
-      List<LostGroup> readyGroups =
-          lostGroups.stream()
+      List<Survivor> readySurvivors =
+          survivors.stream()
               .filter(
-                  group ->
-                      status.getReplicas(group.groupId()).keySet().stream()
+                  survivor ->
+                      status.getReplicas(survivor.getGroupId()).keySet().stream()
                           .map(nodeId -> requireNonNull(status.getReport(nodeId)))
                           .allMatch(report -> report.storedMetadataVersion() == metadata.version()))
               .toList();
       int reportedEpoch = findHighestEpoch(status);
-      return () -> readyGroups.forEach(group -> requestRestart(group, isLost, reportedEpoch));
+      return () ->
+          readySurvivors.forEach(
+              survivor -> requestRestart(status, survivor, isLost, reportedEpoch));
     } else if (isControllerLost) {
       // Every other node has answered, and none has a newer version.
       ClusterMetadata recovered = metadata.startEpochWithout(lostIds);
@@ -246,41 +284,47 @@ public final class GroupRecovery {
         .orElse(0);
   }
 
-  private void requestRestart(LostGroup group, IntPredicate isLost, int reportedEpoch) {
+  private void requestRestart(
+      ClusterStatus status, Survivor survivor, IntPredicate isLost, int reportedEpoch) {
+    // An opponent could win an election of the old configuration, in which halted replicas vote.
+    List<Survivor> opponents =
+        survivor.listOpponents(findSurvivingReplicas(status, survivor.getGroupId(), isLost));
+    for (Survivor opponent : opponents) {
+      context.sendMessage(
+          opponent.nodeId(),
+          DiscardReplica.TYPE,
+          new DiscardReplica(
+              survivor.getGroupId(), opponent.replica().term(), survivor.getLastKeptEntry()));
+    }
+    if (!opponents.isEmpty()) {
+      return;
+    }
     List<Integer> lostMemberIds =
-        group.survivor().configuration().getMembers().stream().filter(isLost::test).toList();
+        survivor.replica().configuration().getMembers().stream().filter(isLost::test).toList();
     // The epoch is also the commit protocol's recovery number, which all partitions share.
     int minEpoch = Math.max(reportedEpoch, routes.getHighestEpoch()) + 1;
     context.sendMessage(
-        group.survivorId(),
+        survivor.nodeId(),
         RestartGroup.TYPE,
-        new RestartGroup(group.groupId(), lostMemberIds, group.survivor().term(), minEpoch));
+        new RestartGroup(
+            survivor.getGroupId(), lostMemberIds, survivor.replica().term(), minEpoch));
   }
 
   /** A member's replica that is not open is missing from its node's report. */
   private static boolean isOpeningReplica(
-      ClusterStatus status, Placement placement, ReplicaReport best, IntPredicate isLost) {
+      ClusterStatus status, Placement placement, Configuration configuration, IntPredicate isLost) {
     return placement
         .target()
         .intStream()
-        .filter(isLost.negate().and(best.configuration()::isMember))
+        .filter(isLost.negate().and(configuration::isMember))
         .anyMatch(nodeId -> status.getReplica(placement.groupId(), nodeId) == null);
   }
 
-  /** Compares logs as an election does, so the result has all that any survivor has committed. */
-  private static @Nullable LostGroup findBestReplica(
+  private static Map<Integer, ReplicaReport> findSurvivingReplicas(
       ClusterStatus status, int groupId, IntPredicate isLost) {
-    return status.getReplicas(groupId).entrySet().stream()
-        .filter(
-            entry ->
-                !isLost.test(entry.getKey())
-                    && (entry.getValue().getLastEntry().index() > 0
-                        || groupId == MessageTargets.CONTROLLER_GROUP))
-        .map(entry -> new LostGroup(groupId, entry.getKey(), entry.getValue()))
-        .max(
-            Comparator.comparing((LostGroup group) -> group.survivor().getLastEntry())
-                .thenComparingInt(LostGroup::survivorId))
-        .orElse(null);
+    Map<Integer, ReplicaReport> replicas = new TreeMap<>(status.getReplicas(groupId));
+    replicas.keySet().removeIf(isLost::test);
+    return replicas;
   }
 
   private static IntStream streamStartedNodes(ClusterMetadata metadata) {
@@ -310,13 +354,16 @@ public final class GroupRecovery {
     }
   }
 
-  private static JsonObject describeGroup(LostGroup group) {
-    JsonObject description = new JsonObject().put("survivor", group.survivorId());
-    return group.groupId() == MessageTargets.CONTROLLER_GROUP
+  private static JsonObject describeGroup(Survivor survivor) {
+    JsonObject description =
+        new JsonObject()
+            .put("survivor", survivor.nodeId())
+            .put("halted", survivor.replica().isHalted());
+    return survivor.getGroupId() == MessageTargets.CONTROLLER_GROUP
         ? description.put("controller", true)
         : description
-            .put("partition", group.groupId())
-            .put("applied_timestamp", group.survivor().clockMicros())
-            .put("in_doubt", group.survivor().inDoubtCount());
+            .put("partition", survivor.getGroupId())
+            .put("applied_timestamp", survivor.replica().clockMicros())
+            .put("in_doubt", survivor.replica().inDoubtCount());
   }
 }

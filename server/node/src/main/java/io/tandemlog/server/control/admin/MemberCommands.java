@@ -101,6 +101,10 @@ public final class MemberCommands implements CommandHandler {
             arguments.get("lost") == null
                 ? List.of()
                 : arguments.getStrings("lost").stream().map(nodes::resolveLostNode).toList();
+        List<Integer> keptIds =
+            arguments.get("keep") == null
+                ? List.of()
+                : arguments.getStrings("keep").stream().map(nodes::resolveNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
         if (joinCommands.incarnation().isWaiting()) {
           requireSecret(reply);
@@ -117,7 +121,9 @@ public final class MemberCommands implements CommandHandler {
         collector.collectStatus(
             reply,
             status -> {
-              Action step = recovery.advanceRecovery(status, lostIds, acceptsDataLoss);
+              Action step =
+                  recovery.advanceRecovery(
+                      status, new GroupRecovery.Request(lostIds, keptIds, acceptsDataLoss));
               return acceptsDataLoss ? guardDataLoss(status, step) : step;
             });
       }

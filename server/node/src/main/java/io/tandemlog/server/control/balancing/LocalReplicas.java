@@ -9,6 +9,7 @@ import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicationListener;
 import java.util.BitSet;
 import java.util.List;
@@ -117,38 +118,11 @@ public final class LocalReplicas {
         () -> {});
   }
 
-  public void acceptLoss(int groupId) {
+  /** Runs {@code action} on the loop of the group, if that loop has opened its replicas. */
+  public void runOnHost(int groupId, Consumer<ReplicationHost> action) {
     visitManager(
         MessageTargets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.acceptLoss(groupId),
-        () -> {});
-  }
-
-  public void acceptDamage(int groupId) {
-    visitManager(
-        MessageTargets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.acceptDamage(groupId),
-        () -> {});
-  }
-
-  public void discardHaltedReplica(int groupId) {
-    visitManager(
-        MessageTargets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.discardHaltedReplica(groupId),
-        () -> {});
-  }
-
-  public void trustDisk(int groupId) {
-    visitManager(
-        MessageTargets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.trustDisk(groupId),
-        () -> {});
-  }
-
-  public void selectBranch(int groupId, long term) {
-    visitManager(
-        MessageTargets.getLoopIndex(groupId, managers.length),
-        (manager, _) -> manager.selectBranch(groupId, term),
+        (manager, _) -> action.accept(manager.getHost()),
         () -> {});
   }
 

@@ -158,35 +158,13 @@ public final class ReplicaManager {
       // The group has lost no voter, so it only elects again.
       host.enterHigherTerm(groupId, RecoveryNumbers.getFirstTerm(epoch));
       LOGGER.warn("Partition {} will serve, although transactions may be partly lost", groupId);
-    } else if (host.restartAsOnlyVoter(groupId, RecoveryNumbers.getFirstTerm(epoch))
-        == ChangeResult.STARTED) {
-      counters.increment("cluster.group_restarted");
-      LOGGER.warn(
-          "Group {} restarts from entry {} of this replica, without nodes {}. Any later entry is lost",
-          groupId,
-          status.lastIndex(),
-          lostIds);
+    } else {
+      host.restartAsOnlyVoter(groupId, RecoveryNumbers.getFirstTerm(epoch));
     }
   }
 
-  void acceptLoss(int groupId) {
-    host.acceptLoss(groupId);
-  }
-
-  void discardHaltedReplica(int groupId) {
-    host.discardHaltedReplica(groupId);
-  }
-
-  void acceptDamage(int groupId) {
-    host.acceptDamage(groupId);
-  }
-
-  void trustDisk(int groupId) {
-    host.trustDisk(groupId);
-  }
-
-  void selectBranch(int groupId, long term) {
-    host.selectBranch(groupId, term);
+  ReplicationHost getHost() {
+    return host;
   }
 
   /** Starts to hand over every leadership, and returns whether any can still be handed over. */

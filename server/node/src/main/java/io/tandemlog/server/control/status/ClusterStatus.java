@@ -107,6 +107,13 @@ public final class ClusterStatus {
     return findNodesInState(groupId, RebuildState.HALTED);
   }
 
+  /** Returns whether a majority of the group's voters has answered, and has not halted. */
+  public boolean hasRunningMajority(int groupId) {
+    Map<Integer, ReplicaReport> replicas = getReplicas(groupId);
+    return Electability.findLatestConfiguration(replicas)
+        .hasQuorum(id -> replicas.containsKey(id) && !replicas.get(id).isHalted());
+  }
+
   /** Returns the nodes whose damaged records keep another replica of the group from catching up. */
   public List<Integer> findBlockedExporters(int groupId) {
     ReplicaReport leader = getReplica(groupId, getLeader(groupId));

@@ -137,7 +137,8 @@ public final class Electability {
             losses.put(nodeId, voter.getLossBeyond(candidate.getLastEntry()));
           }
         });
-    return candidate.configuration().isMember(candidateId)
+    return !candidate.isHalted()
+        && candidate.configuration().isMember(candidateId)
         && candidate.voterState().isLogComplete()
         && candidate
             .configuration()

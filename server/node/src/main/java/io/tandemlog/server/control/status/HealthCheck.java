@@ -110,7 +110,7 @@ final class HealthCheck {
           restartAdvice.describeStep(awaitedIds)
               + ", or see \"tandem node trust-disk --help\" if that is impossible");
     } else if (!status.findHaltedNodes(groupId).isEmpty()) {
-      return describeHaltedReplicas(status.findHaltedNodes(groupId), leader);
+      return describeHaltedReplicas(groupId);
     } else if (status.isReplayingLog(groupId)) {
       return Problem.ofUnavailable(
           "no leader while a replica is rebuilt from its own log", "wait for the rebuild");
@@ -252,12 +252,15 @@ final class HealthCheck {
         && configuration.voters().containsAll(target);
   }
 
-  private Problem describeHaltedReplicas(List<Integer> haltedIds, @Nullable ReplicaReport leader) {
-    String cause = "an inconsistent replica on " + ProblemList.formatIds("node", haltedIds);
+  private Problem describeHaltedReplicas(int groupId) {
+    String cause =
+        "an inconsistent replica on "
+            + ProblemList.formatIds("node", status.findHaltedNodes(groupId));
+    boolean hasMajority = status.hasRunningMajority(groupId);
     String step =
-        "keep the server's log, and start or reconnect every replica; if this lasts, see \"tandem node trust-disk --help\"";
-    return leader != null
-            && leader.configuration().hasQuorum(id -> hasAnswered(id) && !haltedIds.contains(id))
+        "keep the server's log, and start or reconnect every replica; if this lasts, see \"tandem %s --help\""
+            .formatted(hasMajority ? "node trust-disk" : "partition recover");
+    return hasMajority && status.getLeader(groupId) != ClusterView.NO_NODE
         ? Problem.ofDegraded(cause, step)
         : Problem.ofUnavailable(cause, step);
   }

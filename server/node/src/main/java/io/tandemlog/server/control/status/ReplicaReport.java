@@ -16,6 +16,7 @@ import java.util.List;
 /**
  * One replica's part of a status report.
  *
+ * @param restartEntry the last entry that a restart from this halted replica would keep, or none
  * @param clockMicros a partition's clock at the replica's last applied entry
  * @param lag on a leader, how many committed entries its slowest member lacks
  * @param laggingIds on a leader, the members that it does not count as caught up
@@ -28,6 +29,7 @@ public record ReplicaReport(
     boolean hasProof,
     boolean lacksEntries,
     RebuildState rebuildState,
+    EntryId restartEntry,
     long term,
     Configuration configuration,
     long lag,
@@ -57,6 +59,7 @@ public record ReplicaReport(
         status.hasProof(),
         status.lacksEntries(),
         status.rebuildState(),
+        status.restartPoint().lastEntry(),
         status.term(),
         status.configuration(),
         status.computeLag(),
@@ -64,7 +67,11 @@ public record ReplicaReport(
         inDoubtCount,
         publishedCount,
         status.voterState(),
-        clockMicros);
+        Math.max(clockMicros, status.restartPoint().timestamp()));
+  }
+
+  public boolean isHalted() {
+    return rebuildState == RebuildState.HALTED;
   }
 
   public EntryId getLastEntry() {
@@ -79,6 +86,7 @@ public record ReplicaReport(
         input.readBoolean(),
         input.readBoolean(),
         REBUILD_STATES.get(input.readUnsignedByte()),
+        RaftCodec.readEntryId(input),
         Wire.readVarint(input),
         RaftCodec.readConfiguration(input),
         Wire.readVarint(input),
@@ -100,6 +108,7 @@ public record ReplicaReport(
     Wire.writeVarint(output, groupId);
     output.writeBoolean(isLeader).writeBoolean(isCaughtUp).writeBoolean(hasProof);
     output.writeBoolean(lacksEntries).writeByte(REBUILD_STATES.indexOf(rebuildState));
+    RaftCodec.writeEntryId(output, restartEntry);
     Wire.writeVarint(output, term);
     RaftCodec.writeConfiguration(output, configuration);
     Wire.writeVarint(output, lag);

@@ -13,6 +13,7 @@ import java.util.List;
  * @param configuration the latest configuration in its log; empty before it has received any
  * @param isCaughtUp whether it has a leader and proof, and has applied about all that is committed
  * @param lacksEntries whether damage has taken entries that it has not fetched again yet
+ * @param restartPoint none unless it has halted, and can load its checkpoint
  * @param followers the other members on a leader, and empty on any other replica
  */
 public record ReplicaStatus(
@@ -31,6 +32,7 @@ public record ReplicaStatus(
     boolean hasProof,
     boolean lacksEntries,
     RebuildState rebuildState,
+    RestartPoint restartPoint,
     VoterState voterState,
     List<Follower> followers) {
 

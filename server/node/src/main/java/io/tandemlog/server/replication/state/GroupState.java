@@ -203,6 +203,14 @@ public final class GroupState {
     raftLog.compact(checkpointIndex, MAX_TERM_COUNT);
   }
 
+  /** Drops the unapplied entries after {@code lastIndex}, even if they are committed. */
+  public void truncateLog(long lastIndex) {
+    detached.clear();
+    raftLog.removeFrom(lastIndex + 1);
+    entries.removeFrom(raftLog.getLastIndex() + 1);
+    commitIndex = Math.min(commitIndex, lastIndex);
+  }
+
   public void rewindToCheckpoint() {
     appliedIndex = checkpointIndex;
     ageMarks = checkpointAgeMarks;

@@ -10,13 +10,6 @@ import io.tandemlog.server.replication.log.RaftCodec;
 
 /** Tells a halted replica how far a peer with a running state machine has applied the log. */
 public record AppliedReport(long appliedIndex, Configuration configuration) {
-  /** The index of the entry at which the sender has halted. It requests a report. */
-  public static final MessageType<Long> QUERY =
-      MessageType.of(
-          MessageId.APPLIED_QUERY,
-          Lane.CONTROL,
-          Wire::readVarint,
-          (index, output) -> Wire.writeVarint(output, index));
 
   public static final MessageType<AppliedReport> TYPE =
       MessageType.of(

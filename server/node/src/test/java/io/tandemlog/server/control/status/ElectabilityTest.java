@@ -92,6 +92,7 @@ class ElectabilityTest {
         true,
         false,
         RebuildState.NONE,
+        EntryId.NONE,
         3,
         configuration,
         0,

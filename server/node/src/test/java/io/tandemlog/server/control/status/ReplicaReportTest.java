@@ -36,6 +36,7 @@ class ReplicaReportTest {
             false,
             true,
             RebuildState.EXPORT_BLOCKED,
+            new EntryId(2, 9),
             3,
             configuration,
             4,
