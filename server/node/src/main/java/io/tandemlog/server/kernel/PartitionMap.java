@@ -1,14 +1,18 @@
 package io.tandemlog.server.kernel;
 
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Names;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions of one version of the cluster's metadata, whose hash ranges cover every routing
@@ -91,6 +95,22 @@ public final class PartitionMap {
     int bucket = routingHash >>> bucketShift;
     long hash = Integer.toUnsignedLong(routingHash);
     return rangeIds[searchRanges(hash, bucketStarts[bucket], bucketStarts[bucket + 1])];
+  }
+
+  /**
+   * Returns the error for a request that names a stream outside the partition's range, or null. Its
+   * gateway has another map or hash function, and would create a second stream with that name.
+   */
+  public @Nullable ErrorDetail checkOwner(int partitionId, byte[] streamName) {
+    int ownerId = getPartitionId(streamName);
+    if (ownerId == partitionId) {
+      return null;
+    }
+    String stream = new String(streamName, StandardCharsets.UTF_8);
+    String message =
+        "the gateway sent stream \"%s\" to partition %d, but it belongs to partition %d"
+            .formatted(stream, partitionId, ownerId);
+    return new ErrorDetail(ErrorCode.UNAVAILABLE, message, stream, "", partitionId);
   }
 
   public int getCount() {

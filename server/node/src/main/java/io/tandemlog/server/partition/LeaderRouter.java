@@ -1,10 +1,14 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
+import io.tandemlog.server.messages.StreamName;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +61,27 @@ final class LeaderRouter {
             }
           }
         });
+  }
+
+  /** Registers a request that is refused unless the partition owns all its streams. */
+  <B, R> void registerStreamRequest(
+      RequestType<B, R> type,
+      Function<B, List<? extends StreamName>> nameSelector,
+      Function<PartitionLeader, BiConsumer<RequestResponder<R>, B>> handlerSelector) {
+    registerRequest(
+        type,
+        leader ->
+            (responder, body) -> {
+              PartitionMap partitions = context.cluster().getPartitions();
+              for (StreamName name : nameSelector.apply(body)) {
+                ErrorDetail error = partitions.checkOwner(responder.partitionId(), name.getBytes());
+                if (error != null) {
+                  responder.sendError(error);
+                  return;
+                }
+              }
+              handlerSelector.apply(leader).accept(responder, body);
+            });
   }
 
   /** Returns null, and tells the source, if this node does not lead the partition. */

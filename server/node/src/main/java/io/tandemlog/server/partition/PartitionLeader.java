@@ -132,13 +132,18 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     router.register(
         Unsubscribe.TYPE,
         (leader, source, message) -> leader.publisher.onUnsubscribe(source, message));
-    router.registerRequest(FollowMessages.SUBSCRIBE, leader -> leader.publisher::onSubscribe);
+    router.registerStreamRequest(
+        FollowMessages.SUBSCRIBE, names -> names, leader -> leader.publisher::onSubscribe);
     router.registerRequest(StartFollow.TYPE, leader -> leader.followStarter::onStart);
-    router.registerRequest(Stat.TYPE, leader -> leader.requests::onStat);
-    router.registerRequest(StatAt.TYPE, leader -> leader.requests::onStatAt);
+    router.registerStreamRequest(
+        Stat.TYPE, body -> List.of(body.name()), leader -> leader.requests::onStat);
+    router.registerStreamRequest(
+        StatAt.TYPE, body -> List.of(body.name()), leader -> leader.requests::onStatAt);
     router.registerRequest(ConfirmSnapshot.TYPE, leader -> leader.requests::onConfirmSnapshot);
-    router.registerRequest(Trim.TYPE, leader -> leader.requests::onTrim);
-    router.registerRequest(Delete.TYPE, leader -> leader.requests::onDelete);
+    router.registerStreamRequest(
+        Trim.TYPE, body -> List.of(body.name()), leader -> leader.requests::onTrim);
+    router.registerStreamRequest(
+        Delete.TYPE, body -> List.of(body.name()), leader -> leader.requests::onDelete);
     router.registerRequest(ListRange.TYPE, leader -> leader::onList);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
     router.registerRequest(

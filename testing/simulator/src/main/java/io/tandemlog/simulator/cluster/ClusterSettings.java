@@ -4,7 +4,6 @@ import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.server.control.context.ControlSettings;
-import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.partition.DataSettings;
@@ -97,11 +96,6 @@ public record ClusterSettings(
             : ReplicationSettings.createDefault(HEAP_BYTES),
         createRandomDataSettings(random, syncDelayNanos),
         createRandomControlSettings(random));
-  }
-
-  /** Returns the partitions with which {@code init} forms the cluster. */
-  public PartitionMap createPartitions() {
-    return PartitionMap.createUniform(partitionCount);
   }
 
   public ClusterSettings withData(DataSettings newData) {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.messages.StreamName;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +46,6 @@ public final class SimulatedCluster {
 
   private final Scheduler scheduler;
   private final ClusterSettings settings;
-  private final PartitionMap partitions;
   private final String secret;
   private final SimulatedNetwork network;
   private final String hostPrefix;
@@ -53,6 +54,7 @@ public final class SimulatedCluster {
   private final Set<Integer> changedHistoryGroupIds = new HashSet<>();
   private final Set<String> interruptedStreams = new TreeSet<>();
   private final Map<Integer, Integer> servedEpochs = new TreeMap<>();
+  private PartitionMap partitions;
   private int clientCount;
 
   /** Creates the hosts, without starting anything. */
@@ -77,7 +79,7 @@ public final class SimulatedCluster {
     this.secret = secret;
     this.scheduler = scheduler;
     this.settings = settings;
-    partitions = settings.createPartitions();
+    partitions = PartitionMap.createUniform(settings.partitionCount());
     this.network = network;
     this.hostPrefix = hostPrefix;
   }
@@ -90,14 +92,26 @@ public final class SimulatedCluster {
     return cluster;
   }
 
+  /**
+   * Replaces the equal ranges of a new cluster by as many others. Call it before {@link
+   * #initialize}.
+   */
+  public void setPartitions(PartitionMap newPartitions) {
+    partitions = newPartitions;
+  }
+
   /** Starts every node, and forms the cluster. */
   public void initialize() {
     nodes.forEach(SimulatedNode::start);
     SimulatedClient administrator =
         addClient(builder -> builder.servers(getNode(0).getAddress()).pinGateway(true));
     String arguments =
-        "{\"partitions\":%d,\"replicas\":%d,\"expected_nodes\":%d}"
-            .formatted(settings.partitionCount(), settings.replicaCount(), nodes.size());
+        "{\"partitions\":%d,\"replicas\":%d,\"expected_nodes\":%d%s}"
+            .formatted(
+                settings.partitionCount(),
+                settings.replicaCount(),
+                nodes.size(),
+                formatRangesArgument());
     waitFor(administrator.client().admin("init", arguments));
     administrator.client().close();
   }
@@ -119,6 +133,7 @@ public final class SimulatedCluster {
    */
   public SimulatedCluster createCopy(String newPrefix) {
     SimulatedCluster copy = new SimulatedCluster(scheduler, settings, secret, network, newPrefix);
+    copy.partitions = partitions;
     for (SimulatedNode node : nodes) {
       // A node's index decides its zone, so the copy skips the indexes of retired nodes.
       while (!getAddress(copy.nodes.size() + copy.retiredNodes.size()).equals(node.getAddress())) {
@@ -343,6 +358,18 @@ public final class SimulatedCluster {
 
   public List<SimulatedNode> getNodes() {
     return List.copyOf(nodes);
+  }
+
+  private String formatRangesArgument() {
+    if (partitions.equals(PartitionMap.createUniform(settings.partitionCount()))) {
+      return "";
+    }
+    StringJoiner ranges = new StringJoiner(",", ",\"hash_ranges\":[", "]");
+    for (int id : partitions.getIds()) {
+      HashRange range = partitions.getRange(id);
+      ranges.add("\"" + id + ":" + range.start() + "-" + range.end() + "\"");
+    }
+    return ranges.toString();
   }
 
   private IllegalStateException createTimeoutError(String subject) {

@@ -8,6 +8,7 @@ import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
 import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.RandomPartitions;
 import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -53,6 +54,9 @@ public final class SeedRun {
         ClusterSettings.createRandom(random, nodeCount.orElseGet(() -> drawNodeCount(random)));
     scheduler.setMaxEventCount(MAX_EVENTS_PER_NODE * settings.nodeCount());
     cluster = new SimulatedCluster(scheduler, settings, random.nextInt(4) == 0 ? "" : "secret");
+    if (random.nextBoolean()) {
+      cluster.setPartitions(RandomPartitions.createMap(random, settings.partitionCount()));
+    }
     administrator = new Administrator(cluster);
   }
 
@@ -94,7 +98,8 @@ public final class SeedRun {
     RandomGenerator random = scheduler.getRandom();
 
     WorkloadSettings workloadSettings = WorkloadSettings.createRandom(random);
-    scheduler.trace(() -> cluster.getSettings() + "\n" + workloadSettings);
+    scheduler.trace(
+        () -> cluster.getSettings() + "\n" + cluster.getPartitions() + "\n" + workloadSettings);
     cluster.initialize();
     cluster.waitUntilReplicated();
     new DiskTrustOperator(cluster).watchGroups();

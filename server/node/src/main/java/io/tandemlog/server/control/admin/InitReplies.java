@@ -45,7 +45,7 @@ public final class InitReplies {
   /** Refuses a command that asks for other counts than the cluster has. */
   void replyToInit(JsonObject arguments, boolean isCreated, AdminService.Reply reply) {
     ClusterMetadata current = metadata.getMetadata();
-    checkCount(arguments, "partitions", current.getPartitionCount());
+    checkCount(arguments, "partitions", current.partitions().getCount());
     checkCount(arguments, "replicas", current.replicationFactor());
     new PendingReply(isCreated, reply).pollNodes();
   }
@@ -110,7 +110,7 @@ public final class InitReplies {
       return new JsonObject()
           .put("cluster_id", current.formatClusterId())
           .put("created", isCreated)
-          .put("partitions", current.getPartitionCount())
+          .put("partitions", current.partitions().getCount())
           .put("replicas", current.placements().getFirst().target().size())
           .put("replication_factor", current.replicationFactor())
           .put(

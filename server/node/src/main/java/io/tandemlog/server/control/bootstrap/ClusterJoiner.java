@@ -17,6 +17,7 @@ import io.tandemlog.server.control.placement.InitialPlacement;
 import io.tandemlog.server.control.status.StatusDocument;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.session.PeerRules;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,7 +48,6 @@ import org.slf4j.LoggerFactory;
 public final class ClusterJoiner implements CommandHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
   private static final int MAX_PATH_LENGTH = 64;
-  private static final int MAX_PARTITION_COUNT = 16_384;
   private static final int MAX_REPLICA_COUNT = 7;
   private static final int MAX_KNOWN_MEMBER_COUNT = 8;
   private static final long STATUS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -393,14 +393,14 @@ public final class ClusterJoiner implements CommandHandler {
   private final class Formation {
     private final JsonObject arguments;
     private final AdminService.Reply reply;
-    private final int partitionCount;
+    private final @Nullable PartitionMap partitions;
     private final int replicaCount;
     private final int expectedNodeCount;
 
     Formation(JsonObject arguments, AdminService.Reply reply) {
       this.arguments = arguments;
       this.reply = reply;
-      partitionCount = arguments.getInt("partitions", 0, 1, MAX_PARTITION_COUNT);
+      partitions = PartitionArguments.parsePartitions(arguments);
       replicaCount = arguments.getInt("replicas", 3, 1, MAX_REPLICA_COUNT);
       expectedNodeCount = arguments.getInt("expected_nodes", 1, 1, PendingNodeTable.MAX_NODE_COUNT);
     }
@@ -430,9 +430,10 @@ public final class ClusterJoiner implements CommandHandler {
           InitialPlacement.createMetadata(
               loop.getRandom().nextLong(1, Long.MAX_VALUE),
               nodes,
-              partitionCount == 0
-                  ? InitialPlacement.getDefaultPartitionCount(nodes.size())
-                  : partitionCount,
+              partitions == null
+                  ? PartitionMap.createUniform(
+                      InitialPlacement.getDefaultPartitionCount(nodes.size()))
+                  : partitions,
               replicaCount);
       listener.onAdmitted(
           nodes.indexOf(services.self()) + 1,

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
  * @param formatLevel the newest formats that nodes may write; a node that lacks them must not run
  * @param nextNodeId above every id that was ever assigned
- * @param placements each partition's at its index, and the controller's last
+ * @param placements in ascending order of group id, so the controller's is last
  */
 public record ClusterMetadata(
     long clusterId,
@@ -41,6 +41,7 @@ public record ClusterMetadata(
     int replicationFactor,
     int nextNodeId,
     SortedMap<Integer, NodeRecord> nodes,
+    PartitionMap partitions,
     List<Placement> placements,
     TokenTable tokens,
     int formatLevel,
@@ -57,6 +58,7 @@ public record ClusterMetadata(
           0,
           1,
           Collections.emptySortedMap(),
+          PartitionMap.createUniform(1),
           List.of(),
           TokenTable.EMPTY,
           0,
@@ -65,26 +67,20 @@ public record ClusterMetadata(
   /** The first byte of an encoded delta. A {@link MetadataDeltaProto} follows it. */
   private static final byte ENCODING_VERSION = 3;
 
-  public int getPartitionCount() {
-    return placements.size() - 1;
-  }
-
-  public PartitionMap partitions() {
-    return PartitionMap.createUniform(getPartitionCount());
-  }
-
   /** Returns the placements without the controller's. */
   public List<Placement> listPartitionPlacements() {
-    return placements.subList(0, getPartitionCount());
-  }
-
-  /** Returns the index of a group in {@link #placements}. */
-  public static int getGroupIndex(int groupId, int partitionCount) {
-    return groupId == MessageTargets.CONTROLLER_GROUP ? partitionCount : groupId;
+    return placements.subList(0, partitions.getCount());
   }
 
   public Placement getPlacement(int groupId) {
-    return placements.get(getGroupIndex(groupId, getPartitionCount()));
+    return placements.get(getGroupIndex(groupId));
+  }
+
+  /** Returns the index of a group in {@link #placements}. */
+  int getGroupIndex(int groupId) {
+    return groupId == MessageTargets.CONTROLLER_GROUP
+        ? partitions.getCount()
+        : partitions.getIndex(groupId);
   }
 
   /**
@@ -213,7 +209,7 @@ public record ClusterMetadata(
         .forEach(node -> delta.addChangedNodes(node.toProto()));
     placements.stream()
         .filter(placement -> placement.version() > baseVersion)
-        .forEach(placement -> delta.addChangedPlacements(placement.toProto()));
+        .forEach(placement -> delta.addChangedPlacements(placement.toProto(partitions)));
     return Protos.encodeWithPrefix(new byte[] {ENCODING_VERSION}, delta.build());
   }
 
@@ -257,7 +253,7 @@ public record ClusterMetadata(
       if (version == 0) {
         newPlacements.add(placement);
       } else {
-        newPlacements.set(getGroupIndex(placement.groupId(), getPartitionCount()), placement);
+        newPlacements.set(getGroupIndex(placement.groupId()), placement);
       }
     }
     return new ClusterMetadata(
@@ -266,6 +262,7 @@ public record ClusterMetadata(
         delta.getReplicationFactor(),
         delta.getNextNodeId(),
         newNodes,
+        version == 0 ? Placement.decodePartitions(delta.getChangedPlacementsList()) : partitions,
         newPlacements,
         tokens.applyDelta(delta.getTokens()),
         delta.getFormatLevel(),

@@ -50,6 +50,7 @@ public final class MetadataEditor {
             base.replicationFactor(),
             nextNodeId,
             nodes,
+            base.partitions(),
             placements,
             tokens,
             formatLevel,
@@ -203,8 +204,7 @@ public final class MetadataEditor {
   }
 
   private void putPlacement(Placement placement) {
-    int index = ClusterMetadata.getGroupIndex(placement.groupId(), base.getPartitionCount());
-    placements.set(index, placement);
+    placements.set(base.getGroupIndex(placement.groupId()), placement);
     isChanged = true;
   }
 }

@@ -1,8 +1,13 @@
 package io.tandemlog.server.control.metadata;
 
+import io.tandemlog.server.kernel.HashRange;
+import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.schema.PlacementProto;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -84,8 +89,27 @@ public record Placement(
         NodeIds.copyOf(proto.getInitialVotersList()));
   }
 
-  PlacementProto toProto() {
-    return PlacementProto.newBuilder()
+  /** Returns the partitions of whole metadata, whose last placement is the controller's. */
+  static PartitionMap decodePartitions(List<PlacementProto> placements) {
+    List<PlacementProto> partitions = placements.subList(0, placements.size() - 1);
+    if (partitions.stream().allMatch(partition -> partition.getHashEnd() == 0)) {
+      return PartitionMap.createUniform(partitions.size());
+    }
+    return new PartitionMap(
+        partitions.stream()
+            .collect(
+                Collectors.toMap(
+                    PlacementProto::getGroupId,
+                    partition -> new HashRange(partition.getHashStart(), partition.getHashEnd()))));
+  }
+
+  PlacementProto toProto(PartitionMap partitions) {
+    PlacementProto.Builder builder = PlacementProto.newBuilder();
+    if (groupId != MessageTargets.CONTROLLER_GROUP) {
+      HashRange range = partitions.getRange(groupId);
+      builder.setHashStart(range.start()).setHashEnd(range.end());
+    }
+    return builder
         .setGroupId(groupId)
         .setVersion(version)
         .addAllTarget(target)

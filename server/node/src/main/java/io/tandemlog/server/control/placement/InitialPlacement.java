@@ -8,6 +8,7 @@ import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.metadata.Presence;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -45,8 +46,9 @@ public final class InitialPlacement {
   public static ClusterMetadata createMetadata(
       long clusterId,
       List<NodeDescription> initialNodes,
-      int partitionCount,
+      PartitionMap partitions,
       int replicationFactor) {
+    int partitionCount = partitions.getCount();
     TreeMap<Integer, NodeRecord> nodes = new TreeMap<>();
     for (NodeDescription initialNode : initialNodes) {
       int nodeId = nodes.size() + 1;
@@ -59,7 +61,9 @@ public final class InitialPlacement {
     // A loop owns a contiguous range of this order, whatever the loop count. Dealing the
     // partitions in turn therefore spreads each node's leaders and replicas over its loops.
     List<Integer> partitionIds =
-        IntStream.range(0, partitionCount)
+        partitions
+            .getIds()
+            .intStream()
             .boxed()
             .sorted(Comparator.comparingInt(id -> MessageTargets.getLoopIndex(id, 1 << 30)))
             .toList();
@@ -84,7 +88,7 @@ public final class InitialPlacement {
       members.intStream().skip(1).forEach(nodeId -> replicaCounts[nodeId]++);
       // The first follower succeeds a failed leader, so followers take turns at being first.
       Collections.rotate(members.subList(1, replicaCount), rank / ring.length);
-      placements[partitionId] = createPlacement(partitionId, members);
+      placements[partitions.getIndex(partitionId)] = createPlacement(partitionId, members);
     }
     int controllerSize = getControllerSize(ring.length);
     // The join addresses are usually the lowest ones, and every starting node calls them. It also
@@ -105,6 +109,7 @@ public final class InitialPlacement {
         replicationFactor,
         ring.length + 1,
         nodes,
+        partitions,
         List.of(placements),
         TokenTable.EMPTY,
         ClusterMetadata.FIRST_FORMAT_LEVEL,

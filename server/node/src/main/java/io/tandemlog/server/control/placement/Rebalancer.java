@@ -77,7 +77,7 @@ public final class Rebalancer {
     replicaCount = Math.min(metadata.replicationFactor(), remainingNodeCount);
     maxReplicasPerNode =
         ZoneRule.getMaxReplicasPerNode(
-            metadata.getPartitionCount(), replicaCount, remainingNodeCount);
+            metadata.partitions().getCount(), replicaCount, remainingNodeCount);
     partitionZoneRule = new ZoneRule(metadata.nodes(), metadata.replicationFactor());
     replicaCounts = new int[metadata.nextNodeId()];
     addingReplicaCounts = new int[metadata.nextNodeId()];

@@ -43,7 +43,7 @@ public final class LoopView implements ClusterView {
   private final ClusterTime time;
   private final TokenVersions tokenVersions;
   private ClusterMetadata metadata;
-  private PartitionMap partitions;
+
   private NodeAddresses nodeAddresses = NodeAddresses.NONE;
   private int assignmentCount;
   private long clusterMicros;
@@ -65,7 +65,6 @@ public final class LoopView implements ClusterView {
     this.loop = loop;
     this.localNodeId = localNodeId;
     this.metadata = metadata;
-    partitions = metadata.partitions();
     this.time = time;
     this.tokenVersions = tokenVersions;
     this.misrouteHandler = misrouteHandler;
@@ -98,7 +97,7 @@ public final class LoopView implements ClusterView {
 
   @Override
   public PartitionMap getPartitions() {
-    return partitions;
+    return metadata.partitions();
   }
 
   @Override
@@ -252,7 +251,6 @@ public final class LoopView implements ClusterView {
 
   public void setMetadata(ClusterMetadata newMetadata) {
     metadata = newMetadata;
-    partitions = metadata.partitions();
     for (int nodeId = 1; nodeId < metadata.nextNodeId(); nodeId++) {
       retiredIds.set(nodeId, metadata.isRetired(nodeId));
     }

@@ -9,6 +9,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
@@ -101,7 +102,7 @@ public final class StatusDocument {
             new JsonObject()
                 .put("leader", status.getLeader(MessageTargets.CONTROLLER_GROUP))
                 .put("members", metadata.getPlacement(MessageTargets.CONTROLLER_GROUP).target()))
-        .put("partition_count", metadata.getPartitionCount())
+        .put("partition_count", metadata.partitions().getCount())
         .put("replication_factor", metadata.replicationFactor())
         .put("in_doubt", inDoubtCount)
         .put("nodes", nodes)
@@ -168,8 +169,11 @@ public final class StatusDocument {
   private static JsonObject describePartition(ClusterStatus status, Placement placement) {
     int leaderId = status.getLeader(placement.groupId());
     ReplicaReport leader = status.getReplica(placement.groupId(), leaderId);
+    HashRange range = status.getMetadata().partitions().getRange(placement.groupId());
     return new JsonObject()
         .put("id", placement.groupId())
+        .put("hash_start", range.start())
+        .put("hash_end", range.end())
         .put("leader", leaderId)
         .put("term", leader == null ? 0 : leader.term())
         .put("replicas", leader == null ? placement.target() : leader.configuration().voters())

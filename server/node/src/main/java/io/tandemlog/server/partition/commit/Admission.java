@@ -328,6 +328,21 @@ final class Admission {
     }
   }
 
+  /** A stream that has had a record has passed this check, so most writes need no second hash. */
+  private @Nullable ErrorDetail checkHashRange(Attempt attempt) {
+    ErrorDetail error = null;
+    for (PendingWrite write : attempt.writes) {
+      if (error == null && write.stream.getNextOffset() == 0) {
+        error =
+            context
+                .cluster()
+                .getPartitions()
+                .checkOwner(overlay.state.getPartitionId(), write.stream.getBytes());
+      }
+    }
+    return error;
+  }
+
   /** In any other order, a final reason could be false or could hide that the key has committed. */
   private @Nullable AbortReason findAbortReason(Candidate candidate) {
     Attempt attempt = candidate.attempt;
@@ -344,6 +359,10 @@ final class Admission {
             : keys.findRefusal(candidate.keyLookup, attempt.submitMicros);
     if (keyRefusal != null) {
       return keyRefusal;
+    }
+    ErrorDetail rangeError = checkHashRange(attempt);
+    if (rangeError != null) {
+      return new AbortReason.Refusal(rangeError);
     }
     int blockingPartition = overlay.findBlockingPartition(attempt);
     if (blockingPartition >= 0) {

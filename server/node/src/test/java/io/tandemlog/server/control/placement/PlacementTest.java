@@ -10,6 +10,7 @@ import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.PartitionMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -295,7 +296,9 @@ class PlacementTest {
         IntStream.range(0, nodeCount)
             .mapToObj(i -> new NodeDescription(i, "host-" + i, zones.apply(i)))
             .toList();
-    metadata = InitialPlacement.createMetadata(1, initialVoters, partitionCount, replicaCount);
+    metadata =
+        InitialPlacement.createMetadata(
+            1, initialVoters, PartitionMap.createUniform(partitionCount), replicaCount);
     moveCount = 0;
   }
 
