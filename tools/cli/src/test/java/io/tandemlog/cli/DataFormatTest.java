@@ -14,14 +14,17 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
+import io.tandemlog.storage.DataFormat;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,6 +76,21 @@ class DataFormatTest {
   void readsTheDataOfAnEarlierRelease(String archiveName) throws IOException {
     extractFixture(archiveName);
     checkFixture();
+  }
+
+  /**
+   * Commit d79643ec wrote this archive. Its partitions' checkpoints lack a field of release 0.2.0.
+   */
+  @Test
+  void refusesAnUnreleasedLayoutAndChangesNoFile() throws IOException {
+    extractFixture("unreleased-format-5.zip");
+    Map<Path, ByteBuffer> files = readFiles(fixture);
+
+    assertThatThrownBy(() -> startServer().kill())
+        .hasMessageContainingAll(
+            "has format version 5 of a build before release 0.2.0",
+            "format version " + DataFormat.VERSION);
+    assertThat(readFiles(fixture)).isEqualTo(files);
   }
 
   /**
@@ -186,6 +204,16 @@ class DataFormatTest {
 
   private void extractFixture(String archiveName) throws IOException {
     DataArchives.extractArchive(Path.of("src/test/resources", archiveName), fixture);
+  }
+
+  private static Map<Path, ByteBuffer> readFiles(Path root) throws IOException {
+    Map<Path, ByteBuffer> files = new TreeMap<>();
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        files.put(path, ByteBuffer.wrap(Files.readAllBytes(path)));
+      }
+    }
+    return files;
   }
 
   private List<String> listRulePrefixes() {

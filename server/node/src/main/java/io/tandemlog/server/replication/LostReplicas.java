@@ -172,7 +172,7 @@ final class LostReplicas {
   /** Returns the value for the group that has written {@code record}, if any. */
   static <T> @Nullable T findByGroup(Map<Integer, T> valuesByGroup, ByteBuf record) {
     ByteBuf header = record.slice();
-    return header.readUnsignedByte() < RecordType.FIRST_FOREIGN
+    return RecordType.hasGroup(header.readUnsignedByte())
         ? valuesByGroup.get(Wire.readVarintAsInt(header))
         : null;
   }

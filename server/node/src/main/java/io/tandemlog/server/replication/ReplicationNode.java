@@ -352,7 +352,7 @@ public final class ReplicationNode {
 
   private void replayRecord(long position, ByteBuf record) {
     int startIndex = record.readerIndex();
-    if (record.readUnsignedByte() < RecordType.FIRST_FOREIGN) {
+    if (RecordType.hasGroup(record.readUnsignedByte())) {
       int groupId = Wire.readVarintAsInt(record);
       LoopSlot slot = getSlot(groupId);
       slot.recovered

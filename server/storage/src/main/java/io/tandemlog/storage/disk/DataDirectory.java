@@ -1,12 +1,15 @@
 package io.tandemlog.storage.disk;
 
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.DataFormat;
 import io.tandemlog.storage.DiskUsage;
+import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.ReadOutageException;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
+import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.RedundantFile;
 import io.tandemlog.storage.log.ReserveFiles;
@@ -87,7 +90,7 @@ public final class DataDirectory implements NodeStorage {
    *
    * @param failureHandler gets a failed write or fsync of the log, on one of the log's threads. The
    *     log syncs nothing after that, and the handler must stop the node without waiting for it.
-   * @throws IOException if the directory is in use, has a newer format or is inaccessible
+   * @throws IOException if the directory is in use, has an unreadable format or is inaccessible
    */
   public static DataDirectory open(
       Path path, StorageSettings settings, Consumer<Throwable> failureHandler) throws IOException {
@@ -100,10 +103,10 @@ public final class DataDirectory implements NodeStorage {
     DirectoryLock lock = DirectoryLock.acquire(realPath);
     try {
       int version = readFormatVersion(realPath);
-      if (version > FormatFile.VERSION) {
+      if (version != 0 && !DataFormat.READABLE_VERSIONS.contains(version)) {
         throw new IOException(
-            "data directory %s has format version %d, but this build supports versions up to %d"
-                .formatted(path, version, FormatFile.VERSION));
+            "data directory %s has format version %d, but this build has format version %d and reads only %s"
+                .formatted(path, version, DataFormat.VERSION, DataFormat.READABLE_VERSIONS));
       }
       if (version == 0) {
         checkNoForeignFiles(realPath.resolve(CURRENT));
@@ -114,6 +117,25 @@ public final class DataDirectory implements NodeStorage {
       throw e;
     }
     return new DataDirectory(realPath, settings, failureHandler, lock);
+  }
+
+  /**
+   * Passes the store to {@code inspector} if the directory has format {@code version}. Must precede
+   * the first use of the contents, which raises the format. A store that cannot be read is skipped,
+   * because that use repairs it.
+   */
+  public synchronized void inspectStore(int version, Consumer<KeyValueReader> inspector)
+      throws IOException {
+    if (readFormatVersion(path) != version) {
+      return;
+    }
+    Path storePath = path.resolve(CURRENT).resolve(STORE);
+    try (RocksStore store =
+        new RocksStore(storePath, settings.storeMemoryBytes(), RocksStore.Mode.SALVAGE)) {
+      inspector.accept(store);
+    } catch (StoreDamageException | ReadOutageException e) {
+      LOGGER.warn("Cannot inspect the store of format version {}: {}", version, e.getMessage());
+    }
   }
 
   @Override
@@ -296,7 +318,7 @@ public final class DataDirectory implements NodeStorage {
       }
       if (!FormatFile.isCurrent(root)) {
         // An older release would overlook the tables that this one adds.
-        FormatFile.writeVersion(root, FormatFile.VERSION);
+        FormatFile.writeVersion(root, DataFormat.VERSION);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open data directory " + path + ": " + e, e);
@@ -334,7 +356,7 @@ public final class DataDirectory implements NodeStorage {
     Files.createDirectory(root, PosixFilePermissions.asFileAttribute(FileTrees.OWNER_ONLY));
     Files.createDirectories(root.resolve(LOG));
     Files.createDirectories(root.resolve(STORE));
-    FormatFile.writeVersion(root, FormatFile.VERSION);
+    FormatFile.writeVersion(root, DataFormat.VERSION);
     new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), RocksStore.Mode.CREATE)
         .close();
     SegmentedLog.create(

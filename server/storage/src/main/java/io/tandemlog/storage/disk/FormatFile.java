@@ -1,5 +1,6 @@
 package io.tandemlog.storage.disk;
 
+import io.tandemlog.storage.DataFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,6 @@ import java.util.zip.CRC32C;
  * damaged digit is not taken for a newer version, and is stored in two files.
  */
 final class FormatFile {
-  static final int VERSION = 6;
 
   static final String NAME = "format";
   static final String COPY_NAME = "format.copy";
@@ -46,10 +46,10 @@ final class FormatFile {
         : version;
   }
 
-  /** Returns whether both files are intact and have {@link #VERSION}. */
+  /** Returns whether both files are intact and have {@link DataFormat#VERSION}. */
   static boolean isCurrent(Path directory) throws IOException {
-    return readFile(directory.resolve(NAME)) == VERSION
-        && readFile(directory.resolve(COPY_NAME)) == VERSION;
+    return readFile(directory.resolve(NAME)) == DataFormat.VERSION
+        && readFile(directory.resolve(COPY_NAME)) == DataFormat.VERSION;
   }
 
   /** Returns the file's version, or 0 if it is missing, unreadable or damaged. */

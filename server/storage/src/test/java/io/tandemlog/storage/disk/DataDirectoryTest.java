@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.storage.CorruptionException;
+import io.tandemlog.storage.DataFormat;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.SharedLog;
@@ -109,7 +110,7 @@ class DataDirectoryTest extends StorageContract {
     storage.close();
     FormatFile.writeVersion(path.resolve("tandem"), 1);
     restart(0);
-    assertThat(FormatFile.readVersion(path.resolve("tandem"))).isEqualTo(FormatFile.VERSION);
+    assertThat(FormatFile.readVersion(path.resolve("tandem"))).isEqualTo(DataFormat.VERSION);
   }
 
   @ParameterizedTest
@@ -142,13 +143,17 @@ class DataDirectoryTest extends StorageContract {
     assertThatThrownBy(() -> restart(0)).isInstanceOf(CorruptionException.class);
   }
 
-  @Test
-  void newerFormatIsRefused() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {3, DataFormat.VERSION + 1})
+  void unreadableFormatIsRefusedAndKept(int version) throws IOException {
     storage.close();
-    FormatFile.writeVersion(path.resolve("tandem"), FormatFile.VERSION + 1);
+    FormatFile.writeVersion(path.resolve("tandem"), version);
     assertThatThrownBy(() -> openStorage(SETTINGS))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("has format version " + (FormatFile.VERSION + 1));
+        .hasMessageContaining(
+            "has format version %d, but this build has format version %d",
+            version, DataFormat.VERSION);
+    assertThat(FormatFile.readVersion(path.resolve("tandem"))).isEqualTo(version);
   }
 
   @ParameterizedTest

@@ -20,6 +20,8 @@ public class PrepareHeader {
   /** The transaction's other parts have at least {@link #MIN_PEER_BYTES}. */
   private static final int PEER_BYTES_FLAG = 16;
 
+  private static final int UNKNOWN_FLAGS = 32 | 64 | 128;
+
   /** Less arrives within the fixed part of every timeout. */
   private static final int MIN_PEER_BYTES = 200_000;
 
@@ -51,6 +53,10 @@ public class PrepareHeader {
 
   public final void readHeader(ArrayReader input) {
     flags = input.readByte();
+    if (hasFlag(UNKNOWN_FLAGS)) {
+      throw new IllegalArgumentException(
+          "a PREPARE has the unknown flags " + (flags & UNKNOWN_FLAGS));
+    }
     clientId = input.readLong();
     sequence = input.readVarint();
     watermark = sequence - input.readVarint();

@@ -16,7 +16,9 @@ public final class StreamWrite {
   /** Data formats 1 to 4 have no checksums here. */
   private static final int CHECKSUMS_FLAG = 2;
 
-  /** One flag is unused. */
+  /** Reserved for a list of changes; see {@code docs/internals/formats.md}. */
+  private static final int CHANGES_FLAG = 4;
+
   private static final int FLAG_BITS = 3;
 
   private int nameIndex;
@@ -53,6 +55,9 @@ public final class StreamWrite {
     nameLength = input.readVarintAsInt();
     nameIndex = input.skipBytes(nameLength);
     int indexAndFlags = input.readVarintAsInt();
+    if ((indexAndFlags & CHANGES_FLAG) != 0) {
+      throw new IllegalArgumentException("a stream write has the unknown flag " + CHANGES_FLAG);
+    }
     streamIndex = indexAndFlags >> FLAG_BITS;
     recordCount = input.readVarintAsInt();
     lengthsIndex = input.getIndex();

@@ -69,6 +69,7 @@ public final class Server implements AutoCloseable {
       throws IOException {
     Server server = new Server(settings, failureHandler);
     try {
+      UnreleasedFormatCheck.checkDirectory(server.directory, settings.dataDirectory());
       server.startInstance();
       server.startTlsReloads();
     } catch (IOException | RuntimeException e) {

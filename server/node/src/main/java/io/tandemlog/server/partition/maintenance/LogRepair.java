@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.maintenance;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.log.RecordType;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -23,9 +24,6 @@ final class LogRepair {
   private static final int MAX_RUNNING_REPAIRS = 32;
 
   private static final int RECORDS_PER_READ_JOB = 128;
-
-  /** A record that recovery skips, as it does all types from 128 on. */
-  private static final byte FILLER_RECORD_TYPE = (byte) 129;
 
   private final LoopContext context;
   private final ScrubTarget target;
@@ -64,7 +62,7 @@ final class LogRepair {
     long endPosition = round.ranges.getEndPosition();
     // A recovery that starts at the log's end reads the seal before it, which may be the damage.
     if (context.log().getEndPosition() <= endPosition) {
-      context.log().append(Unpooled.wrappedBuffer(new byte[] {FILLER_RECORD_TYPE}));
+      context.log().append(Unpooled.wrappedBuffer(new byte[] {(byte) RecordType.FILLER}));
     }
     Runnable search =
         () -> {

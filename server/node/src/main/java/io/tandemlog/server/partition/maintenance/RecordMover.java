@@ -8,6 +8,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.RecordLocation;
+import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,9 +17,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Gives stored records a new position in the log: appends the copies, then updates the index. */
 public final class RecordMover {
-
-  /** The first byte of a copy's log record. Recovery skips types from 128 on. */
-  private static final int COPY_RECORD_TYPE = 128;
 
   private static final long SYNC_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -41,7 +39,7 @@ public final class RecordMover {
    */
   public static boolean isDamagedCopy(ByteBuffer logRecord) {
     return logRecord.hasRemaining()
-        && logRecord.get(0) == (byte) COPY_RECORD_TYPE
+        && logRecord.get(0) == (byte) RecordType.RECORD_COPY
         && !StoredRecord.isIntact(Unpooled.wrappedBuffer(logRecord), 1, logRecord.remaining() - 1);
   }
 
@@ -51,7 +49,9 @@ public final class RecordMover {
    */
   boolean appendCopy(StreamName name, RecordLocation source, ByteBuf record) {
     long position =
-        context.log().append(Unpooled.wrappedBuffer(new byte[] {(byte) COPY_RECORD_TYPE}), record);
+        context
+            .log()
+            .append(Unpooled.wrappedBuffer(new byte[] {(byte) RecordType.RECORD_COPY}), record);
     if (position != SharedLog.BUFFER_FULL) {
       moves.add(new Move(name, source, position + 1, record.getInt(record.readerIndex())));
     }

@@ -3,8 +3,8 @@ package io.tandemlog.server.replication.log;
 import io.tandemlog.server.replication.state.SnapshotHeader;
 
 /**
- * The first byte of replication's records in the shared log. The group id follows, as a varint.
- * Types from {@link #FIRST_FOREIGN} belong to other components.
+ * The first byte of a record in the shared log. In a group's record, the group id follows as a
+ * varint.
  */
 public final class RecordType {
   /** A state machine's entry. See {@link EntryRecord} for the layout of all types of entry. */
@@ -34,9 +34,18 @@ public final class RecordType {
   /** An entry whose operations are an {@link AgeMark}. */
   public static final int AGE_MARK = 16;
 
-  public static final int FIRST_FOREIGN = 128;
+  /** A stream's record that was moved or repaired. Only the index refers to it. */
+  public static final int RECORD_COPY = 128;
+
+  /** Has no content, and only advances the log's position. */
+  public static final int FILLER = 129;
 
   private RecordType() {}
+
+  /** Also returns true for an unknown type, which the replay of a group then refuses. */
+  public static boolean hasGroup(int type) {
+    return type != RECORD_COPY && type != FILLER;
+  }
 
   public static boolean isEntry(int type) {
     return (type >= COMMAND && type <= CONFIGURATION) || type == AGE_MARK;

@@ -1,0 +1,17 @@
+package io.tandemlog.storage;
+
+import java.util.List;
+
+/**
+ * The number that stands for all layouts in a data directory. See {@code
+ * docs/internals/formats.md}.
+ */
+public final class DataFormat {
+  /** The format that this build writes. {@code StoredLayoutTest} pins its layouts. */
+  public static final int VERSION = 6;
+
+  /** The formats that this build opens. {@code DataFormatTest} reads a directory of each. */
+  public static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, 5, VERSION);
+
+  private DataFormat() {}
+}
