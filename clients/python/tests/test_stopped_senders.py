@@ -6,7 +6,7 @@ import pytest
 
 from assertions import assert_error
 from fake_gateway import encode_error
-from tandemlog import ErrorCode, TransactionSeries
+from tandemlog import ErrorCode, Transaction, TransactionSeries
 from tandemlog import _wire as wire
 from tandemlog._commits import ABORTED, REFUSED, RESEND
 from test_commits import assert_nothing_sent, create_transaction, describe_commits
@@ -45,10 +45,16 @@ async def test_accepts_only_the_dropped_transactions_in_their_order(cluster, cli
 
 
 async def test_discard_resumes_the_sender(cluster, client, dropped):
-    client.discard_failed("a")
+    client.discard_failed(dropped[0].sender)
     client.commit(create_transaction("z"))
     client.commit(dropped[1])
     assert await take_texts(cluster, 2) == "zy"
+
+
+def test_names_the_sender_before_the_commit():
+    transaction = Transaction().set_cursor("inbox", "position", 1)
+    assert transaction.sender == "inbox"
+    assert transaction.append("reply", "").sender == "reply"
 
 
 async def test_stops_no_unordered_transaction_or_other_sender(cluster, client, dropped):

@@ -74,6 +74,7 @@ async def run_test():
         cluster.kill_nodes(*NODES)
         cluster.start_nodes(*NODES)
     for _ in range(2 * get_option("--error-seconds", 15)):
+        client.discard_failed("other")
         commit = client.commit(Transaction().append("other", "x"), timeout=0.5)
         await asyncio.gather(commit, asyncio.sleep(0.5), return_exceptions=True)
     trigger_path.unlink(missing_ok=True)

@@ -238,6 +238,7 @@ public class FleetLoad {
           Transaction.Builder builder = Transaction.builder();
           for (int i = 0; i < Integer.parseInt(words[1]); i++)
             builder.append("probe-" + host.name + "-" + i, "x");
+          host.client.discardFailed("probe-" + host.name + "-0");
           futures.put(
               host.name,
               host.client.commit(builder.build(), Duration.ofSeconds(Integer.parseInt(words[2]))));

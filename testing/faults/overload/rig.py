@@ -153,10 +153,11 @@ class Cluster:
         return self.clients[-1]
 
     def start_java_client(self, source_name, *arguments, heap="2g", **popen_options):
-        """Runs the single-file program `source_name` of this directory with the checkout's client
-        library.
+        """Runs the single-file program `source_name` of this directory with the client library
+        of the checkout that has `TANDEM`.
         """
-        library_directory = max(Path(".build").glob("*/lib"), key=lambda path: path.stat().st_mtime)
+        builds = Path(TANDEM).parent.parent / ".build"
+        library_directory = max(builds.glob("*/lib"), key=lambda path: path.stat().st_mtime)
         return self.start_client(
             [
                 f"{os.environ['JAVA_HOME']}/bin/java",

@@ -6,6 +6,8 @@ damaged, and their repair takes minutes. --all-replicas damages a different reco
 which makes the whole transaction unreadable. --control writes the data with the current build.
 """
 
+import sys
+
 import rig
 from rig import (
     IS_CONTROL,
@@ -15,11 +17,13 @@ from rig import (
     os,
     read_data,
     run_scenario,
-    sys,
     tandemlog,
     time,
     wait_for_leader,
 )
+
+sys.path.append("testing/faults")
+from old_client import import_old_client
 
 DAMAGES_ALL_REPLICAS = "--all-replicas" in sys.argv
 RECORDS = [f"<offset {offset:06d}>".encode().ljust(1000) for offset in range(10_000)]
@@ -30,8 +34,9 @@ async def run():
     if not IS_CONTROL:
         rig.TANDEM = os.environ["OLD_RELEASE"] + "/bin/tandem"
     cluster = Cluster(3).form_cluster()
-    async with tandemlog.connect(cluster.get_addresses()) as client:
-        transaction = tandemlog.Transaction()
+    library = tandemlog if IS_CONTROL else import_old_client()
+    async with library.connect(cluster.get_addresses()) as client:
+        transaction = library.Transaction()
         for data in RECORDS:
             transaction.append("account", data)
         await client.commit(transaction)

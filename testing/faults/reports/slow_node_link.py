@@ -59,6 +59,7 @@ async def measure_waits(cluster, large_stream):
     async def commit_timed(client, transaction):
         start_time = time.monotonic()
         with contextlib.suppress(TandemError):
+            client.discard_failed(transaction.sender)
             await client.commit(transaction, timeout=COMMIT_TIMEOUT_S)
         return time.monotonic() - start_time
 

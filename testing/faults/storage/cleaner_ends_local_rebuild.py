@@ -3,15 +3,11 @@
 
 It must rebuild its partitions from its log, which has had almost no garbage to free.
 
---control leaves enough free space. --old-release runs the checkout of 8fe76806 that OLD_RELEASE
-names.
+--control leaves enough free space.
 """
 
 import hashlib
-import os
-import sys
 
-import rig
 from rig import IS_CONTROL, Cluster, asyncio, print_progress, run_scenario, tandemlog
 
 STREAMS = [f"agent-{index}" for index in range(16)]
@@ -29,8 +25,6 @@ async def append_stream(client, stream):
 
 
 async def run():
-    if "--old-release" in sys.argv:
-        rig.TANDEM = os.environ["OLD_RELEASE"] + "/bin/tandem"
     options = ["--checkpoint-interval", "1s", "--segment-size", "1MiB"]
     options += ["--disk-reserve", f"{RESERVE_MIB}MiB"]
     cluster = Cluster(1, options, max_ram="400m").form_cluster("--partitions", "4")

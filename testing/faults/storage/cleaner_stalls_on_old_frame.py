@@ -5,7 +5,7 @@ OLD_RELEASE names a built checkout of 8fe76806, which writes the data. Each node
 different sector, so every record has two intact copies. A follow must deliver all records, and no
 node may report a stalled disk.
 
---one-replica damages only one node. --control deletes nothing. --old-release does not upgrade.
+--one-replica damages only one node. --control deletes nothing.
 """
 
 import os
@@ -23,6 +23,9 @@ from rig import (
     run_scenario,
     tandemlog,
 )
+
+sys.path.append("testing/faults")
+from old_client import import_old_client
 
 RECORDS = [f"<offset {offset:06d}>".encode().ljust(300) for offset in range(10_000)]
 PROBE_STREAMS = [f"probe-{index}" for index in range(16)]
@@ -52,19 +55,19 @@ async def run():
     rig.TANDEM = os.environ["OLD_RELEASE"] + "/bin/tandem"
     cluster = Cluster(3, ["--checkpoint-interval", "1s"], max_ram="600m")
     cluster.form_cluster("--partitions", "4")
-    async with tandemlog.connect(cluster.get_addresses()) as client:
-        transaction = tandemlog.Transaction()
+    old_library = import_old_client()
+    async with old_library.connect(cluster.get_addresses()) as client:
+        transaction = old_library.Transaction()
         for data in RECORDS:
             transaction.append("account", data)
         await client.commit(transaction)
-        await append_records(client, ["temporary"], 60)
+        await append_records(client, ["temporary"], 60, library=old_library)
     await asyncio.sleep(3)
     cluster.stop_nodes(0, 1, 2)
     for node in [0] if "--one-replica" in sys.argv else range(3):
         zero_sector(cluster.get_data_directory(node), RECORDS[100 + 300 * node])
 
-    if "--old-release" not in sys.argv:
-        rig.TANDEM = current_launcher
+    rig.TANDEM = current_launcher
     cluster.start_nodes(0, 1, 2)
     assert cluster.wait_ready(0), "the cluster has not started"
     async with tandemlog.connect(cluster.get_addresses()) as client:

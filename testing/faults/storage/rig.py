@@ -216,16 +216,17 @@ async def try_commit(client, transaction, timeout_seconds=3):
         await client.commit(transaction, timeout=timeout_seconds)
         return "committed"
     except tandemlog.TandemError as error:
+        client.discard_failed(transaction.sender)
         return error.code.name
 
 
-async def append_records(client, streams, total_mib, record_bytes=64 << 10):
+async def append_records(client, streams, total_mib, record_bytes=64 << 10, library=tandemlog):
     """Appends `total_mib` to `streams` in turn, with 64 commits in flight."""
     data = os.urandom(record_bytes)
     for first_index in range(0, int(total_mib * MIB) // record_bytes, 64):
         await asyncio.gather(
             *(
-                client.commit(tandemlog.Transaction().append(streams[index % len(streams)], data))
+                client.commit(library.Transaction().append(streams[index % len(streams)], data))
                 for index in range(first_index, first_index + 64)
             )
         )

@@ -114,6 +114,13 @@ class Transaction:
         self._content: EncodedTransaction | None = None
         self._pending: PendingCommit | None = None
 
+    @property
+    def sender(self) -> str:
+        """The stream that scopes the order and the key, or "" if the transaction is empty."""
+        if self._content is not None:
+            return self._content.sender
+        return self._sender.decode() if self._sender else next(iter(self._parts), "")
+
     def append(
         self,
         stream: str,
