@@ -98,13 +98,15 @@ final class CommitSubmitter {
    * call. Later ones are not, or a callback that retries would recurse until the stack overflows.
    */
   private CompletableFuture<CommitResult> refuseForStoppedSender(Transaction transaction) {
-    CompletableFuture<CommitResult> refusal =
-        refuse(transaction, StoppedSenders.createRefusal(transaction.getSender()));
+    ErrorDetail cause = StoppedSenders.createRefusal(transaction.getSender());
     if (!transaction.wasRefused) {
       transaction.wasRefused = true;
-      return refusal;
+      return refuse(transaction, cause);
     }
-    return refusal.whenCompleteAsync((result, error) -> {}, context::postCompletion);
+    CompletableFuture<CommitResult> delayedRefusal = new CompletableFuture<>();
+    TandemException error = new TandemException(cause, !transaction.content.isKeyed, null);
+    context.postCompletion(() -> delayedRefusal.completeExceptionally(error));
+    return delayedRefusal;
   }
 
   private CompletableFuture<CommitResult> joinEarlier(PendingCommit earlier, Waiter waiter) {
