@@ -50,3 +50,30 @@ A follow that starts past the tail, or inside a transaction that an earlier form
 
 Equal stamps imply equal records unless one earlier transaction has vanished and another with as many records has appeared. Only a restore from
 snapshots of a running cluster can do both.
+
+## Trimmed records
+
+The cleaner drops the index entry that a position at the first offset needs. The leader therefore logs that stamp in the `TRIM` or `DELETE` row, and the stream's value keeps it, in 11 bytes.
+Retention derives it from the records that it visits anyway. Keeping the index entry instead would keep a chunk per deleted stream, and snapshots carry no trimmed entries.
+
+A stream that an earlier format has trimmed has no stamp until its next trim. Its list of first offsets per timeline is converted to one number, the timeline of
+the last trimmed record. An old row that is replayed gets the current timeline, which can only refuse a position needlessly.
+
+## Cost
+
+`tandem bench follows --follows 40000`, alternating with the release. Three nodes and the client shared 4 cores of a machine whose other cores, and at times these, ran other work.
+The times are each run's median, in seconds.
+
+| Version | Open | Resume on the same node | Resume on another | Server heap per follow | Client heap |
+|---|---|---|---|---|---|
+| 0.2.0 | 0.40, 0.40, 0.47 | 0.24, 0.23, 0.24 | 0.22, 0.21, 0.25 | 276 B | 202 B |
+| Every stamp from the index | 0.80, 0.72, 0.71 | 0.89, 0.87, 0.80 | 0.79, 0.80, 0.72 | 276 B | 274 B |
+
+We had guessed that a lookup per opening would not matter. It doubled the time, and `FetchBudgetTest` showed that openings then wait for a stalled disk.
+A stream now keeps its last record's stamp too, for 8 bytes in memory, 8 more until a checkpoint, and 11 in the store.
+
+The resumed follows of this benchmark have had no record. The release checked nothing for those, which was one of its losses, and so needed no request per follow.
+For a follow with a record it needed a linearizable read and a lookup. A match in the current branch now needs neither. To be as fast as the unchecked case, `SUBSCRIBE`
+would have to carry the positions in its batches; we have not built that.
+
+No `RECORD` frame and no message between nodes has grown per record. A Java record has two more fields, and a JSON record about 70 more bytes.

@@ -20,8 +20,8 @@ class LeaderFollowMemoryTest {
   private static final int FOLLOW_BYTES = 64 << 10;
   private static final int FOLLOWS_PER_GATEWAY = 200;
 
-  /** With a name of 8 bytes, a stream counts as 144 bytes of the leader's 40 KiB. */
-  private static final int MAX_SUBSCRIBED_COUNT = 285;
+  /** With a name of 8 bytes, a stream counts as 152 bytes of the leader's 40 KiB. */
+  private static final int MAX_SUBSCRIBED_COUNT = 270;
 
   private final Scenario scenario = new Scenario(1, createSettings());
   private final SimulatedNode leader = scenario.cluster.findLeader(0);

@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.VoteMessage;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -79,7 +80,11 @@ class RecoveryNumberTest extends TwoPartitionFixture {
   private void inheritForgottenAbort(int recoveryNumber) {
     createAndDelete(receiver);
     scenario.holdMessages(participant, coordinator);
-    var _ = startCommit(client, appendToAll("aborted", sender, receiver, thirdStream));
+    // The client closes once this timeout has passed.
+    var _ =
+        client.commit(
+            appendToAll("aborted", sender, receiver, thirdStream).build(), Duration.ofSeconds(1));
+    scenario.runFor(20 * MILLISECOND);
     injectNoVote(new TransactionId(otherClient.getClientId(), 99), recoveryNumber);
     coordinator.kill();
     scenario.network.heal();

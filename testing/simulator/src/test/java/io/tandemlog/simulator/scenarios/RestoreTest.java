@@ -10,6 +10,7 @@ import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -246,6 +247,20 @@ class RestoreTest {
     HistoryToken token = HistoryToken.parse(derived.toString().substring("1100@".length()));
     assertHistoryChanged(resumeFollow(1099, token.withEnd(1099, token.getStamp()).toString()));
     assertThat(scenario.getCount("read.stamps_from_store") > 0).isEqualTo(isIndexStored);
+  }
+
+  @Test
+  void followAtTheTailOfAStoredStreamReadsNoIndex() {
+    startCluster(1, 3, 3);
+    scenario.commit(client, appendToAll("part", STREAM, STREAM));
+    Position position = readPositions(Position.earliest()).getLast();
+    scenario.runFor(120 * SECOND);
+    scenario.commit(client, Transaction.builder().setCursor(STREAM, "position", 2));
+    scenario.runFor(120 * SECOND);
+    rebootNodes(scenario.cluster.getNodes());
+
+    assertThat(resumeFollow(position).openedOffset).isEqualTo(2);
+    assertThat(scenario.getCount("read.stamps_from_store")).isZero();
   }
 
   @Test

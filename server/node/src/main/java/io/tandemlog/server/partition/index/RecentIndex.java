@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.index;
 
+import io.tandemlog.protocol.RecordStamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,17 @@ public final class RecentIndex {
         lengths[index] = (int) get(entry, SLOT_AND_LENGTH);
         checksums[index] = getChecksum(entry);
       }
+    }
+
+    /** Returns the stamp after a slot's entries, from the stamp before them. */
+    public RecordStamp getLastStamp(int slot, long startTimestamp, int startOrdinal) {
+      long timestamp = startTimestamp;
+      int ordinal = startOrdinal;
+      for (int index = starts[slot]; index < starts[slot + 1]; index++) {
+        ordinal = RecordStamp.getNextOrdinal(timestamp, ordinal, timestamps[index]);
+        timestamp = timestamps[index];
+      }
+      return new RecordStamp(timestamp, ordinal);
     }
 
     public int getRecordCount(int slot) {

@@ -77,7 +77,9 @@ public final class StampFinder {
     } else {
       state.getStreams().pin(stream);
       waitingLookups.enqueue(lookup);
-      startJobs();
+      if (waitingLookups.size() == 1) {
+        context.loop().deferWork(this::startJobs);
+      }
     }
   }
 

@@ -37,7 +37,10 @@ final class StampScan {
     startOffset = endOffset;
     firstOffset = stream.getFirstOffset();
     trimmedStamp = stream.getTrimBoundary().getStamp();
-    result = isAtTrimBoundary() ? trimmedStamp : endOffset == 0 ? RecordStamp.START : null;
+    result =
+        isAtTrimBoundary()
+            ? trimmedStamp
+            : endOffset == 0 ? RecordStamp.START : stream.findLastStamp(endOffset);
     for (long count = MIN_RECORD_COUNT; !isComplete(); count *= 2) {
       if (!addChunk(state.findRecent(stream, Math.max(0, startOffset - count), startOffset))) {
         break;

@@ -1,7 +1,10 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.schema.StreamValue;
+import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.TrimBoundary;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -19,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class ChangedStreams {
   private static final int FIRST_OFFSET = 0;
   private static final int START_OFFSET = 1;
-  private static final int EPOCH_AND_SEAL = 2;
+  private static final int START_TIMESTAMP = 2;
   private static final int FIELD_COUNT = 3;
 
   /** A stream's elements in the lists, with their spare capacity. */
-  private static final int SLOT_BYTES = 40;
+  private static final int SLOT_BYTES = 48;
 
   private static final int INDEX_ENTRY_BYTES = 32;
 
@@ -33,6 +36,8 @@ final class ChangedStreams {
   private final List<Stream> streams = new ArrayList<>();
   private final List<@Nullable CursorMap> cursors = new ArrayList<>();
   private final List<TrimBoundary> trimBoundaries = new ArrayList<>();
+  private final IntArrayList startOrdinals = new IntArrayList();
+  private final IntArrayList versionsAndDeletes = new IntArrayList();
   private final LongArrayList fields = new LongArrayList();
 
   /** The first streams of the list. Only listings extend it, so commits do not pay for it. */
@@ -77,7 +82,9 @@ final class ChangedStreams {
       trimBoundaries.add(stream.trimBoundary);
       fields.add(stream.firstOffset);
       fields.add(stream.nextOffset);
-      fields.add(packEpochAndSeal(stream));
+      versionsAndDeletes.add(packVersionAndDelete(stream));
+      fields.add(stream.lastTimestamp);
+      startOrdinals.add(stream.lastOrdinal);
     }
     return (int) (stream.changeNumber - firstNumber);
   }
@@ -89,25 +96,30 @@ final class ChangedStreams {
     heapBytes += getCheckpointBytes(stream.getCursorMap()) - getCheckpointBytes(previous);
     trimBoundaries.set(slot, stream.trimBoundary);
     fields.set(FIELD_COUNT * slot + FIRST_OFFSET, stream.firstOffset);
-    fields.set(FIELD_COUNT * slot + EPOCH_AND_SEAL, packEpochAndSeal(stream));
+    versionsAndDeletes.set(slot, packVersionAndDelete(stream));
   }
 
-  private static long packEpochAndSeal(Stream stream) {
-    return 2L * stream.historyVersion + (stream.hasDeleteRow ? 1 : 0);
+  private static int packVersionAndDelete(Stream stream) {
+    return 2 * stream.historyVersion + (stream.hasDeleteRow ? 1 : 0);
   }
 
   /**
-   * Returns the value, without cursors, of a stream that got {@code recordCount} records since it
-   * was added.
+   * Returns the value, without cursors, of a stream that got {@code records} since it was added.
    */
-  StreamValue.Builder createValue(int slot, int recordCount) {
+  StreamValue.Builder createValue(int slot, RecentIndex.SlotGroups records) {
     StreamValue.Builder value =
         StreamValue.newBuilder()
             .setFirstOffset(getFirstOffset(slot))
-            .setNextOffset(getStartOffset(slot) + recordCount)
+            .setNextOffset(getStartOffset(slot) + records.getRecordCount(slot))
             .setIsDeleted(isDeleted(slot))
-            .setHistoryVersion((int) (fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) >> 1));
+            .setHistoryVersion(versionsAndDeletes.getInt(slot) >> 1);
     trimBoundaries.get(slot).writeFields(value);
+    RecordStamp lastStamp =
+        records.getLastStamp(
+            slot, fields.getLong(FIELD_COUNT * slot + START_TIMESTAMP), startOrdinals.getInt(slot));
+    if (lastStamp.hasTimestamp() && value.getNextOffset() > 0) {
+      value.setLastTimestamp(lastStamp.timestamp()).setLastOrdinal(lastStamp.ordinal());
+    }
     return value;
   }
 
@@ -121,7 +133,7 @@ final class ChangedStreams {
   }
 
   boolean isDeleted(int slot) {
-    return (fields.getLong(FIELD_COUNT * slot + EPOCH_AND_SEAL) & 1) != 0;
+    return (versionsAndDeletes.getInt(slot) & 1) != 0;
   }
 
   /** Returns the stream's cursors, apart from the omitted ones. */

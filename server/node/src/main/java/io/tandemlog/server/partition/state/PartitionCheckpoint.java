@@ -90,7 +90,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     int[] slots = changes.sortSlots();
     for (int slot : slots) {
       byte[] key = PartitionKeys.getStreamKey(partitionId, streams.get(slot));
-      StreamValue.Builder value = changes.createValue(slot, records.getRecordCount(slot));
+      StreamValue.Builder value = changes.createValue(slot, records);
       batch.put(key, StreamValueCodec.encode(value.setCursors(encodeCursors(slot, key)).build()));
     }
     IndexUpdate retention = retentionUpdater.apply(batch);

@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
@@ -23,7 +24,7 @@ public final class Stream extends StreamName {
   private static final long[] NO_SUBSCRIBERS = {};
 
   /** This object, the header of its name's array, and its slots in the cache's tables. */
-  static final int OVERHEAD_BYTES = 136;
+  static final int OVERHEAD_BYTES = 144;
 
   long firstOffset;
   long nextOffset;
@@ -31,6 +32,10 @@ public final class Stream extends StreamName {
   int historyVersion;
 
   TrimBoundary trimBoundary = TrimBoundary.UNTRIMMED;
+
+  // The RecordStamp at nextOffset. Most follows open there, and so need no read of the index.
+  long lastTimestamp = RecordStamp.START.timestamp();
+  int lastOrdinal = RecordStamp.START.ordinal();
 
   /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
   private @Nullable CursorMap cursors;
@@ -74,6 +79,13 @@ public final class Stream extends StreamName {
   /** Returns how often a recovery with data loss may have changed offsets that were delivered. */
   public int getHistoryVersion() {
     return historyVersion;
+  }
+
+  /** Returns the stamp at {@code offset} if the last applied record precedes it, or else null. */
+  public @Nullable RecordStamp findLastStamp(long offset) {
+    return offset == nextOffset && lastOrdinal != 0
+        ? new RecordStamp(lastTimestamp, lastOrdinal)
+        : null;
   }
 
   public TrimBoundary getTrimBoundary() {
@@ -197,6 +209,11 @@ public final class Stream extends StreamName {
         hasDeleteRow = value.getIsDeleted();
         historyVersion = value.getHistoryVersion();
         trimBoundary = TrimBoundary.readFields(value);
+        if (nextOffset > 0) {
+          lastTimestamp =
+              value.hasLastTimestamp() ? value.getLastTimestamp() : RecordStamp.UNKNOWN.timestamp();
+          lastOrdinal = value.getLastOrdinal();
+        }
         cursors = storedCursors.isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
       }
       UnaryOperator<CursorMap> addStored =
@@ -249,6 +266,8 @@ public final class Stream extends StreamName {
       RecentIndex index, int slot, long position, int length, int checksum, long timestamp) {
     long skipEntry = lastEntry - skipDistance;
     lastEntry = index.append(slot, position, length, checksum, timestamp, lastEntry, skipEntry);
+    lastOrdinal = RecordStamp.getNextOrdinal(lastTimestamp, lastOrdinal, timestamp);
+    lastTimestamp = timestamp;
     boolean isSkipOffset = nextOffset++ % RecentIndex.SKIP_INTERVAL == 0;
     skipDistance = isSkipOffset ? 0 : (int) Math.min(lastEntry - skipEntry, Integer.MAX_VALUE);
   }

@@ -132,7 +132,7 @@ class StampFinderTest {
     return lookup.resultNow();
   }
 
-  /** Returns a loop whose time stands still, and that only queues blocking jobs. */
+  /** Returns a loop whose time stands still, and that only queues jobs. */
   @SuppressWarnings("unchecked")
   private NodeLoop createLoop() {
     return (NodeLoop)
@@ -142,6 +142,8 @@ class StampFinderTest {
             (_, method, arguments) -> {
               if (method.getName().equals("getNanos")) {
                 return 0L;
+              } else if (method.getName().equals("deferWork")) {
+                return jobs.add((Runnable) arguments[0]);
               }
               assertThat(method.getName()).isEqualTo("runBlocking");
               return jobs.add(
