@@ -67,6 +67,9 @@ The proxy's cost is in the load process, so figures with `delay` compare only wi
 The p99 does not fall during the 30 s, so nothing moves the load off the starved nodes. But the symptoms of the 48 machines, clients and follows that stay
 seconds behind, **did not appear**. The likely reason is that a starved node here can use all 20 cores while it runs, and so has no lasting backlog.
 
+`slow-link`, with 100 ms of delay for 20 s at 21,000/s (da3ddf0e), raised the p99 from 19 ms to 358, 324 and 334 ms in the first window. It was still 214, 117 and
+231 ms in the fourth. Both nodes' and clients' moves are therefore too slow, but again no client fell seconds behind.
+
 ## Unaffected exchanges
 
 The receiver's follow measures the latency, and may be on another machine than the sender. So the sender marks an exchange as affected, or as large, in
@@ -74,6 +77,17 @@ the record's identity. The histograms count only those rare exchanges a second t
 
 An exchange that is in flight when the outage begins cannot be marked afterwards. The load therefore learns of a fault on several nodes 250 ms early.
 Polling `status` would have worked with `--servers` too, but it is a second late, and a fifth of the first window would then count as unaffected.
+
+`majority-loss` killed two members of a replica set for 20 s, at 21,000/s on 12 nodes (980419f2). The table has the share of the unaffected exchanges that
+arrived within 100 ms, in each window of 5 s. No run had a violation.
+
+| Run | During the outage, % | The window in which the nodes restart, % | The next, % |
+|---|---|---|---|
+| 1 | 97.3, 99.3, 99.2, 98.7 | 50.6 | 98.2 |
+| 2 | 93.1, 90.7, 88.2, 84.8 | 46.5 | 99.5 |
+| 3 | 97.4, 99.4, 99.3, 99.2 | 67.4 | 99.8 |
+
+The end of the outage is worse than the outage, because its backlog then competes with everyone's new exchanges.
 
 ## A wrong baseline
 
