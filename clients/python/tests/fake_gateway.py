@@ -93,6 +93,7 @@ class FakeCluster:
         self.requests: asyncio.Queue[tuple[FakeGateway, int]] = asyncio.Queue()
         self.last_request_body = b""
         self.cluster_id = 77
+        self.incarnation_id = 0
         self.branch = b"branch"
         self.records_per_timestamp = 1
         self.credential = ""
@@ -251,6 +252,7 @@ class FakeGateway(asyncio.Protocol):
         body += INT64.pack(cluster.get_micros()) + encode_varints(cluster.commit_window_bytes)
         body += encode_addresses(cluster.addresses)
         body += hashlib.sha256(cluster.client_id_salt + reader.read_bytes()).digest()[:8]
+        body += INT64.pack(cluster.incarnation_id)
         self.send_frame(wire.WELCOME, body)
 
     def _on_follow_open(self, reader: Reader) -> None:

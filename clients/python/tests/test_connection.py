@@ -62,9 +62,10 @@ async def test_does_not_count_its_own_pauses_as_silence(create_client):
     assert client.statistics.reconnects == 0
 
 
-async def test_refuses_a_node_of_another_cluster(cluster, create_client):
+@pytest.mark.parametrize("field", ["cluster_id", "incarnation_id"])
+async def test_refuses_a_node_of_another_cluster(cluster, create_client, field):
     client = await create_client(connect_timeout=1)
-    cluster.cluster_id += 1
+    setattr(cluster, field, 78)
     cluster.gateway.transport.abort()
     await wait_until(lambda: client.gateway_address is None)
     await assert_error(client.wait_connected(), ErrorCode.WRONG_CLUSTER)

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import json
 import os
 import secrets
 import subprocess
@@ -100,6 +101,7 @@ class Cluster:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         *self.members, self.spare = (self._create_node(index) for index in range(node_count + 1))
         self.copy_nodes = [self._create_node(100 + index) for index in range(node_count)]
+        self._cluster_id = ""
         self._join_addresses = [node.address for node in self.members]
         ca_file = str(directory / "tls" / "ca.pem")
         addresses = list(self._join_addresses)
@@ -144,9 +146,9 @@ class Cluster:
         for node in self.members:
             await self.wait_until_listening(node)
         expected_nodes = f"--expected-nodes={len(self.members)}"
-        await run_command(
-            self.administrator, "cluster", "init", f"--partitions={PARTITION_COUNT}", expected_nodes
-        )
+        options = [f"--partitions={PARTITION_COUNT}", expected_nodes, "--json"]
+        result = await run_command(self.administrator, "cluster", "init", *options)
+        self._cluster_id = json.loads(result)["cluster_id"]
         await self.wait_until_healthy()
         # No record reaches this age, so any trim by the rule is a violation.
         await run_command(self.administrator, "retention", "set", "--prefix=audit/", "--max-age=2d")
@@ -184,6 +186,8 @@ class Cluster:
         environment["AUDIT_STALL_FILE"] = str(node.stall_file)
         # Release 0.1.0 ignores the variable, but would refuse the flag.
         environment["TANDEM_CONTINUITY_DIR"] = str(node.continuity_directory)
+        if node not in self.copy_nodes:
+            environment["TANDEM_CLUSTER_ID"] = self._cluster_id
         with (node.directory / "server.log").open("ab") as log:
             node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 

@@ -42,6 +42,10 @@ async def copy_cluster(context: FaultContext, node: Node) -> None:
     cluster = context.cluster
     copies = await create_copies(context, cluster.members)
     endpoint = dataclasses.replace(cluster.administrator, addresses=[c.address for c in copies])
+    cluster_id = "new"
+    for copy in copies:
+        options = [f"--data-dir={copy.data_directory}", f"--cluster-id={cluster_id}"]
+        cluster_id = (await run_command(endpoint, "disk", "set-cluster", *options)).strip()
     async with context.make_unreachable(node):
         for copy in copies:
             cluster.start_node(copy, endpoint.addresses)

@@ -22,6 +22,9 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
+
 sys.dont_write_bytecode = True
 PYTHON_CLIENT_PATH = str(Path("clients/python/src").resolve())
 sys.path.insert(0, PYTHON_CLIENT_PATH)
@@ -138,6 +141,7 @@ class Cluster:
         self.continuity_directory = tempfile.mkdtemp(prefix="tandem-clients-", dir="/dev/shm")
         self.proxies = NodeProxies(FIRST_PORT, node_count) if has_proxies else None
         _clusters.append(self)
+        self.cluster_id = None
 
     def get_address(self, node):
         return f"127.0.0.1:{FIRST_PORT + node + (PROXY_PORT_OFFSET if self.proxies else 0)}"
@@ -150,7 +154,11 @@ class Cluster:
         command += ["--listen", f"127.0.0.1:{FIRST_PORT + node}"]
         command += ["--advertise", self.get_address(node), "--join", join or self.get_addresses()]
         command += ["--continuity-dir", self.continuity_directory, *self.server_options]
-        environment = os.environ | {"TANDEM_JAVA_OPTS": f"-XX:MaxRAM={self.max_ram}"}
+        environment = (
+            os.environ
+            | get_join_environment(self.cluster_id, self.directory / f"data-{node}")
+            | {"TANDEM_JAVA_OPTS": f"-XX:MaxRAM={self.max_ram}"}
+        )
         with (self.directory / f"log-{node}").open("a") as log:
             self.processes[node] = start_process(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
@@ -160,8 +168,7 @@ class Cluster:
         subprocess.run(["bin/tandem", "--help"], capture_output=True)  # Builds once, if needed.
         for node in range(self.node_count):
             self.start_node(node)
-        arguments = ("cluster", "init", "--expected-nodes", str(self.node_count), *options)
-        assert wait_until(lambda: self.run_command(*arguments).returncode == 0, 90), "init failed"
+        self.cluster_id = initialize_cluster(self.run_command, self.node_count, *options)
         assert self.wait_until_healthy(), "the new cluster is not healthy"
         return self
 

@@ -21,6 +21,9 @@ import traceback
 from pathlib import Path
 from typing import ClassVar
 
+sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
 TANDEM = str(Path(os.environ.get("TANDEM_HOME", ".")) / "bin/tandem")
@@ -83,6 +86,7 @@ class Cluster:
         self.root = Path(tempfile.mkdtemp(prefix="tandem-test-"))
         self.continuity_directory = tempfile.mkdtemp(prefix="tandem-test-", dir="/dev/shm")
         Cluster.instances.append(self)
+        self.cluster_id = None
 
     def get_addresses(self, nodes=None):
         return ",".join(
@@ -115,6 +119,7 @@ class Cluster:
                     stdout=log,
                     stderr=log,
                     env=os.environ
+                    | get_join_environment(self.cluster_id, self.root / f"data-{node}")
                     | {
                         "TANDEM_CONTINUITY_DIR": self.continuity_directory,
                         "TANDEM_JAVA_OPTS": f"{self.java_options} -Djava.io.tmpdir={self.root} "
@@ -125,11 +130,8 @@ class Cluster:
     def form_cluster(self, partition_count=None):
         subprocess.run([TANDEM, "--help"], capture_output=True)  # Builds once, if needed.
         self.start_nodes(*range(self.size))
-        arguments = ["cluster", "init", "--expected-nodes", str(self.size)]
-        arguments += ["--partitions", str(partition_count)] if partition_count else []
-        assert wait_until(lambda: self.run_command(*arguments).returncode == 0, 90), (
-            "cluster init failed"
-        )
+        options = ["--partitions", str(partition_count)] if partition_count else []
+        self.cluster_id = initialize_cluster(self.run_command, self.size, *options)
         assert self.wait_healthy(), "the new cluster is not healthy"
         self.partition_count = partition_count
         return self

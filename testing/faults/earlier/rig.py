@@ -25,6 +25,7 @@ from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
 
 sys.dont_write_bytecode = True
@@ -145,6 +146,7 @@ class Cluster:
         self.root = Path(tempfile.mkdtemp(prefix="tandem-audit-"))
         self.net = Proxies(self, 8) if proxied else None
         Cluster.opened.append(self)
+        self.cluster_id = None
 
     def address(self, node):
         return f"127.0.0.1:{self.base + node + (10 if self.net else 0)}"
@@ -184,6 +186,7 @@ class Cluster:
                     stdout=log,
                     stderr=log,
                     env=self.environment
+                    | get_join_environment(self.cluster_id, self.data(node))
                     | {"TANDEM_JAVA_OPTS": "-XX:MaxRAM=3g"}
                     | self.node_environments.get(node, {}),
                 )
@@ -191,15 +194,7 @@ class Cluster:
     def form(self, join=None, init_options=()):
         subprocess.run([TANDEM, "--help"], capture_output=True)  # Builds once, if needed.
         self.start(*range(self.size), join=join)
-        assert wait_for(
-            lambda: (
-                self.cli(
-                    "cluster", "init", "--expected-nodes", str(self.size), *init_options
-                ).returncode
-                == 0
-            ),
-            90,
-        ), "init failed"
+        self.cluster_id = initialize_cluster(self.cli, self.size, *init_options)
         assert self.wait_healthy(), "the new cluster is not healthy"
         return self
 

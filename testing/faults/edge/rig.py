@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
 
 sys.dont_write_bytecode = True
@@ -64,6 +65,7 @@ class Cluster:
             ).stdout.split()
             self.client_environment["TANDEM_TLS_CA"] = str(self.root / "tls/ca.pem")
             self.tls_context = ssl.create_default_context(cafile=self.root / "tls/ca.pem")
+        self.cluster_id = None
 
     def enable_secret(self):
         self.secret = base64.b64encode(os.urandom(32)).decode()
@@ -105,20 +107,14 @@ class Cluster:
                     stdout=log,
                     stderr=log,
                     cwd=self.root,
-                    env=os.environ | {"TANDEM_JAVA_OPTS": self.java_options},
+                    env=os.environ
+                    | get_join_environment(self.cluster_id, self.root / f"data-{node}")
+                    | {"TANDEM_JAVA_OPTS": self.java_options},
                 )
 
     def form_cluster(self, *init_options):
         self.start_nodes(*range(self.size))
-        assert wait_until(
-            lambda: (
-                self.run_cli(
-                    "cluster", "init", "--expected-nodes", str(self.size), *init_options
-                ).returncode
-                == 0
-            ),
-            60,
-        ), "cluster init failed: " + self.read_log(0)[-1000:]
+        self.cluster_id = initialize_cluster(self.run_cli, self.size, *init_options)
         assert self.wait_until_healthy(), "the new cluster is not healthy"
         return self
 

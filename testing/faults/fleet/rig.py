@@ -17,6 +17,9 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
+
 PORT = int(os.environ.get("TEST_PORT", "10000"))
 IS_CONTROL = "--control" in sys.argv
 START_SECONDS = time.monotonic()
@@ -92,6 +95,7 @@ class Cluster:
             ),
         )
         map_parallel(lambda node: configure_host(node, "br0" if node is None else "eth0"), hosts)
+        self.cluster_id = None
 
     def get_prefix(self, node):
         return [] if node is None else ["nsenter", "-t", str(self.holders[node].pid), "-n"]
@@ -162,6 +166,7 @@ class Cluster:
                 stdout=output,
                 stderr=output,
                 env=os.environ
+                | get_join_environment(self.cluster_id, self.root / f"data-{node}")
                 | {"TANDEM_JAVA_OPTS": self.java_options}
                 | self.environments.get(node, {}),
             )
@@ -169,15 +174,7 @@ class Cluster:
     def form(self, *init_options):
         for node in range(self.size):
             self.start_node(node)
-        assert wait_until(
-            lambda: (
-                self.run_cli(
-                    "cluster", "init", "--expected-nodes", str(self.size), *init_options
-                ).returncode
-                == 0
-            ),
-            120,
-        ), "init failed"
+        self.cluster_id = initialize_cluster(self.run_cli, self.size, *init_options)
         assert self.wait_healthy(60), "the new cluster is not healthy"
 
     def run_cli(self, *arguments, nodes=None, timeout=60):

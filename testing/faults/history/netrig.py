@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
 
 PORT = int(os.environ.get("TEST_PORT", "10000"))
@@ -73,6 +74,7 @@ class Cluster:
                 f"ip link set lo up; ip addr add {self.get_host(node)}/24 dev eth0; ip "
                 f"link set eth0 up",
             )
+        self.cluster_id = None
 
     def get_prefix(self, node):
         return [] if node is None else ["nsenter", "-t", str(self.holders[node].pid), "-n"]
@@ -127,21 +129,15 @@ class Cluster:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=os.environ | {"TANDEM_JAVA_OPTS": self.java_options},
+                env=os.environ
+                | get_join_environment(self.cluster_id, self.root / f"data-{node}")
+                | {"TANDEM_JAVA_OPTS": self.java_options},
             )
 
     def form(self, *init_options):
         for node in range(self.size):
             self.start(node)
-        assert wait_until(
-            lambda: (
-                self.run_cli(
-                    "cluster", "init", "--expected-nodes", str(self.size), *init_options
-                ).returncode
-                == 0
-            ),
-            90,
-        ), "init failed"
+        self.cluster_id = initialize_cluster(self.run_cli, self.size, *init_options)
         assert self.wait_healthy(60), "the new cluster is not healthy"
 
     def run_cli(self, *arguments, timeout=60):

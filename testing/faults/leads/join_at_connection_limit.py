@@ -29,8 +29,10 @@ async def run_join(cluster):
 
 
 def run_cluster():
-    cluster = rig.Cluster(1, server_options=["--max-connections", "12"])
-    return asyncio.run(run_join(cluster.initialize("--partitions", "6")))
+    cluster = rig.Cluster(2, server_options=["--max-connections", "12"])
+    cluster.start_node(0)
+    cluster.cluster_id = rig.initialize_cluster(cluster.run_command, 1, "--partitions", "6")
+    return asyncio.run(run_join(cluster))
 
 
 rig.run_scenario(run_cluster)

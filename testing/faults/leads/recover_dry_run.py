@@ -20,7 +20,7 @@ def check_dry_run():
     servers.stop_nodes(NODES)
     servers.ports[2] = BASE_PORT + 12
     servers.start_nodes([2])
-    assert wait_until(lambda: "--join" in servers.get_status(2).get("summary", ""), 30), (
+    assert wait_until(lambda: servers.get_status(2).get("state") == "unavailable", 30), (
         "node 3 does not wait"
     )
     backup_path = servers.get_data_directory(2) / "tandem/store.backup"
@@ -29,15 +29,13 @@ def check_dry_run():
         [2], *(["status"] if IS_CONTROL else ["partition", "recover", "--lost", "1,2"])
     )
     time.sleep(2)
-    has_changed = (
-        backup_path.read_bytes() != stored_values and "creating incarnation" in servers.read_log(2)
-    )
+    has_changed = backup_path.read_bytes() != stored_values
     servers.start_nodes([0, 1])
     is_intact = bool(servers.wait_healthy(0)) and servers.read_records(2, STREAMS) == records
     log_step("healthy with all records after the return of nodes 1 and 2:", is_intact)
     return (
         has_changed or not is_intact,
-        f"the command stored a new incarnation: {has_changed}; the cluster is intact: {is_intact}",
+        f"the command changed the stored values: {has_changed}; the cluster is intact: {is_intact}",
     )
 
 

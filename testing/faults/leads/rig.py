@@ -24,6 +24,7 @@ import traceback
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
 
 sys.dont_write_bytecode = True
@@ -129,6 +130,7 @@ class Cluster:
         self.secret = None
         self.node_environments = {}
         _clusters.append(self)
+        self.cluster_id = None
 
     def enable_secret(self):
         self.secret = os.urandom(32).hex()
@@ -151,7 +153,11 @@ class Cluster:
         command += ["--listen", f"127.0.0.1:{FIRST_PORT + node}"]
         command += ["--advertise", self.get_address(node), "--join", join or self.get_addresses()]
         command += ["--continuity-dir", self.continuity_directory, *self.server_options]
-        environment = os.environ | self.node_environments.get(node, {})
+        environment = (
+            os.environ
+            | get_join_environment(self.cluster_id, self.directory / f"data-{node}")
+            | self.node_environments.get(node, {})
+        )
         environment["TANDEM_JAVA_OPTS"] = "-XX:MaxRAM=1g -XX:TieredStopAtLevel=1"
         with (self.directory / f"log-{node}").open("a") as log:
             self.processes[node] = start_process(
@@ -162,8 +168,7 @@ class Cluster:
         subprocess.run(["bin/tandem", "--help"], capture_output=True)  # Builds once, if needed.
         for node in range(self.node_count):
             self.start_node(node)
-        arguments = ("cluster", "init", "--expected-nodes", str(self.node_count), *options)
-        assert wait_until(lambda: self.run_command(*arguments).returncode == 0, 90), "init failed"
+        self.cluster_id = initialize_cluster(self.run_command, self.node_count, *options)
         assert self.wait_until_healthy(), "the new cluster is not healthy"
         return self
 

@@ -22,6 +22,7 @@ def check_separation():
     servers.stop_nodes(NODES)
     for source, target in zip(NODES, COPY_NODES, strict=True):
         servers.copy_data(source, target)
+    servers.set_cluster(COPY_NODES)
     servers.ports[0] = BASE_PORT + 20
     servers.start_nodes(NODES)
     assert servers.wait_healthy(0), "the original is not healthy after the move"

@@ -25,6 +25,7 @@ def check_separation() -> tuple[bool, str]:
     servers.stop_nodes(NODES)
     for source, target in zip(NODES, COPY_NODES, strict=True):
         servers.copy_data(source, target)
+    servers.set_cluster(COPY_NODES)
 
     servers.ports[COPY_NODES[0]] = BASE_PORT
     servers.start_nodes(COPY_NODES[:2], join=COPY_NODES)
@@ -36,7 +37,6 @@ def check_separation() -> tuple[bool, str]:
     time.sleep(8)
     acknowledged = servers.commit_exchanges(2, "later", 10, STREAMS, seconds=10)
     copy_records = servers.read_records(COPY_NODES[1], STREAMS, 3) or {}
-    log_step("node 3 changed its incarnation:", "Joining incarnation" in servers.read_log(2))
     log_step("node 2:", servers.get_status(1).get("summary"))
     assert acknowledged, "node 3 acknowledged nothing"
     copy_count = sum(copy_records.get(key) == data for key, data in acknowledged.items())

@@ -26,11 +26,14 @@ def check_separation():
     servers.stop_nodes([0, *NODES])
     for source, target in zip(NODES, COPY_NODES, strict=False):
         assert servers.copy_data(source, target) == 0
+    servers.set_cluster(COPY_NODES)
 
     servers.start_nodes(COPY_NODES[:2], join=COPY_JOIN_LIST)
     assert wait_until(lambda: "is serving" in servers.read_log(COPY_NODES[1]), 40)
     if "--empty-node" in sys.argv:
         servers.delete_data(NODES[2:])
+    elif MOVES_NODE:
+        servers.set_cluster(NODES[2:], servers.cluster_id)
     if MOVES_NODE:
         servers.ports[NODES[2]] = BASE_PORT + 20
         servers.start_nodes(NODES[2:], join=[0])

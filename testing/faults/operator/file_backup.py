@@ -47,6 +47,7 @@ def check_copy():
     stop_event.set()
     servers.kill_nodes(NODES)
 
+    servers.set_cluster(COPY_NODES)
     servers.start_nodes(COPY_NODES, join=COPY_NODES)
     if count_leaderless(25) == 0:
         return False, "every partition of the copy has a leader"

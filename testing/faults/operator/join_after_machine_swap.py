@@ -1,8 +1,8 @@
 """A node with a new disk must not join a cluster that has swapped a machine with its own.
 
 Each of two clusters has removed a node of its join list, whose machine now runs in the other. One
-cluster's lists are being corrected when a node that still has the old list gets a new disk. It may
-wait, if `status` says why. --control corrects no list.
+cluster's lists are being corrected when a node that still has the old list gets a new disk.
+--control corrects no list.
 """
 
 from rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario, wait_until
@@ -28,13 +28,11 @@ def check_join():
     def is_ready(node):
         return servers.call_http(node, "GET", "/ready")[0] == 200
 
-    def is_undecided():
-        return "several clusters" in servers.get_status(REPLACED_NODE).get("summary", "")
-
     servers.form_cluster(OTHER_LIST, "--partitions", "4")
     remove_node(servers, OTHER_MEMBER, OTHER_REMOVED_NODE)
     servers.form_cluster(range(4), "--partitions", "4")
     remove_node(servers, MEMBER, REMOVED_NODE)
+    servers.cluster_ids[OTHER_ADDED_NODE] = servers.cluster_ids[OTHER_MEMBER]
     servers.start_nodes([OTHER_ADDED_NODE], join=OTHER_LIST)
     assert wait_until(lambda: is_ready(OTHER_ADDED_NODE), 60), "the other cluster did not grow"
 
@@ -45,11 +43,6 @@ def check_join():
     servers.delete_data([REPLACED_NODE])
     servers.clear_continuity([REPLACED_NODE])
     servers.start_nodes([REPLACED_NODE])
-    assert wait_until(lambda: is_ready(REPLACED_NODE) or is_undecided(), 60), "no join, no reason"
-    if is_undecided():
-        log_step(servers.get_status(REPLACED_NODE)["summary"])
-        servers.stop_nodes([REPLACED_NODE])
-        servers.start_nodes([REPLACED_NODE], join=CORRECTED_LIST)
     assert wait_until(lambda: is_ready(REPLACED_NODE), 60), "the new disk did not join"
     acknowledged = servers.commit_exchanges(REPLACED_NODE, "exchange", 10, STREAMS)
     assert acknowledged, "the node with the new disk acknowledged no record"

@@ -3,12 +3,12 @@
 Nodes 1 and 2 of 5 are removed, and stay in the join list beside node 3. The machine of node 1 then
 runs an unrelated cluster, which with --both also has that of node 2. --control starts none.
 
-With --edited-lists only the new node has the old list. It may then wait, if `status` says why.
+With --edited-lists only the new node has the old list.
 """
 
 import sys
 
-from rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario, wait_until
+from rig import BASE_PORT, IS_CONTROL, Servers, run_scenario, wait_until
 
 REMOVED_NODES, MEMBERS, NEW_NODE = [0, 1], [2, 3, 4], 5
 OTHER_NODES = [8, 9] if "--both" in sys.argv else [8]
@@ -33,12 +33,6 @@ def check_join():
 
     servers.start_nodes([NEW_NODE])
     assert wait_until(lambda: servers.get_status(NEW_NODE), 60), "the new node did not start"
-    if EDITS_LISTS and wait_until(
-        lambda: "several clusters" in servers.get_status(NEW_NODE).get("summary", ""), 20
-    ):
-        log_step(servers.get_status(NEW_NODE)["summary"])
-        servers.stop_nodes([NEW_NODE])
-        servers.start_nodes([NEW_NODE], join=MEMBERS)
     is_ready = wait_until(lambda: servers.call_http(NEW_NODE, "GET", "/ready")[0] == 200, 60)
     assert is_ready, "the new node did not join"
     acknowledged = servers.commit_exchanges(NEW_NODE, "exchange", 10, STREAMS)

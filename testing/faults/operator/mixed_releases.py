@@ -35,8 +35,6 @@ def check_upgrade():
         summaries.append(servers.get_status(node).get("summary"))
         log_step(f"node index {node}:", summaries[-1])
     is_healthy = bool(servers.wait_healthy(0))
-    for node in NODES:
-        log_step([line for line in servers.read_log(node).splitlines() if "Joining inc" in line])
     return not is_healthy or not (IS_CONTROL or "upgrade" in summaries[0]), (
         f"healthy after the upgrade: {is_healthy}; the first upgraded node said: {summaries[0]}"
     )

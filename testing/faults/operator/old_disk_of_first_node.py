@@ -4,7 +4,8 @@ A cluster starts with one node, is backed up, and grows to three. That node then
 backup, before its peers. --peers-running leaves the peers running, and writes from the node's start
 on. --control takes the backup after the growth.
 
---reboot deletes the node's continuity file at the rollback, and never changes its join list.
+--reboot deletes the node's continuity file at the rollback, and changes its join list only if the
+cluster refuses to grow without that.
 """
 
 import sys
@@ -16,39 +17,53 @@ NODES = [0, 1, 2]
 BACKUP_NODE = 10
 STOPPED_PEERS = [] if "--peers-running" in sys.argv else [1, 2]
 USES_REBOOT = "--reboot" in sys.argv
-FIRST_NODE_JOIN_LIST = [0] if USES_REBOOT else NODES
 STREAMS = [f"agent-{index}" for index in range(20)]
 
 
-def grow_cluster(servers):
+def grow_cluster(servers, join_list):
+    """Returns the first node's join list afterwards."""
+
     def has_grown():
         status = servers.get_status(0)
         counts = {len(partition["replicas"]) for partition in status.get("partitions", [])}
         return status.get("healthy") and counts == {3}
 
+    def is_refused():
+        return "names no other node" in servers.get_status(1).get("summary", "")
+
     servers.start_nodes([1, 2])
+    wait_until(lambda: has_grown() or is_refused(), 60)
+    if is_refused():
+        log_step(servers.get_status(1)["summary"])
+        join_list = NODES
+        servers.stop_nodes([0])
+        servers.start_nodes([0], join=join_list)
     assert wait_until(has_grown, 60), "the cluster did not grow to three replicas"
+    return join_list
 
 
 def check_rollback():
     servers = Servers()
-    servers.form_cluster([0])
+    join_list = [0]
+    servers.start_nodes([0], join=join_list)
+    servers.initialize([0], "--replicas", "3")
     if IS_CONTROL:
-        grow_cluster(servers)
+        join_list = grow_cluster(servers, join_list)
     earlier = servers.commit_exchanges(0, "before-backup", 20, STREAMS)
     servers.stop_nodes([0])
     servers.copy_data(0, BACKUP_NODE)
-    servers.start_nodes([0], join=FIRST_NODE_JOIN_LIST)
-    assert servers.wait_healthy(0)
+    join_list = join_list if USES_REBOOT else NODES
+    servers.start_nodes([0], join=join_list)
+    assert wait_until(lambda: servers.read_records(0, STREAMS), 60)
     if not IS_CONTROL:
-        grow_cluster(servers)
+        join_list = grow_cluster(servers, join_list)
     earlier |= servers.commit_exchanges(0, "after-backup", 100, STREAMS)
 
     servers.stop_nodes([0, *STOPPED_PEERS])
     servers.copy_data(BACKUP_NODE, 0)
     if USES_REBOOT:
         servers.clear_continuity([0])
-    servers.start_nodes([0], join=FIRST_NODE_JOIN_LIST)
+    servers.start_nodes([0], join=join_list)
     later, deadline = {}, time.monotonic() + (20 if USES_REBOOT else 8)
     while len(later) < 200 and time.monotonic() < deadline:
         later |= servers.commit_exchanges(0, f"after-rollback-{len(later)}", 20, STREAMS, 2)

@@ -14,10 +14,12 @@ import sys
 import tempfile
 import time
 import traceback
+from functools import partial
 from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster, set_cluster
 from idempotency_keys import add_missing_keys
 
 sys.dont_write_bytecode = True
@@ -42,7 +44,7 @@ def wait_until(predicate, seconds):
 
 class Servers:
     """A node index selects a data directory and, unless `ports` has an entry for it, a port. Index
-    0 gets node id 1.
+    0 gets node id 1. An empty node joins its entry of `cluster_ids`, or else the first cluster.
     """
 
     instances: ClassVar[list] = []
@@ -54,6 +56,8 @@ class Servers:
         self.ports = {}
         self.java_options = "-XX:MaxRAM=1g -XX:TieredStopAtLevel=1"
         Servers.instances.append(self)
+        self.cluster_id = None
+        self.cluster_ids = {}
 
     def get_address(self, node):
         return f"127.0.0.1:{self.ports.get(node, BASE_PORT + node)}"
@@ -96,17 +100,25 @@ class Servers:
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
-                    env=os.environ | {"TANDEM_JAVA_OPTS": self.java_options} | (environment or {}),
+                    env=os.environ
+                    | get_join_environment(
+                        self.cluster_ids.get(node, self.cluster_id), self.get_data_directory(node)
+                    )
+                    | {"TANDEM_JAVA_OPTS": self.java_options}
+                    | (environment or {}),
                 )
 
     def form_cluster(self, nodes, *init_options):
         nodes = list(nodes)
+        self.cluster_ids |= dict.fromkeys(nodes)
         self.start_nodes([node for node in nodes if not self.is_running(node)], join=nodes[:3])
-        arguments = ["cluster", "init", "--expected-nodes", str(len(nodes)), *init_options]
-        assert wait_until(lambda: self.run_command(nodes, *arguments).returncode == 0, 90), (
-            "init failed"
-        )
+        self.initialize(nodes, *init_options)
         assert self.wait_healthy(nodes[0]), "the new cluster is not healthy"
+
+    def initialize(self, nodes, *init_options):
+        cluster_id = initialize_cluster(partial(self.run_command, nodes), len(nodes), *init_options)
+        self.cluster_ids |= dict.fromkeys(nodes, cluster_id)
+        self.cluster_id = self.cluster_id or cluster_id
 
     def is_running(self, node):
         return node in self.processes and self.processes[node].poll() is None
@@ -139,6 +151,11 @@ class Servers:
                 self.get_data_directory(target),
             ]
         ).returncode
+
+    def set_cluster(self, nodes, cluster_id="new"):
+        """Prepares the directories of `nodes` as a copy, or with their own id as a move."""
+        cluster_id = set_cluster(map(self.get_data_directory, nodes), cluster_id)
+        self.cluster_ids |= dict.fromkeys(nodes, cluster_id)
 
     def delete_data(self, nodes):
         for node in nodes:

@@ -39,6 +39,7 @@ def check_copy():
     for source, target in zip(NODES, COPY_NODES, strict=False) if IS_CONTROL else []:
         assert servers.copy_data(source, target) == 0
 
+    servers.set_cluster(COPY_NODES)
     servers.start_nodes(COPY_NODES, join=COPY_NODES)
     servers.wait_healthy(COPY_NODES[0], 45)
     assert all(map(servers.is_running, COPY_NODES))

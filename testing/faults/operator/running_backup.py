@@ -32,6 +32,7 @@ def check_copy():
     if IS_CONTROL:
         for source, target in zip(NODES, COPY_NODES, strict=False):
             assert servers.copy_data(source, target) == 0
+    servers.set_cluster(COPY_NODES)
     servers.start_nodes(COPY_NODES, join=COPY_NODES[:3])
     servers.wait_healthy(COPY_NODES[0], 40)
     log_step("state of the copy:", servers.get_status(COPY_NODES[0]).get("state"))

@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
 
 sys.dont_write_bytecode = True
@@ -54,6 +55,7 @@ class Cluster:
         self.root = Path(tempfile.mkdtemp(prefix="tandem-overload-"))
         self.continuity_directory = tempfile.mkdtemp(prefix="tandem-overload-", dir="/dev/shm")
         Cluster.opened.append(self)
+        self.cluster_id = None
 
     def get_addresses(self, nodes=None):
         return ",".join(
@@ -88,6 +90,7 @@ class Cluster:
                     stdout=log,
                     stderr=log,
                     env=os.environ
+                    | get_join_environment(self.cluster_id, self.root / f"data-{node}")
                     | {
                         "TANDEM_JAVA_OPTS": f"{java_options} -Djava.io.tmpdir={self.root} "
                         f"-XX:ErrorFile={self.root}/crash-%p.log"
@@ -97,10 +100,7 @@ class Cluster:
     def form_cluster(self, *init_options):
         subprocess.run([TANDEM, "--help"], capture_output=True)  # Builds once, if needed.
         self.start_nodes(*range(self.size))
-        arguments = ["cluster", "init", "--expected-nodes", str(self.size), *init_options]
-        assert wait_until(lambda: self.run_command(*arguments).returncode == 0, 90), (
-            "cluster init failed"
-        )
+        self.cluster_id = initialize_cluster(self.run_command, self.size, *init_options)
         assert self.wait_healthy(), "the new cluster is not healthy"
         return self
 

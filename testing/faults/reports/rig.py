@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
 
 sys.dont_write_bytecode = True
@@ -64,6 +65,7 @@ class Cluster:
             tempfile.mkdtemp(prefix="test-continuity-", dir="/dev/shm")
         )
         Cluster.instances.append(self)
+        self.cluster_id = None
 
     def get_address(self, node):
         return f"127.0.0.1:{self.port + node}"
@@ -99,7 +101,10 @@ class Cluster:
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
-                    env=os.environ | {"TANDEM_JAVA_OPTS": self.java_options} | (environment or {}),
+                    env=os.environ
+                    | get_join_environment(self.cluster_id, self.get_data_directory(node))
+                    | {"TANDEM_JAVA_OPTS": self.java_options}
+                    | (environment or {}),
                 )
 
     def form_cluster(self, *init_options):
@@ -113,10 +118,7 @@ class Cluster:
                 60,
             )
             assert self.is_running(node), f"node {node} did not start: {self.read_log(node)[-500:]}"
-        result = self.run_command(
-            "cluster", "init", "--expected-nodes", str(self.node_count), *init_options
-        )
-        assert result.returncode == 0, f"cluster init failed: {result.stderr}"
+        self.cluster_id = initialize_cluster(self.run_command, self.node_count, *init_options)
         assert self.wait_until_healthy(), "the new cluster is not healthy"
         return self
 

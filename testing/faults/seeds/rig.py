@@ -18,10 +18,12 @@ import threading
 import time
 import traceback
 import uuid
+from functools import partial
 from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
 
 sys.path.insert(0, "clients/python/src")
@@ -57,6 +59,7 @@ class Cluster:
         self.root = Path(tempfile.mkdtemp(prefix="tandem-seeds-")).resolve()
         self.memory_root = Path(tempfile.mkdtemp(prefix="tandem-seeds-", dir="/dev/shm"))
         Cluster.instances.append(self)
+        self.cluster_id = None
 
     def get_host(self, node):
         return "127.0.0.1"
@@ -103,21 +106,14 @@ class Cluster:
                     stdout=log,
                     stderr=log,
                     env=os.environ
+                    | get_join_environment(self.cluster_id, self.get_data_directory(node))
                     | {"TANDEM_JAVA_OPTS": "-XX:MaxRAM=500m -XX:TieredStopAtLevel=1"},
                 )
 
     def form_cluster(self, partition_count):
         self.start_nodes(*(node for node in NODES if node not in self.processes))
-        arguments = [
-            "cluster",
-            "init",
-            "--expected-nodes",
-            "3",
-            "--partitions",
-            str(partition_count),
-        ]
-        assert wait_until(lambda: self.run_command(0, *arguments).returncode == 0, 90), (
-            "init failed"
+        self.cluster_id = initialize_cluster(
+            partial(self.run_command, 0), len(NODES), "--partitions", str(partition_count)
         )
         assert self.wait_until_healthy(0), "the new cluster is not healthy"
         ids_by_address = {node["address"]: node["id"] for node in self.get_status(0)["nodes"]}

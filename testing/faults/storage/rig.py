@@ -23,6 +23,9 @@ from typing import ClassVar
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
+sys.path.append(str(Path(__file__).parent.parent))
+from cluster_identity import get_join_environment, initialize_cluster  # noqa: E402
+
 import tandemlog  # noqa: E402
 
 TANDEM = "bin/tandem"
@@ -62,6 +65,7 @@ class Cluster:
         self.root = Path(tempfile.mkdtemp(prefix="tandem-storage-"))
         self.continuity_root = Path(tempfile.mkdtemp(prefix="tandem-storage-", dir="/dev/shm"))
         Cluster.instances.append(self)
+        self.cluster_id = None
 
     def get_address(self, node):
         return f"127.0.0.1:{FIRST_PORT + node}"
@@ -111,21 +115,14 @@ class Cluster:
                     stdout=output,
                     stderr=output,
                     env=os.environ
+                    | get_join_environment(self.cluster_id, self.get_data_directory(node))
                     | {"TANDEM_JAVA_OPTS": f"-XX:MaxRAM={self.max_ram}"}
                     | self.node_environments.get(node, {}),
                 )
 
     def form_cluster(self, *init_options):
         self.start_nodes(*range(self.size))
-        assert wait_until(
-            lambda: (
-                self.run_command(
-                    "cluster", "init", "--expected-nodes", str(self.size), *init_options
-                ).returncode
-                == 0
-            ),
-            90,
-        )
+        self.cluster_id = initialize_cluster(self.run_command, self.size, *init_options)
         assert self.wait_healthy(), "the new cluster is not healthy"
         return self
 

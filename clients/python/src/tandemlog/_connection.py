@@ -95,6 +95,7 @@ class GatewayConnection:
         self._attempt: _Attempt | None = None
         self._output = bytearray()
         self.cluster_id = 0
+        self._incarnation_id = 0
         # The node that a MOVE named, until its handshake ends.
         self._move_address: str | None = None
         self._next_move_time = self.loop.time()
@@ -278,7 +279,9 @@ class GatewayConnection:
             0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE | _ACCEPTS_ADDRESSES_FEATURE
         )
         credential = self._settings.credential
-        hello = wire.encode_hello(self.cluster_id, credential, self._identity, features)
+        hello = wire.encode_hello(
+            self.cluster_id, credential, self._identity, features, self._incarnation_id
+        )
         self.send_frame(wire.HELLO, hello)
 
     def on_data(self, attempt: _Attempt, data: bytes) -> None:
@@ -339,14 +342,16 @@ class GatewayConnection:
         cluster_id, _node_id = reader.read_int64(), reader.read_varint()
         cluster_micros, commit_window_bytes = reader.read_int64(), reader.read_varint()
         addresses = reader.read_strings()
-        client_id = reader.read_int64()
+        client_id, incarnation_id = reader.read_int64(), reader.read_int64()
         self._addresses.refusing.clear()
         if cluster_id == 0:
             reason = 'the node is starting, or belongs to no cluster; "tandem status" says which'
             self._fail_attempt(ErrorCode.NOT_INITIALIZED, reason)
             return
-        if self.cluster_id not in (0, cluster_id):
-            reason = f"its cluster id is {cluster_id:x}, expected {self.cluster_id:x}"
+        actual = _format_cluster(cluster_id, incarnation_id)
+        expected = _format_cluster(self.cluster_id, self._incarnation_id)
+        if self.cluster_id != 0 and actual != expected:
+            reason = f"its cluster id is {actual}, expected {expected}"
             self._fail_attempt(ErrorCode.WRONG_CLUSTER, reason)
             return
         if client_id != self._client_id and self._listener.has_unresolved_commits():
@@ -362,7 +367,7 @@ class GatewayConnection:
         self._client_id = client_id
         self._addresses.clear_reconnect_refusal()
         is_first_welcome = self.cluster_id == 0
-        self.cluster_id = cluster_id
+        self.cluster_id, self._incarnation_id = cluster_id, incarnation_id
         self._addresses.learn_addresses(addresses)
         # Clients that were all given the same address would otherwise share one gateway.
         if is_first_welcome:
@@ -400,6 +405,12 @@ class GatewayConnection:
             if silence.silent_tick_count == 1 and now - attempt.start_time > _STABLE_SECONDS:
                 self._failure_count = self._timeout_count = 0
                 self._addresses.failed.clear()
+
+
+def _format_cluster(cluster_id: int, incarnation_id: int) -> str:
+    """Returns the id as `tandem status` prints it."""
+    parts = (cluster_id, incarnation_id) if incarnation_id else (cluster_id,)
+    return "-".join(part.to_bytes(8, signed=True).hex() for part in parts)
 
 
 class _Attempt(asyncio.Protocol):

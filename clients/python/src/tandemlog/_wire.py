@@ -7,6 +7,7 @@ from ._limits import MAX_FRAME_BYTES
 from .errors import ErrorCode, TandemError
 
 VERSION = 2
+HELLO_INCARNATION_TAG = 1
 
 HELLO = 1
 WELCOME = 2
@@ -83,10 +84,15 @@ def encode_tagged_field(tag: int, value: bytes) -> bytes:
     return bytes([tag]) + encode_bytes(value)
 
 
-def encode_hello(cluster_id: int, credential: str, identity: bytes, features: int = 0) -> bytes:
+def encode_hello(
+    cluster_id: int, credential: str, identity: bytes, features: int = 0, incarnation_id: int = 0
+) -> bytes:
     # The fields are min_version, max_version, features and role.
     fixed_fields = b"TNDM" + encode_varints(VERSION, VERSION, features, 0) + INT64.pack(cluster_id)
-    return fixed_fields + encode_string(credential) + encode_bytes(identity)
+    body = fixed_fields + encode_string(credential) + encode_bytes(identity)
+    if incarnation_id:
+        body += encode_tagged_field(HELLO_INCARNATION_TAG, INT64.pack(incarnation_id))
+    return body
 
 
 class Reader:

@@ -2,6 +2,9 @@ package io.tandemlog.protocol;
 
 /** The tags of {@link TaggedFields}. Each frame type numbers its own, and odd ones are required. */
 public final class FieldTag {
+  /** The {@link ClusterIdentity#incarnationId} that the sender expects, if it is not the first. */
+  public static final int HELLO_INCARNATION = 1;
+
   /** A partition that was refused as unavailable, and now has a leader. */
   public static final int COMMIT_WINDOW_PARTITION = 2;
 

@@ -43,7 +43,7 @@ public record Hello(
   /** A node that sends one command as a client, and then closes the connection. */
   public static final int ROLE_NODE_CALL = 2;
 
-  private static final Set<Integer> KNOWN_TAGS = Set.of();
+  private static final Set<Integer> KNOWN_TAGS = Set.of(FieldTag.HELLO_INCARNATION);
 
   public static Hello ofClient(long clusterId, String credential, byte[] identity) {
     return new Hello(
@@ -70,6 +70,20 @@ public record Hello(
   public Hello withFeatures(long newFeatures) {
     return new Hello(
         minVersion, maxVersion, newFeatures, role, clusterId, credential, identity, fields);
+  }
+
+  /** Completes {@code clusterId} to a {@link ClusterIdentity}. It precedes {@link #withField}. */
+  public Hello withIncarnation(long incarnationId) {
+    return incarnationId == ClusterIdentity.FIRST_INCARNATION
+        ? this
+        : withField(FieldTag.HELLO_INCARNATION, value -> value.writeLong(incarnationId));
+  }
+
+  /** Returns the cluster that the sender expects. */
+  public ClusterIdentity getCluster() {
+    ByteBuf value = fields.findValue(FieldTag.HELLO_INCARNATION);
+    return new ClusterIdentity(
+        clusterId, value == null ? ClusterIdentity.FIRST_INCARNATION : Wire.readLong(value));
   }
 
   /** Adds a tagged field, whose {@code tag} must be the highest. */

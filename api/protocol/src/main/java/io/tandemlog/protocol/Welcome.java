@@ -18,7 +18,8 @@ public record Welcome(
     long clusterMicros,
     int commitWindowBytes,
     List<String> addresses,
-    long clientId) {
+    long clientId,
+    long incarnationId) {
 
   /** The feature bit which says that a new client should move to the first address. */
   public static final long ASSIGNS_GATEWAY = 1;
@@ -33,7 +34,12 @@ public record Welcome(
         Wire.readLong(body),
         Wire.readVarintAsInt(body),
         readAddresses(body),
+        Wire.readLong(body),
         Wire.readLong(body));
+  }
+
+  public ClusterIdentity getCluster() {
+    return new ClusterIdentity(clusterId, incarnationId);
   }
 
   /** Writes the whole frame, with its length and type. */
@@ -46,7 +52,7 @@ public record Welcome(
     output.writeLong(clusterMicros);
     Wire.writeVarint(output, commitWindowBytes);
     writeAddresses(output, addresses);
-    output.writeLong(clientId);
+    output.writeLong(clientId).writeLong(incarnationId);
     Wire.endFrame(output, startIndex);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -111,7 +112,7 @@ final class GatewayConnection {
   private @Nullable String moveAddress;
 
   private long nextMoveNanos;
-  private volatile long clusterId;
+  private volatile ClusterIdentity cluster = ClusterIdentity.NONE;
   private volatile long clientId;
   private long lastFlushNanos;
   private int failureCount;
@@ -174,7 +175,7 @@ final class GatewayConnection {
 
   /** Returns 0 before the first WELCOME. May be called from any thread. */
   long getClusterId() {
-    return clusterId;
+    return cluster.clusterId();
   }
 
   /** May be called from any thread. */
@@ -374,7 +375,8 @@ final class GatewayConnection {
       transport = connection;
       silentTickCount = 0;
       clock.onHelloSent();
-      Hello.ofClient(clusterId, secret, identity)
+      Hello.ofClient(cluster.clusterId(), secret, identity)
+          .withIncarnation(cluster.incarnationId())
           .withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE | Hello.ACCEPTS_ADDRESSES)
           .writeFrame(getOutput());
     }
@@ -468,7 +470,7 @@ final class GatewayConnection {
     }
 
     private void onConnectionError(ErrorDetail error) {
-      boolean isRefusal = clusterId == 0 && !error.code().isRetryable();
+      boolean isRefusal = !cluster.isKnown() && !error.code().isRetryable();
       addresses.setRefusing(address, isRefusal);
       boolean isFinal = isRefusal && addresses.areAllSeedsRefusing();
       fail(error.code(), error.message());
@@ -487,10 +489,10 @@ final class GatewayConnection {
                 ErrorCode.UNSUPPORTED_VERSION,
                 "it chose protocol version " + welcome.version() + ", expected " + Hello.VERSION));
         return;
-      } else if (clusterId != 0 && welcome.clusterId() != clusterId) {
+      } else if (cluster.isKnown() && !welcome.getCluster().equals(cluster)) {
         fail(
             welcome.clusterId() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.WRONG_CLUSTER,
-            "its cluster id is %x, expected %x".formatted(welcome.clusterId(), clusterId));
+            "its cluster id is %s, expected %s".formatted(welcome.getCluster(), cluster));
         return;
       }
       long newClientId = welcome.clientId();
@@ -508,8 +510,8 @@ final class GatewayConnection {
       addresses.setRefusing(address, false);
       addresses.clearReconnectRefusal();
       handshakeRefusal = null;
-      boolean isFirstWelcome = clusterId == 0 && welcome.clusterId() != 0;
-      clusterId = welcome.clusterId();
+      boolean isFirstWelcome = !cluster.isKnown() && welcome.clusterId() != 0;
+      cluster = welcome.getCluster();
       addresses.updateAddresses(welcome.addresses());
       // Clients that were all given the same address would otherwise share one gateway.
       if (isFirstWelcome) {
@@ -524,7 +526,7 @@ final class GatewayConnection {
       clock.onReport(welcome.clusterMicros());
       gatewayAddress = address;
       moveAddress = null;
-      isReady = clusterId != 0;
+      isReady = cluster.isKnown();
       if (!isReady) {
         lastError =
             ErrorDetail.of(
@@ -580,7 +582,7 @@ final class GatewayConnection {
     void fail(ErrorCode code, String reason) {
       LOG.debug("leaving {}: {}", address, reason);
       lastError = ErrorDetail.of(code, "connection to " + address + " failed: " + reason);
-      if (clusterId != 0 && !isConnected()) {
+      if (cluster.isKnown() && !isConnected()) {
         ErrorDetail refusal = addresses.recordFailedReconnect(address, lastError);
         if (refusal != null) {
           listener.onReconnectRefused(refusal);

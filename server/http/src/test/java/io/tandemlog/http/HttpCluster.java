@@ -95,6 +95,7 @@ final class HttpCluster implements AutoCloseable {
                       new NodeSettings(
                           address,
                           addresses,
+                          node.cluster(),
                           "",
                           new SharedSecret(
                               isFirstNodeOpen && servers.isEmpty() ? "" : SECRET, true),

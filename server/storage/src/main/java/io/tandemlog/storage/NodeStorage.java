@@ -32,6 +32,15 @@ public interface NodeStorage extends ForkArchive, AutoCloseable {
   /** Replaces the blob atomically and durably. */
   void writeMetadata(byte[] metadata);
 
+  /** Returns the last label written, or an empty string. It does not open the contents. */
+  String readLabel();
+
+  /**
+   * Stores a short ASCII text that stays readable if the contents are damaged, and that outlasts
+   * {@link #quarantine}. A failure is only logged, because the label repeats a value of the store.
+   */
+  void writeLabel(String label);
+
   /**
    * Moves the log, the store and the metadata aside in one atomic step, replacing any earlier such
    * copy. Their old instances are closed, and the getters return new, empty ones.

@@ -13,6 +13,7 @@ import io.tandemlog.cli.commit.CommitCommand;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.OutputClosedException;
+import io.tandemlog.cli.server.DiskCommand;
 import io.tandemlog.cli.server.ServerCommand;
 import io.tandemlog.cli.stream.DeleteCommand;
 import io.tandemlog.cli.stream.ExplainCommand;
@@ -82,7 +83,8 @@ public final class TandemCommand {
           TlsCommand.class,
 
           // Servers
-          ServerCommand.class);
+          ServerCommand.class,
+          DiskCommand.class);
 
   /** What the JVM substitutes for bytes of an argument that are not UTF-8. */
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;

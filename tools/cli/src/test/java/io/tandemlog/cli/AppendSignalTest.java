@@ -46,7 +46,7 @@ class AppendSignalTest {
 
   private static void sendWelcome(Socket gateway) throws IOException {
     ByteBuf frame = Unpooled.buffer();
-    new Welcome(Hello.VERSION, 0, 1, 1, 1, 1 << 20, List.of(), 0).writeFrame(frame);
+    new Welcome(Hello.VERSION, 0, 1, 1, 1, 1 << 20, List.of(), 0, 0).writeFrame(frame);
     gateway.getOutputStream().write(ByteBufUtil.getBytes(frame));
   }
 

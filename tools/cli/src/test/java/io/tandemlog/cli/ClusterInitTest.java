@@ -23,7 +23,8 @@ class ClusterInitTest {
     try (Server _ =
         Server.start(ServerSettings.createEmbedded(directory, address, List.of()), failures::add)) {
       CommandResult result =
-          CommandResult.runCommand("cluster", "init", option, "--servers", address)
+          CommandResult.runCommand(
+                  "cluster", "init", option, "--expected-nodes=1", "--servers", address)
               .assertExitCode(0);
       assertThat(result.output()).contains("is created");
       assertThat(result.error().contains("the replica count is 1")).isEqualTo(isWarningExpected);

@@ -1,5 +1,6 @@
 package io.tandemlog.cli;
 
+import io.tandemlog.server.node.runtime.OfflineDisk;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -15,6 +16,13 @@ final class DataArchives {
   static void extractArchive(Path archivePath, Path directory) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(archivePath)) {
       copyTree(archive.getPath("/"), directory);
+    }
+  }
+
+  /** Confirms that the nodes under {@code directory} start at new addresses. */
+  static void confirmMove(Path directory, int nodeCount) throws IOException {
+    for (int index = 0; index < nodeCount; index++) {
+      OfflineDisk.setCluster(directory.resolve("node-" + index), stored -> stored);
     }
   }
 

@@ -152,6 +152,7 @@ class DataFormatTest {
   @Test
   void firstStartAfterTheUpgradeWaitsForAllReplicas() throws IOException, InterruptedException {
     extractFixture("release-0.1.0-three-nodes.zip");
+    DataArchives.confirmMove(fixture, 3);
     List<String> addresses =
         List.of(address, LoopbackAddresses.findFreeAddress(), LoopbackAddresses.findFreeAddress());
     try (Server _ = startMember(0, addresses);
@@ -174,6 +175,7 @@ class DataFormatTest {
   @Test
   void onlySurvivorIsRecoveredAtANewAddress() throws IOException {
     extractFixture("release-0.1.0-three-nodes.zip");
+    DataArchives.confirmMove(fixture, 1);
     try (Server _ = startMember(0, List.of(address));
         TandemClient client = TandemClient.builder().servers(address).build()) {
       runCommand("partition recover --lost 2,3 --accept-data-loss");

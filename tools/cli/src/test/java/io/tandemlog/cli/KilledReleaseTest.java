@@ -246,6 +246,7 @@ class KilledReleaseTest {
   }
 
   private void startServers(int serverCount) throws IOException {
+    DataArchives.confirmMove(directory, NODE_COUNT);
     for (int index = 0; index < NODE_COUNT; index++) {
       addresses.add(LoopbackAddresses.findFreeAddress());
     }

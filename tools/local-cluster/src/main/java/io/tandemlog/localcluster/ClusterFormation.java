@@ -33,8 +33,8 @@ final class ClusterFormation {
     deadlineNanos = System.nanoTime() + options.startTimeout.toNanos();
   }
 
-  /** Forms a cluster of all nodes. It changes nothing if they already belong to one. */
-  void initialize() throws IOException, InterruptedException {
+  /** Forms a cluster of all nodes, unless they already belong to one, and returns its id. */
+  String initialize() throws IOException, InterruptedException {
     ObjectNode arguments = JsonMapper.shared().createObjectNode();
     arguments.put("expected_nodes", nodes.size());
     if (options.replicaCount != null) {
@@ -44,7 +44,22 @@ final class ClusterFormation {
       arguments.put("partitions", options.partitionCount);
     }
     try (TandemClient client = createClient(0)) {
-      retryRequest("the nodes to join", () -> client.admin("init", arguments.toString()));
+      String result =
+          retryRequest("the nodes to join", () -> client.admin("init", arguments.toString()));
+      return JsonMapper.shared().readTree(result).path("cluster_id").asString();
+    }
+  }
+
+  /** Returns the cluster id of the first node that is a member. */
+  String fetchClusterId() throws IOException, InterruptedException {
+    String goal = "a node to report its cluster id";
+    for (int index = 0; ; index = (index + 1) % nodes.size()) {
+      JsonNode status = fetchStatus(index, goal);
+      if (status.hasNonNull("cluster_id")) {
+        return status.path("cluster_id").asString();
+      }
+      checkProgress(goal, status.path("problems").toString());
+      Thread.sleep(POLL_MILLIS);
     }
   }
 
@@ -67,6 +82,10 @@ final class ClusterFormation {
         checkProgress(goal, status.path("problems").toString());
         // A node that was removed from the cluster never learns of a leader.
         nodeIndex = (nodeIndex + 1) % nodes.size();
+      } else if (nodes.size() < status.path("replication_factor").asInt(0)
+          && status.path("problems").size() == 1) {
+        // The missing replicas are the only problem, and waiting adds none.
+        return;
       } else if (System.nanoTime() - lastLeaderlessNanos > HEALTH_GRACE_PERIOD.toNanos()) {
         return;
       }

@@ -1,6 +1,7 @@
 package io.tandemlog.localcluster;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tandemlog.protocol.transport.netty.TlsFiles;
@@ -9,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -63,19 +65,25 @@ public final class LocalCluster implements AutoCloseable {
               ? List.of()
               : issueCertificate(options.certificateIssuer);
       boolean isNew = isNewCluster();
+      if (!isNew && nodes.size() > 1 && findNodes(directory).size() == 1) {
+        // An only member admits other nodes once it runs with their addresses in its join list.
+        stopNode(0);
+      }
       List<Integer> stoppedIndexes =
           IntStream.range(0, nodes.size()).filter(index -> !isRunning(index)).boxed().toList();
       options.progressListener.accept(
           "starting %d of %d nodes".formatted(stoppedIndexes.size(), nodes.size()));
       try {
+        if (!isNew && readClusterId().isEmpty()) {
+          storeClusterId(fetchClusterId());
+        }
         for (int index : stoppedIndexes) {
           restartNode(index);
         }
         ClusterFormation formation = new ClusterFormation(options, nodes, getAddresses());
         if (isNew) {
           options.progressListener.accept("initializing a new cluster");
-          formation.initialize();
-          Files.writeString(getInitializedMarker(), "");
+          storeClusterId(formation.initialize());
         }
         formation.awaitWritable();
         if (!isNew && (options.replicaCount != null || options.partitionCount != null)) {
@@ -120,8 +128,41 @@ public final class LocalCluster implements AutoCloseable {
         "--tls-key=" + files.keyFile());
   }
 
+  /** The file has the cluster id, or is empty if release 0.2.0 or an earlier one created it. */
   private Path getInitializedMarker() {
     return directory.resolve("initialized");
+  }
+
+  /** Returns an empty string while the id is unknown. */
+  private String readClusterId() throws IOException {
+    return Files.exists(getInitializedMarker())
+        ? Files.readString(getInitializedMarker()).strip()
+        : "";
+  }
+
+  private void storeClusterId(String clusterId) throws IOException {
+    Files.writeString(getInitializedMarker(), clusterId + "\n", CREATE, WRITE, SYNC);
+  }
+
+  /** Starts the nodes that have data, and asks them. */
+  private String fetchClusterId() throws IOException, InterruptedException {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      if (nodes.get(index).hasData()) {
+        restartNode(index);
+        indexes.add(index);
+      }
+    }
+    if (indexes.isEmpty()) {
+      throw new IOException(
+          "none of the first %d nodes in %s has data; start all nodes of that cluster"
+              .formatted(nodes.size(), directory));
+    }
+    return new ClusterFormation(
+            options,
+            indexes.stream().map(nodes::get).toList(),
+            indexes.stream().map(this::getAddress).toList())
+        .fetchClusterId();
   }
 
   /** Starts the node's process unless it is running, and does not wait until it serves. */
@@ -145,6 +186,10 @@ public final class LocalCluster implements AutoCloseable {
       command.addAll(List.of("--listen", getAddress(index)));
       command.addAll(List.of("--advertise", getAdvertisedAddress(index)));
       command.addAll(List.of("--join", String.join(",", joinAddresses)));
+      String clusterId = readClusterId();
+      if (!clusterId.isEmpty()) {
+        command.addAll(List.of("--cluster-id", clusterId));
+      }
       command.addAll(tlsArguments);
       command.addAll(options.serverArguments.apply(index));
       node.start(command);

@@ -2,6 +2,7 @@ package io.tandemlog.testkit;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import java.io.IOException;
@@ -32,6 +33,8 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final Map<Integer, Server> killedNodes = new HashMap<>();
 
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+  private volatile ClusterIdentity identity = ClusterIdentity.NONE;
 
   private EmbeddedCluster(Path directory, List<String> addresses) {
     this.directory = directory;
@@ -83,12 +86,15 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
   }
 
-  /** Starts a killed node again. It catches up in the background. */
+  /**
+   * Starts a killed node again, with its data or with an emptied directory. It catches up in the
+   * background.
+   */
   public synchronized void startNode(int index) throws IOException {
     if (!runningNodes.containsKey(index)) {
       ServerSettings settings =
           ServerSettings.createEmbedded(
-              directory.resolve("node-" + index), addresses.get(index), addresses);
+              directory.resolve("node-" + index), addresses.get(index), addresses, identity);
       runningNodes.put(
           index, Server.start(settings, failure -> firstFailure.compareAndSet(null, failure)));
     }
@@ -134,7 +140,15 @@ public final class EmbeddedCluster implements AutoCloseable {
             .put("partitions", PARTITION_COUNT)
             .toString();
     try (TandemClient client = TandemClient.builder().servers(addresses.getFirst()).build()) {
-      waitUntil("initialized", () -> !client.admin("init", arguments).join().isEmpty());
+      waitUntil(
+          "initialized",
+          () -> {
+            String result = client.admin("init", arguments).join();
+            identity =
+                ClusterIdentity.parse(
+                    JsonMapper.shared().readTree(result).path("cluster_id").asString());
+            return true;
+          });
     }
   }
 

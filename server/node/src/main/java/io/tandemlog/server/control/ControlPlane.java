@@ -13,11 +13,9 @@ import io.tandemlog.server.control.balancing.GatewayBalancer;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.balancing.PartitionMetrics;
 import io.tandemlog.server.control.balancing.ReplicaManager;
-import io.tandemlog.server.control.bootstrap.IncarnationService;
 import io.tandemlog.server.control.bootstrap.MemberSearch;
 import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.bootstrap.StartBarrier;
-import io.tandemlog.server.control.bootstrap.StoredIncarnation;
 import io.tandemlog.server.control.clock.ClusterClock;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.context.ControlContext;
@@ -85,8 +83,7 @@ public final class ControlPlane {
   private final MetadataService metadata;
   private final DiskRollbackDetector rollbackDetector;
   private final PeerAdmission admission;
-  private final IncarnationService incarnation;
-  private final MemberSearch search;
+  private final StartBarrier barrier;
   private final ClusterClock clock;
   private final RouteTable routes;
   private final ProbeService probes;
@@ -114,8 +111,7 @@ public final class ControlPlane {
       NodeServices services,
       ControlSettings settings,
       SessionLayer sessions,
-      StoredMembership membership,
-      StoredIncarnation storedIncarnation) {
+      StoredMembership membership) {
     this.services = services;
     this.settings = settings;
     this.sessions = sessions;
@@ -135,6 +131,7 @@ public final class ControlPlane {
                     loop ->
                         new LoopView(
                             loop,
+                            services.cluster(),
                             nodeId,
                             membership.metadata(),
                             sessions.getClusterTime(),
@@ -149,20 +146,14 @@ public final class ControlPlane {
             membership.metadata());
     rollbackDetector = new DiskRollbackDetector(context, services.storage(), membership);
     admission = new PeerAdmission(context, services, sessions, metadata);
-    incarnation =
-        new IncarnationService(
+    barrier =
+        new StartBarrier(
             context,
-            services,
             membership,
-            storedIncarnation,
             metadata,
-            rollbackDetector,
-            admission);
-    sessions.addLinkListener(incarnation);
-    search =
-        new MemberSearch(context, services, sessions, metadata, admission, incarnation, membership);
+            admission,
+            new MemberSearch(context, services, sessions, metadata, admission));
     routes = new RouteTable(changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-
     clock = new ClusterClock(context, settings, sessions.getClusterTime(), views, this::isUp);
     probes =
         new ProbeService(
@@ -197,13 +188,11 @@ public final class ControlPlane {
             new GroupRecovery(context, routes, replicas, controller),
             nodeId,
             new JoinCommands(
-                services.self(),
-                services.joinAddresses(),
+                services,
                 metadata,
                 controller,
-                incarnation,
-                search,
-                new InitReplies(context, metadata, probes, collector)),
+                barrier,
+                new InitReplies(context, services.cluster(), metadata, probes, collector)),
             new NodeResolver(metadata, admission, probes),
             metadata,
             controller,
@@ -224,16 +213,9 @@ public final class ControlPlane {
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
     new GatewayBalancer(context, services, probes, replicas, views.views().getFirst(), admission)
         .start();
-    incarnation.runWhenAdmitted(
-        () -> {
-          probes.getProbeStates().stream()
-              .filter(this::isWitness)
-              .forEach(probes::probeWithoutDialLimit);
-          search.pollJoinList();
-          new StartBarrier(context, search, this::areWitnessesResolved)
-              .runWhenPassed(() -> rollbackDetector.countStart(onDiskChecked));
-        });
-    search.start();
+
+    probes.getProbeStates().stream().filter(this::isWitness).forEach(probes::probeWithoutDialLimit);
+    barrier.start(this::areWitnessesResolved, () -> rollbackDetector.countStart(onDiskChecked));
   }
 
   /** Returns the view of a loop. May be called on that loop. */

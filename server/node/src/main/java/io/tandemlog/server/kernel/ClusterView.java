@@ -1,5 +1,6 @@
 package io.tandemlog.server.kernel;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.NodeAddresses;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ public interface ClusterView {
 
   int getLocalNodeId();
 
-  long getClusterId();
+  ClusterIdentity getCluster();
 
   /** Returns the current partitions. The caller must not keep them, or their count. */
   PartitionMap getPartitions();

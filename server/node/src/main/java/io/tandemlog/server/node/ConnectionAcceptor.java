@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -81,7 +82,7 @@ public final class ConnectionAcceptor {
   }
 
   /**
-   * Until sessions are attached, passes the address of each member that invites this node to {@code
+   * Until sessions are attached, passes the address of each member that dials this node to {@code
    * listener}, on loop 0.
    */
   public void setMemberListener(Consumer<String> listener) {
@@ -193,12 +194,12 @@ public final class ConnectionAcceptor {
         refuse(accessError);
       } else if (hello.role() == Hello.ROLE_PEER && !access.isNode()) {
         refuse(ErrorCode.UNAUTHENTICATED, "a peer needs a node's credential, not a client's");
-      } else if (layer != null && isForeignCluster(hello, layer.getIdentity().clusterId())) {
+      } else if (layer != null && isForeignCluster(hello, layer.getIdentity().cluster())) {
         refuse(
             ErrorCode.WRONG_CLUSTER,
             String.format(
-                "this node belongs to cluster %016x, not to %016x",
-                layer.getIdentity().clusterId(), hello.clusterId()));
+                "this node belongs to cluster %s, not to %s",
+                layer.getIdentity().cluster(), hello.getCluster()));
       } else if (hello.role() == Hello.ROLE_CLIENT) {
         requireNonNull(connection).setProbing(false);
         checkIdentity(hello.identity());
@@ -250,8 +251,8 @@ public final class ConnectionAcceptor {
       partialHelloBytes = bytes;
     }
 
-    private static boolean isForeignCluster(Hello hello, long clusterId) {
-      return hello.clusterId() != clusterId
+    private static boolean isForeignCluster(Hello hello, ClusterIdentity cluster) {
+      return !hello.getCluster().equals(cluster)
           && (hello.clusterId() != 0 || hello.role() == Hello.ROLE_PEER);
     }
 
@@ -311,9 +312,7 @@ public final class ConnectionAcceptor {
 
     private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {
       if (layer == null) {
-        if (handshake.origin().isInvitation()) {
-          loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
-        }
+        loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
         refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
       } else if (handshake.targetNodeId() == layer.getIdentity().nodeId()) {
         layer.acceptPeer(takeConnection(), handshake);
@@ -321,6 +320,7 @@ public final class ConnectionAcceptor {
         // Only this refusal makes the caller fetch the metadata that has retired it.
         PeerFrames.refuse(takeConnection(), loop.getAllocator(), PeerRefusal.NOT_MEMBER);
       } else {
+        layer.reportMisdirectedDial(handshake);
         refuse(
             ErrorCode.INVALID_REQUEST,
             "this address belongs to node "

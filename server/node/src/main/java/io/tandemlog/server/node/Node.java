@@ -2,18 +2,22 @@ package io.tandemlog.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.control.ControlPlane;
+import io.tandemlog.server.control.bootstrap.AdmissionListener;
+import io.tandemlog.server.control.bootstrap.ClusterFounder;
 import io.tandemlog.server.control.bootstrap.ClusterJoiner;
-import io.tandemlog.server.control.bootstrap.StoredIncarnation;
 import io.tandemlog.server.control.bootstrap.UnusableDisk;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.disk.ClusterBinding;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
+import io.tandemlog.server.control.disk.StoredIncarnation;
 import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.kernel.AdminService;
@@ -250,21 +254,32 @@ public final class Node {
 
   /** Blocks, and returns the next step of the start. */
   private Runnable recoverDisk(long newDiskId) {
+    ClusterIdentity cluster =
+        settings.cluster().isKnown() ? settings.cluster() : ClusterBinding.readLabel(storage);
     try {
+      ClusterBinding binding = ClusterBinding.readFrom(storage);
+      if (binding != null) {
+        binding.checkSettings(
+            settings.cluster(), settings.advertisedAddress(), settings.joinAddresses());
+      }
       RecoveredDisk disk =
           RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), newDiskId)
               .bindToAddress(storage, settings.advertisedAddress(), newDiskId);
-      return () -> onRecovered(disk, _ -> {});
+      return binding == null
+          ? () -> awaitAdmission(disk, cluster)
+          : () -> openMember(disk, binding, _ -> {});
     } catch (CorruptionException e) {
-      return () -> reportUnusableDisk(newDiskId, e).start();
+      return () -> reportUnusableDisk(newDiskId, cluster, e).start();
     } catch (ReadOutageException e) {
-      return () -> retryRecovery(newDiskId, e);
+      return () -> retryRecovery(newDiskId, cluster, e);
     }
   }
 
-  private void retryRecovery(long newDiskId, ReadOutageException cause) {
+  private void retryRecovery(long newDiskId, ClusterIdentity cluster, ReadOutageException cause) {
     UnusableDisk disk =
-        commands instanceof UnusableDisk reported ? reported : reportUnusableDisk(newDiskId, cause);
+        commands instanceof UnusableDisk reported
+            ? reported
+            : reportUnusableDisk(newDiskId, cluster, cause);
     disk.awaitNextAttempt(
         acceptsReadErrors ->
             runStartStep(
@@ -277,71 +292,88 @@ public final class Node {
                 Runnable::run));
   }
 
-  private UnusableDisk reportUnusableDisk(long newDiskId, RuntimeException cause) {
+  private UnusableDisk reportUnusableDisk(
+      long newDiskId, ClusterIdentity cluster, RuntimeException cause) {
     UnusableDisk disk =
-        new UnusableDisk(createServices(newDiskId), String.valueOf(cause.getMessage()));
+        new UnusableDisk(createServices(newDiskId, cluster), String.valueOf(cause.getMessage()));
     commands = disk;
     acceptor.setMemberListener(disk::addAddress);
     return disk;
   }
 
-  private NodeServices createServices(long diskId) {
+  private NodeServices createServices(long diskId, ClusterIdentity cluster) {
     return new NodeServices(
         loops,
         counters,
         storage,
         new NodeDescription(diskId, settings.advertisedAddress(), settings.zone()),
         settings.joinAddresses(),
+        cluster,
         controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
         authenticator,
         this::getScrubStatus,
         followMemory::getFreeBytes);
   }
 
-  private void onRecovered(RecoveredDisk disk, Consumer<CommandHandler> onMemberStarted) {
-    NodeServices services = createServices(disk.identity().diskId());
-    if (disk.metadata() != null) {
-      runStartStep(
-          () ->
-              new MemberDisk(
-                  disk.openMembership(storage, continuityMemory, services.startId()),
-                  StoredIncarnation.readFrom(storage.getStore())),
-          memberDisk -> {
-            startMember(services, disk.replication(), memberDisk);
-            onMemberStarted.accept(requireNonNull(commands));
-          });
-      return;
+  /** Joins {@code cluster}, or founds a new one if that is {@link ClusterIdentity#NONE}. */
+  private void awaitAdmission(RecoveredDisk disk, ClusterIdentity cluster) {
+    NodeServices services = createServices(disk.identity().diskId(), cluster);
+    StoredIncarnation incarnation =
+        new StoredIncarnation(
+            cluster.incarnationId(), settings.advertisedAddress(), settings.joinAddresses());
+    AdmissionListener listener =
+        (assignedId, metadata, onDurable) ->
+            runStartStep(
+                () -> {
+                  incarnation.writeTo(storage.getStore());
+                  return disk.storeMembership(storage, assignedId, metadata);
+                },
+                memberDisk ->
+                    openMember(
+                        memberDisk,
+                        new ClusterBinding(assignedId, metadata, incarnation, false),
+                        onDurable));
+    if (cluster.isKnown()) {
+      ClusterJoiner joiner = new ClusterJoiner(services, listener);
+      commands = joiner;
+      acceptor.setMemberListener(joiner::onMemberSeen);
+      joiner.start();
+    } else {
+      ClusterFounder founder = new ClusterFounder(services, listener);
+      commands = founder;
+      acceptor.setMemberListener(founder::onMemberSeen);
+      founder.start();
     }
-    ClusterJoiner joiner =
-        new ClusterJoiner(
-            services,
-            (assignedId, metadata, incarnationId, onDurable) ->
-                runStartStep(
-                    () -> {
-                      StoredIncarnation.ofNewMember(
-                              incarnationId, settings.advertisedAddress(), settings.joinAddresses())
-                          .writeTo(storage.getStore());
-                      return disk.storeMembership(storage, assignedId, metadata);
-                    },
-                    memberDisk -> onRecovered(memberDisk, onDurable)));
-    commands = joiner;
-    acceptor.setMemberListener(joiner::onMemberSeen);
-    joiner.start();
   }
 
-  private record MemberDisk(StoredMembership membership, StoredIncarnation incarnation) {}
+  private void openMember(
+      RecoveredDisk disk, ClusterBinding binding, Consumer<CommandHandler> onStarted) {
+    NodeServices services = createServices(disk.identity().diskId(), binding.getCluster());
+    String address = settings.advertisedAddress();
+    runStartStep(
+        () -> {
+          StoredMembership membership =
+              disk.openMembership(storage, continuityMemory, services.startId(), binding, address);
+          // The proofs are withdrawn first, because the next start sees no new address.
+          binding.storeSettings(storage, address, settings.joinAddresses());
+          return membership;
+        },
+        membership -> {
+          startMember(services, disk.replication(), membership);
+          onStarted.accept(requireNonNull(commands));
+        });
+  }
 
-  private void startMember(NodeServices services, ReplicationNode replication, MemberDisk disk) {
-    StoredMembership membership = disk.membership();
+  private void startMember(
+      NodeServices services, ReplicationNode replication, StoredMembership membership) {
     nodeId = membership.identity().nodeId();
-    LOGGER.info(
-        "Starting as node {} of cluster {}", nodeId, membership.metadata().formatClusterId());
+    LOGGER.info("Starting as node {} of cluster {}", nodeId, services.cluster());
     SessionLayer sessions =
         new SessionLayer(
             loops,
             counters,
             new NodeIdentity(
-                membership.metadata().clusterId(),
+                services.cluster(),
                 nodeId,
                 services.self().diskId(),
                 services.startId(),
@@ -349,8 +381,7 @@ public final class Node {
             settings.sessions(),
             authenticator);
     sessions.getClusterTime().raiseTo(replication.getRecoveredClusterMicros());
-    ControlPlane control =
-        new ControlPlane(services, settings.control(), sessions, membership, disk.incarnation());
+    ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
     controlPlane = control;
     sessionLayer = sessions;
     commands = control.getCommands();

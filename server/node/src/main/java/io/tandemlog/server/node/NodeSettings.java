@@ -1,5 +1,6 @@
 package io.tandemlog.server.node;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.SharedSecret;
@@ -14,11 +15,13 @@ import java.util.List;
  *
  * @param advertisedAddress the HOST:PORT at which clients and peers reach this node
  * @param joinAddresses addresses of other nodes, through which this node finds its cluster
+ * @param cluster the only cluster that this node may belong to, or {@link ClusterIdentity#NONE}
  * @param zone the failure domain, or empty
  */
 public record NodeSettings(
     String advertisedAddress,
     List<String> joinAddresses,
+    ClusterIdentity cluster,
     String zone,
     Authenticator authenticator,
     SessionSettings sessions,
@@ -29,16 +32,34 @@ public record NodeSettings(
 
   /** Returns settings without credentials for a node whose maximum heap is {@code heapBytes}. */
   public static NodeSettings createDefault(
-      String advertisedAddress, List<String> joinAddresses, String zone, long heapBytes) {
+      String advertisedAddress,
+      List<String> joinAddresses,
+      ClusterIdentity cluster,
+      long heapBytes) {
     return new NodeSettings(
         advertisedAddress,
         joinAddresses,
-        zone,
+        cluster,
+        "",
         SharedSecret.NONE,
         SessionSettings.createDefault(),
         DataSettings.createDefault(heapBytes),
         ReplicationSettings.createDefault(heapBytes),
         ControlSettings.createDefault(),
         ScrubSettings.createDefault());
+  }
+
+  public NodeSettings withCluster(ClusterIdentity newCluster) {
+    return new NodeSettings(
+        advertisedAddress,
+        joinAddresses,
+        newCluster,
+        zone,
+        authenticator,
+        sessions,
+        data,
+        replication,
+        control,
+        scrub);
   }
 }

@@ -2,8 +2,10 @@ package io.tandemlog.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tandemlog.server.control.bootstrap.StoredIncarnation;
+import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.control.disk.ClusterBinding;
 import io.tandemlog.server.control.disk.DiskIdentity;
+import io.tandemlog.server.control.disk.StoredIncarnation;
 import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
@@ -13,7 +15,6 @@ import io.tandemlog.server.partition.maintenance.CopyEndPosition;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.replication.log.Continuity;
-import io.tandemlog.server.session.PeerRules;
 import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
@@ -83,7 +84,7 @@ record RecoveredDisk(
     }
     DiskIdentity renewed =
         wasEmpty ? identity : new DiskIdentity(newDiskId, ClusterView.NO_NODE).writeTo(storage);
-    StoredIncarnation.ofNewMember(PeerRules.FIRST_INCARNATION, address, List.of())
+    new StoredIncarnation(ClusterIdentity.FIRST_INCARNATION, address, List.of())
         .writeTo(storage.getStore());
     return new RecoveredDisk(renewed, replication, null, true);
   }
@@ -95,8 +96,13 @@ record RecoveredDisk(
     return new RecoveredDisk(member, replication, newMetadata, wasEmpty);
   }
 
-  /** Decides which proofs the start of a member keeps. Blocks. */
-  StoredMembership openMembership(NodeStorage storage, ContinuityMemory memory, long startId) {
+  /** Decides which proofs a member keeps that starts at {@code address}. Blocks. */
+  StoredMembership openMembership(
+      NodeStorage storage,
+      ContinuityMemory memory,
+      long startId,
+      ClusterBinding binding,
+      String address) {
     int byteCount = Continuity.getByteCount(requireNonNull(metadata).partitions().getIdLimit());
     ByteBuffer bytes = null;
     try {
@@ -106,12 +112,20 @@ record RecoveredDisk(
           "continuity-dir is unusable, so every restart of this node counts as a reboot: {}",
           e.toString());
     }
+    if (bytes != null && binding.isConfirmed()) {
+      // The memory describes the disk that the operator has replaced.
+      bytes.put(0, new byte[bytes.capacity()]);
+    }
     long position = storage.getLog().getSyncedPosition();
     Continuity continuity =
         new Continuity(
             bytes != null ? bytes : ByteBuffer.allocate(byteCount),
             new Continuity.DiskState(identity.lastStart().startId(), position, wasEmpty),
             startId);
+    if (binding.isNewAddress(address)) {
+      // The continuity file may have been cloned with the disk, while the original keeps running.
+      continuity.withdrawAllProofs();
+    }
     replication.setContinuity(continuity);
     replication.setForkArchive(storage);
     return new StoredMembership(

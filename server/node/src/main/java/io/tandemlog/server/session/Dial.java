@@ -27,6 +27,7 @@ final class Dial implements ConnectionHandler {
   private boolean isFinished;
   private boolean isTimeoutExtended;
   private boolean hasErrorAnswer;
+  private @Nullable ErrorDetail error;
 
   /** Creates the dial and starts its timeout. The caller opens a connection with it as handler. */
   Dial(SessionShard shard, PeerHandshake handshake, Outcome outcome) {
@@ -45,6 +46,11 @@ final class Dial implements ConnectionHandler {
   /** Returns whether the remote process answered with an error, so the link itself works. */
   boolean hasErrorAnswer() {
     return hasErrorAnswer;
+  }
+
+  /** Returns the CONNECTION_ERROR that has ended the dial, or null. */
+  @Nullable ErrorDetail getError() {
+    return error;
   }
 
   boolean hasSentHello() {
@@ -85,7 +91,7 @@ final class Dial implements ConnectionHandler {
     ByteBuf output = shard.loop.getAllocator().buffer();
     handshake
         .toHello(
-            shard.layer.identity.clusterId(),
+            shard.layer.identity.cluster(),
             shard.layer.authenticator.getOwnCredential(),
             handshake.getPaddingBytes(opened))
         .writeFrame(output);
@@ -121,7 +127,8 @@ final class Dial implements ConnectionHandler {
       }
       case FrameType.CONNECTION_ERROR -> {
         hasErrorAnswer = true;
-        fail(Cause.REFUSED, ErrorDetail.read(body).message());
+        error = ErrorDetail.read(body);
+        fail(Cause.REFUSED, error.message());
       }
       default ->
           throw new MalformedFrameException("frame type " + frameType + " does not answer HELLO");

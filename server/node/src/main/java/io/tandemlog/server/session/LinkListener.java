@@ -1,5 +1,8 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.protocol.ErrorDetail;
+import org.jspecify.annotations.Nullable;
+
 /** Receives the state of this node's sessions, on loop 0. */
 public interface LinkListener {
   /** A session was established. It precedes the session's messages to loop 0. */
@@ -10,6 +13,12 @@ public interface LinkListener {
 
   /** The node, which was dialed at {@code address}, refused a session. Redials repeat this. */
   default void onRefused(int nodeId, String address, PeerRefusal refusal) {}
+
+  /** A direct dial to {@code address} failed. {@code error} is the answer, if there was one. */
+  default void onDialFailed(int nodeId, String address, @Nullable ErrorDetail error) {}
+
+  /** The member at {@code advertisedAddress} has dialed another node at this node's address. */
+  default void onMisdirectedDial(int nodeId, String advertisedAddress) {}
 
   /** Why a node is not connected. */
   enum Cause {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.session.LinkListener.Cause;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The state of all of a node's sessions, as known to loop 0, which owns it. */
 final class LinkTable {
@@ -88,6 +90,16 @@ final class LinkTable {
 
   void reportRefusal(int nodeId, String address, PeerRefusal refusal) {
     listeners.forEach(listener -> listener.onRefused(nodeId, address, refusal));
+  }
+
+  void reportDialFailure(int nodeId, String address, @Nullable ErrorDetail error) {
+    listeners.forEach(listener -> listener.onDialFailed(nodeId, address, error));
+  }
+
+  void reportMisdirectedDial(PeerHandshake handshake) {
+    listeners.forEach(
+        listener ->
+            listener.onMisdirectedDial(handshake.sourceNodeId(), handshake.advertisedAddress()));
   }
 
   void forgetNode(int nodeId) {

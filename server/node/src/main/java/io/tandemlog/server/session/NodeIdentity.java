@@ -1,5 +1,7 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.protocol.ClusterIdentity;
+
 /** What a node states about itself in a peer handshake. */
 public record NodeIdentity(
-    long clusterId, int nodeId, long diskId, long startId, String advertisedAddress) {}
+    ClusterIdentity cluster, int nodeId, long diskId, long startId, String advertisedAddress) {}

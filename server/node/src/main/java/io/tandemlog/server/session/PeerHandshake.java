@@ -3,6 +3,7 @@ package io.tandemlog.server.session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
@@ -34,13 +35,8 @@ public record PeerHandshake(
   /** The version of the messages' layouts. Nodes with different versions refuse each other. */
   public static final int MESSAGE_VERSION = 8;
 
-  /**
-   * The sender's disk, process and state, which {@link PeerRules} judges.
-   *
-   * @param isInvitation whether a receiver with an empty disk should join the sender's cluster
-   */
-  public record Origin(
-      long diskId, long startId, long incarnationId, long metadataVersion, boolean isInvitation) {}
+  /** The sender's disk, process and state, which {@link PeerRules} judges. */
+  public record Origin(long diskId, long startId, long metadataVersion) {}
 
   static PeerHandshake read(ByteBuf input) {
     PeerHandshake handshake =
@@ -71,12 +67,7 @@ public record PeerHandshake(
           "the peer has message version %d, expected %d;".formatted(messageVersion, MESSAGE_VERSION)
               + " these releases cannot run in one cluster, so stop and upgrade all nodes");
     }
-    return new Origin(
-        Wire.readLong(input),
-        Wire.readLong(input),
-        Wire.readLong(input),
-        Wire.readLong(input),
-        Wire.readBoolean(input));
+    return new Origin(Wire.readLong(input), Wire.readLong(input), Wire.readLong(input));
   }
 
   public static PeerHandshake readFrom(Hello hello) {
@@ -92,9 +83,7 @@ public record PeerHandshake(
     Wire.writeVarint(output, laneWindowBytes);
     Wire.writeString(output, advertisedAddress);
     Wire.writeVarint(output, MESSAGE_VERSION);
-    output.writeLong(origin.diskId).writeLong(origin.startId);
-    output.writeLong(origin.incarnationId).writeLong(origin.metadataVersion);
-    output.writeBoolean(origin.isInvitation);
+    output.writeLong(origin.diskId).writeLong(origin.startId).writeLong(origin.metadataVersion);
   }
 
   /** Returns the number of zero bytes that follow this handshake and its DECLINE. */
@@ -114,10 +103,11 @@ public record PeerHandshake(
         origin);
   }
 
-  Hello toHello(long clusterId, String credential, int paddingBytes) {
+  Hello toHello(ClusterIdentity cluster, String credential, int paddingBytes) {
     ByteBuf identity = Unpooled.buffer();
     write(identity);
     identity.writeZero(paddingBytes);
-    return Hello.ofPeer(clusterId, credential, ByteBufUtil.getBytes(identity));
+    return Hello.ofPeer(cluster.clusterId(), credential, ByteBufUtil.getBytes(identity))
+        .withIncarnation(cluster.incarnationId());
   }
 }

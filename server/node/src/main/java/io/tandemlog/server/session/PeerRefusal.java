@@ -4,10 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 
-/** Why a node of the same cluster id gets no session. The ordinal is the wire format. */
+/** Why a node of the same cluster gets no session. The ordinal is the wire format. */
 public enum PeerRefusal {
-  OTHER_INCARNATION(
-      "the two nodes belong to different copies of the cluster, or one has just moved"),
   NOT_MEMBER("the disk is no longer a member of the cluster"),
   DUPLICATE("another running process has a copy of the same disk");
 

@@ -47,8 +47,6 @@ final class PeerSession implements Dial.Outcome {
   private @Nullable Dial dial;
   private @Nullable PeerLink link;
   private @Nullable DirectLinkProbe directLinkProbe;
-  private @Nullable Runnable idleListener;
-  private boolean areDialsSuspended;
   private long linkStartNanos;
   private boolean hasConnected;
   private boolean hasLostMessages;
@@ -102,19 +100,6 @@ final class PeerSession implements Dial.Outcome {
     scheduleDial();
   }
 
-  /** Starts no further direct dial. A relayed dial opens no socket, and so may start. */
-  void suspendDials(Runnable onIdle) {
-    areDialsSuspended = true;
-    idleListener = onIdle;
-    scheduleDial();
-  }
-
-  void resumeDials() {
-    areDialsSuspended = false;
-    idleListener = null;
-    scheduleDial();
-  }
-
   /** Answers the peer's HELLO, which arrived on {@code connection}. */
   void accept(Connection connection, PeerHandshake hello) {
     boolean isStale =
@@ -160,14 +145,11 @@ final class PeerSession implements Dial.Outcome {
     }
   }
 
-  void onRulesChanged(boolean isNewIncarnation) {
+  void onRulesChanged() {
     PeerRefusal refusal =
         link == null ? null : shard.layer.getRules().findRefusal(requireNonNull(peer));
     if (refusal != null) {
       reset(Cause.RESET_LOCALLY, refusal.getDescription());
-    }
-    if (isNewIncarnation) {
-      onAddressChanged();
     }
   }
 
@@ -246,6 +228,7 @@ final class PeerSession implements Dial.Outcome {
       shard.counters.increment("session.dial_failed");
       hasTimedOut = cause == Cause.TIMED_OUT;
       shard.mailboxes.post(0, () -> shard.layer.links.markDisconnected(nodeId, cause));
+      shard.reportDialFailure(nodeId, failedDial.getError());
       if (!reason.equals(loggedDialFailure)) {
         loggedDialFailure = reason;
         LOGGER.info("dial to node {} failed: {}", nodeId, reason);
@@ -272,23 +255,16 @@ final class PeerSession implements Dial.Outcome {
   }
 
   private void scheduleDial() {
-    if (idleListener != null && link == null && dial == null) {
-      Runnable listener = idleListener;
-      idleListener = null;
-      listener.run();
-    }
+
     boolean hasWaitingMessages = outbound.getQueuedBytes() > 0;
     boolean mustReportLoss = hasLostMessages && shard.findAddress(nodeId) != null;
-    boolean mayDial = shard.layer.getRules().incarnationId() != PeerRules.NO_INCARNATION;
-    if (mayDial && link == null && dial == null && (hasWaitingMessages || mustReportLoss)) {
+    if (link == null && dial == null && (hasWaitingMessages || mustReportLoss)) {
       redialTimer.schedule(hasWaitingMessages);
     }
   }
 
   private void startDial() {
-    if (areDialsSuspended && !isRelayPreferred) {
-      return;
-    }
+
     String address = shard.findAddress(nodeId);
     if (address == null) {
       shard.counters.increment("session.unknown_address");
@@ -326,12 +302,7 @@ final class PeerSession implements Dial.Outcome {
         hasLostMessages,
         shard.layer.settings.laneWindowBytes(),
         identity.advertisedAddress(),
-        new PeerHandshake.Origin(
-            identity.diskId(),
-            identity.startId(),
-            rules.incarnationId(),
-            rules.metadataVersion(),
-            rules.invitesAddress(shard.findAddress(nodeId))));
+        new PeerHandshake.Origin(identity.diskId(), identity.startId(), rules.metadataVersion()));
   }
 
   private void establishLink(Connection connection, PeerHandshake peer) {

@@ -87,9 +87,9 @@ public final class SessionLayer {
 
   /** Ends the sessions that {@code newRules} refuse. Called on loop 0. */
   public void setRules(PeerRules newRules) {
-    boolean isNewIncarnation = newRules.incarnationId() != rules.incarnationId();
+
     rules = newRules;
-    shards.forEach(shard -> shard.loop.execute(() -> shard.onRulesChanged(isNewIncarnation)));
+    shards.forEach(shard -> shard.loop.execute(shard::onRulesChanged));
   }
 
   PeerRules getRules() {
@@ -134,19 +134,6 @@ public final class SessionLayer {
   /** Moves the session to a relay if the node answers there, but not on the direct link. */
   public void checkDirectLink(int nodeId) {
     visitSession(nodeId, PeerSession::checkDirectLink);
-  }
-
-  /**
-   * Reserves the node pair's connection for a call outside the session, until {@link #resumeDials}.
-   * Runs {@code onIdle} on loop 0, once the session has neither a link nor a dial.
-   */
-  public void suspendDials(int nodeId, Runnable onIdle) {
-    SessionShard shard = getOwningShard(nodeId);
-    shard.loop.execute(() -> shard.suspendDials(nodeId, onIdle));
-  }
-
-  public void resumeDials(int nodeId) {
-    visitSession(nodeId, PeerSession::resumeDials);
   }
 
   private void visitSession(int nodeId, Consumer<PeerSession> visitor) {
@@ -195,6 +182,11 @@ public final class SessionLayer {
   /** Returns whether the sender's disk is no longer a member. May be called on any loop. */
   public boolean isFormerMember(PeerHandshake handshake) {
     return getRules().findRefusal(handshake) == PeerRefusal.NOT_MEMBER;
+  }
+
+  /** Tells the listeners that a member has dialed another node at this node's address. */
+  public void reportMisdirectedDial(PeerHandshake handshake) {
+    getShard(0).loop.execute(() -> links.reportMisdirectedDial(handshake));
   }
 
   SessionShard getOwningShard(int nodeId) {

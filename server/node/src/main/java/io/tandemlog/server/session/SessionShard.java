@@ -1,5 +1,6 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -82,12 +83,6 @@ final class SessionShard {
     }
   }
 
-  void suspendDials(int nodeId, Runnable onIdle) {
-    if (!isClosed) {
-      getSession(nodeId).suspendDials(() -> mailboxes.post(0, onIdle));
-    }
-  }
-
   void refusePeer(Connection connection, PeerRefusal refusal) {
     counters.increment("session.peer_refused");
     PeerFrames.refuse(connection, loop.getAllocator(), refusal);
@@ -101,8 +96,16 @@ final class SessionShard {
     }
   }
 
-  void onRulesChanged(boolean isNewIncarnation) {
-    sessions.values().forEach(session -> session.onRulesChanged(isNewIncarnation));
+  /** Tells loop 0 that a direct dial has failed, with the answer {@code error} if there was one. */
+  void reportDialFailure(int nodeId, @Nullable ErrorDetail error) {
+    String address = findAddress(nodeId);
+    if (address != null) {
+      mailboxes.post(0, () -> layer.links.reportDialFailure(nodeId, address, error));
+    }
+  }
+
+  void onRulesChanged() {
+    sessions.values().forEach(PeerSession::onRulesChanged);
   }
 
   void forgetNode(int nodeId) {

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
@@ -50,7 +51,7 @@ class SocketSessionTest {
           () -> input -> input,
           (body, output) -> output.writeBytes(body));
 
-  private static final long CLUSTER_ID = 5;
+  private static final ClusterIdentity CLUSTER_ID = new ClusterIdentity(5, 0);
   private static final String SECRET = "correct secret";
   private static final byte[] IDENTITY = new byte[ClientIds.IDENTITY_BYTES];
   private static final int TIMEOUT_SECONDS = 30;
@@ -175,7 +176,13 @@ class SocketSessionTest {
         "credential");
     assertRefused(sendHello(Hello.ofClient(6, SECRET, IDENTITY)), ErrorCode.WRONG_CLUSTER, "0005");
     assertRefused(
-        sendHello(createPeerHandshake(2).toHello(0, SECRET, 0)), ErrorCode.WRONG_CLUSTER, "0005");
+        sendHello(Hello.ofClient(5, SECRET, IDENTITY).withIncarnation(9)),
+        ErrorCode.WRONG_CLUSTER,
+        "0005-0000000000000009");
+    assertRefused(
+        sendHello(createPeerHandshake(2).toHello(ClusterIdentity.NONE, SECRET, 0)),
+        ErrorCode.WRONG_CLUSTER,
+        "0005");
     assertRefused(
         sendHello(createPeerHandshake(3).toHello(CLUSTER_ID, SECRET, 0)),
         ErrorCode.INVALID_REQUEST,
@@ -280,9 +287,9 @@ class SocketSessionTest {
   @Test
   void peerOfAnEarlierReleaseIsRefused() throws Exception {
     byte[] current = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET, 0).identity();
-    byte[] identity = Arrays.copyOf(current, current.length - 4 * Long.BYTES - 1);
+    byte[] identity = Arrays.copyOf(current, current.length - 3 * Long.BYTES);
     identity[identity.length - 1] = 2;
-    Hello hello = Hello.ofPeer(CLUSTER_ID, SECRET, identity);
+    Hello hello = Hello.ofPeer(CLUSTER_ID.clusterId(), SECRET, identity);
     assertRefused(
         sendHello(hello),
         ErrorCode.MALFORMED_FRAME,
@@ -305,7 +312,7 @@ class SocketSessionTest {
         false,
         1 << 20,
         "none",
-        new PeerHandshake.Origin(1, 1, 0, 0, false));
+        new PeerHandshake.Origin(1, 1, 0));
   }
 
   private Socket sendHello(Hello hello) throws IOException {

@@ -138,6 +138,11 @@ public final class DataDirectory implements NodeStorage {
     }
   }
 
+  /** Returns the subdirectory of {@code path} that has the node's data, once there is any. */
+  public static Path getContentsPath(Path path) {
+    return path.resolve(CURRENT);
+  }
+
   @Override
   public SharedLog getLog() {
     return getContents().driver().getLog();
@@ -161,14 +166,26 @@ public final class DataDirectory implements NodeStorage {
   }
 
   @Override
+  public synchronized String readLabel() {
+    return LabelFile.readLabel(path.resolve(CURRENT));
+  }
+
+  @Override
+  public synchronized void writeLabel(String label) {
+    LabelFile.writeLabel(path.resolve(CURRENT), label);
+  }
+
+  @Override
   public synchronized void quarantine() {
     checkOpen();
     closeContents();
     try {
       if (!FileTrees.isMissing(path.resolve(CURRENT))) {
+        String label = readLabel();
         String name = FileTrees.findFreeName(path.resolve(QUARANTINED));
         FileTrees.renameDurably(path.resolve(CURRENT), name);
         LOGGER.warn("Moved the node's data to {}; delete it to free its space", path.resolve(name));
+        createContents(label);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot quarantine the data in " + path + ": " + e, e);
@@ -282,7 +299,10 @@ public final class DataDirectory implements NodeStorage {
       for (Path entry : entries.toList()) {
         if (!Set.of(FormatFile.NAME, FormatFile.COPY_NAME, FormatFile.TEMPORARY_NAME, METADATA, LOG)
                 .contains(entry.getFileName().toString())
-            && !entry.getFileName().toString().matches(STORE + "(\\..+)?")) {
+            && !entry
+                .getFileName()
+                .toString()
+                .matches("(" + STORE + "|" + LabelFile.NAME + ")(\\..+)?")) {
           throw new IOException(
               "%s is not a node's data: it has no valid format file, and contains %s"
                   .formatted(root, entry.getFileName()));
@@ -305,7 +325,7 @@ public final class DataDirectory implements NodeStorage {
     Path root = path.resolve(CURRENT);
     try {
       if (FileTrees.isMissing(root)) {
-        createContents();
+        createContents("");
       }
       // A killed process may have left the rename of the contents unsynced.
       FileTrees.syncPath(path);
@@ -349,7 +369,7 @@ public final class DataDirectory implements NodeStorage {
     return opened;
   }
 
-  private void createContents() throws IOException {
+  private void createContents(String label) throws IOException {
     Path root = path.resolve(INCOMPLETE);
     FileTrees.deleteTree(root);
     // Records are not encrypted, so another local user could read them without a token.
@@ -357,6 +377,8 @@ public final class DataDirectory implements NodeStorage {
     Files.createDirectories(root.resolve(LOG));
     Files.createDirectories(root.resolve(STORE));
     FormatFile.writeVersion(root, DataFormat.VERSION);
+
+    LabelFile.writeLabel(root, label);
     new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), RocksStore.Mode.CREATE)
         .close();
     SegmentedLog.create(

@@ -27,6 +27,7 @@ public final class MemoryStorage implements NodeStorage {
   private MemoryDirectory directory = new MemoryDirectory();
   private MemoryStore store = new MemoryStore();
   private byte @Nullable [] metadata;
+  private String label = "";
   private boolean isLogCreated;
   private boolean isLogUnusable;
   private boolean hasInjectedLoss;
@@ -195,6 +196,7 @@ public final class MemoryStorage implements NodeStorage {
     directory.setCapacityBytes(capacityBytes);
     store = backup.store.copy();
     metadata = backup.metadata;
+    label = backup.label;
     isLogCreated = backup.isLogCreated;
   }
 
@@ -266,8 +268,20 @@ public final class MemoryStorage implements NodeStorage {
   }
 
   @Override
+  public String readLabel() {
+    return label;
+  }
+
+  @Override
+  public void writeLabel(String newLabel) {
+    label = newLabel;
+  }
+
+  @Override
   public void quarantine() {
+    String keptLabel = label;
     wipe();
+    label = keptLabel;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tandemlog.simulator.cluster;
 import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
@@ -166,6 +167,7 @@ public record ClusterSettings(
     return new NodeSettings(
         address,
         joinAddresses,
+        ClusterIdentity.NONE,
         zone,
         new SharedSecret(secret, false),
         sessions,

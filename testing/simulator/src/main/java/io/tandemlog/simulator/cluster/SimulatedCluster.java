@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RecoveryNumbers;
@@ -55,6 +57,7 @@ public final class SimulatedCluster {
   private final Set<String> interruptedStreams = new TreeSet<>();
   private final Map<Integer, Integer> servedEpochs = new TreeMap<>();
   private PartitionMap partitions;
+  private ClusterIdentity identity = ClusterIdentity.NONE;
   private int clientCount;
 
   /** Creates the hosts, without starting anything. */
@@ -112,7 +115,9 @@ public final class SimulatedCluster {
                 settings.replicaCount(),
                 nodes.size(),
                 formatRangesArgument());
-    waitFor(administrator.client().admin("init", arguments));
+    String result = waitFor(administrator.client().admin("init", arguments));
+    identity = ClusterIdentity.parse(JsonObject.parse(result).getString("cluster_id"));
+    nodes.forEach(node -> node.setIntendedCluster(identity));
     administrator.client().close();
   }
 
@@ -120,18 +125,45 @@ public final class SimulatedCluster {
   public SimulatedNode addNode() {
     int index = nodes.size() + retiredNodes.size();
     NodeSettings nodeSettings =
-        settings.createNodeSettings(index, getAddress(index), getJoinAddresses(), secret);
+        settings
+            .createNodeSettings(index, getAddress(index), getJoinAddresses(), secret)
+            .withCluster(identity);
     nodes.add(
         new SimulatedNode(
             scheduler, network.addHost(hostPrefix + "host" + index), settings, nodeSettings));
+    nodes.getLast().setIntendedCluster(identity);
     return nodes.getLast();
+  }
+
+  /** Returns an {@link #createUnpreparedCopy} whose disks have a new identity. */
+  public SimulatedCluster createCopy(String newPrefix) {
+    SimulatedCluster copy = createUnpreparedCopy(newPrefix);
+    copy.setIdentity(createCopyIdentity());
+    return copy;
+  }
+
+  /** Returns an identity as {@code tandem disk set-cluster --cluster-id new} creates it. */
+  public ClusterIdentity createCopyIdentity() {
+    return new ClusterIdentity(
+        identity.clusterId(), scheduler.getRandom().nextLong(1, Long.MAX_VALUE));
+  }
+
+  /** Runs {@link SimulatedNode#setCluster} on every node. They must be stopped. */
+  public void setIdentity(ClusterIdentity newIdentity) {
+    identity = newIdentity;
+    nodes.forEach(node -> node.setCluster(newIdentity));
+  }
+
+  /** Returns {@link ClusterIdentity#NONE} before {@link #initialize} or {@link #setIdentity}. */
+  public ClusterIdentity getIdentity() {
+    return identity;
   }
 
   /**
    * Returns stopped nodes with copies of the disks, on new hosts of the same network whose names
    * start with {@code newPrefix}. Their join lists name only the new hosts.
    */
-  public SimulatedCluster createCopy(String newPrefix) {
+  public SimulatedCluster createUnpreparedCopy(String newPrefix) {
     SimulatedCluster copy = new SimulatedCluster(scheduler, settings, secret, network, newPrefix);
     copy.partitions = partitions;
     for (SimulatedNode node : nodes) {

@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.control.disk.ClusterBinding;
 import io.tandemlog.server.control.disk.DiskIdentity;
+import io.tandemlog.server.control.disk.DiskMismatchException;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
 import io.tandemlog.server.node.NodeSettings;
+import io.tandemlog.server.node.runtime.OfflineDisk;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.server.session.SessionSettings;
@@ -27,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which a production {@link Node} starts, crashes and starts again. */
@@ -43,6 +48,8 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private @Nullable MemoryStorage unmountedVolume;
+  private ClusterIdentity intendedCluster = ClusterIdentity.NONE;
+  private @Nullable CompletableFuture<String> startRefusal;
   private int diskGeneration;
   private boolean isRetired;
   private boolean isQuarantineAllowed;
@@ -154,11 +161,42 @@ public final class SimulatedNode {
     disk.getStorage().damageStore(startKey, endKey, isLatent);
   }
 
-  /** Kills the process and empties the disk. */
+  /** Kills the process, empties the disk, and configures the id of {@link #setIntendedCluster}. */
   public void wipe() {
     kill();
     disk.getStorage().wipe();
     diskGeneration++;
+    if (intendedCluster.isKnown()) {
+      setClusterSetting(intendedCluster);
+    }
+  }
+
+  /** Sets the cluster that this host rejoins after {@link #wipe}. */
+  void setIntendedCluster(ClusterIdentity cluster) {
+    intendedCluster = cluster;
+  }
+
+  /**
+   * Runs {@code tandem disk set-cluster}, or configures {@code cluster-id} if the disk has none.
+   */
+  public void setCluster(ClusterIdentity cluster) {
+    ClusterBinding binding = OfflineDisk.readBinding(disk.getStorage());
+    if (binding != null) {
+      binding.setCluster(disk.getStorage(), cluster);
+    }
+    intendedCluster = cluster;
+    setClusterSetting(binding == null ? cluster : ClusterIdentity.NONE);
+  }
+
+  /** Starts the node, which must exit because of its settings, and returns its error message. */
+  public String awaitStartRefusal() {
+    CompletableFuture<String> refusal = new CompletableFuture<>();
+    startRefusal = refusal;
+    start();
+    if (!scheduler.runUntil(refusal::isDone, 10 * Scheduler.SECOND)) {
+      throw new AssertionError(host + " has accepted its settings");
+    }
+    return refusal.join();
   }
 
   /** Kills the process, and leaves an empty directory in place of the disk. */
@@ -285,7 +323,14 @@ public final class SimulatedNode {
       disk.getStorage().repairStore(new NodeSalvager());
     } else if (isQuarantineAllowed && Node.requiresQuarantine(failure)) {
       earlierCounts.merge("node.quarantined", 1L, Long::sum);
-      wipe();
+      kill();
+      disk.getStorage().quarantine();
+      diskGeneration++;
+    } else if (failure instanceof DiskMismatchException
+        && startRefusal != null
+        && startRefusal.complete(String.valueOf(failure.getMessage()))) {
+      kill();
+      return true;
     } else {
       return false;
     }
@@ -332,6 +377,11 @@ public final class SimulatedNode {
         nodeSettings.control());
   }
 
+  /** Sets the {@code cluster-id} of the next start. */
+  public void setClusterSetting(ClusterIdentity cluster) {
+    nodeSettings = nodeSettings.withCluster(cluster);
+  }
+
   /** Sets the authenticator of the next start. */
   public void setAuthenticator(Authenticator authenticator) {
     replaceSettings(
@@ -358,6 +408,7 @@ public final class SimulatedNode {
         new NodeSettings(
             old.advertisedAddress(),
             joinAddresses,
+            old.cluster(),
             zone,
             authenticator,
             sessions,

@@ -1,11 +1,15 @@
 package io.tandemlog.simulator.run;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.control.disk.ClusterBinding;
+import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -18,8 +22,9 @@ import java.util.stream.IntStream;
 
 /**
  * Copies every disk to a new address, and starts the nodes of both clusters in a random order, with
- * power losses. Each cluster must form with the common records, and get none of the other's. For
- * the copy, this is a change of all addresses.
+ * power losses. Each cluster must form with the common records, and get none of the other's. The
+ * copy then moves to other addresses under its own id. Nodes are also wiped and added, with join
+ * lists that name both clusters.
  */
 final class ClusterCopy {
   private static final List<String> STREAMS =
@@ -37,29 +42,82 @@ final class ClusterCopy {
     if (isCold) {
       original.getNodes().forEach(SimulatedNode::kill);
     }
-    SimulatedCluster copy = original.createCopy("copy");
+    SimulatedCluster copy = createCopy(original, "copy", original.createCopyIdentity(), random);
     List<SimulatedNode> nodes = new ArrayList<>(original.getNodes());
     nodes.addAll(copy.getNodes());
+    startInRandomOrder(original, nodes, random);
+    appendText(copy, "copy");
+    appendText(original, "original");
+    if (random.nextBoolean()) {
+      copy.waitUntilReplicated();
+      copy.getNodes().forEach(SimulatedNode::kill);
+      SimulatedCluster moved = createCopy(copy, "moved", copy.getIdentity(), random);
+      copy.getNodes().forEach(copy::retireNode);
+      copy = moved;
+      startInRandomOrder(copy, new ArrayList<>(copy.getNodes()), random);
+    }
+    if (random.nextBoolean()) {
+      checkEmptyNodeJoins(copy, original, random);
+    }
+    checkTexts(copy, List.of("common", "copy"));
+    checkTexts(original, List.of("common", "original"));
+    checkDuplicateIsExcluded(copy, copy.getNode(random.nextInt(copy.getNodes().size())));
+    copy.getNodes().forEach(copy::retireNode);
+    return Map.of(EXCLUDED_COUNTER, copy.getCounts().getOrDefault(EXCLUDED_COUNTER, 0L));
+  }
+
+  /** Checks that a copied node refuses to start, and then gives all disks {@code identity}. */
+  private static SimulatedCluster createCopy(
+      SimulatedCluster source,
+      String hostPrefix,
+      ClusterIdentity identity,
+      RandomGenerator random) {
+    SimulatedCluster copy = source.createUnpreparedCopy(hostPrefix);
+    copy.getNode(random.nextInt(copy.getNodes().size())).awaitStartRefusal();
+    copy.setIdentity(identity);
+    return copy;
+  }
+
+  /**
+   * Wipes or adds a node of {@code cluster}, whose join list starts with a node of {@code other}.
+   */
+  private static void checkEmptyNodeJoins(
+      SimulatedCluster cluster, SimulatedCluster other, RandomGenerator random) {
+    cluster.waitUntilReplicated();
+    // A new disk replaces the member whose record has its address.
+    cluster.waitUntil(
+        "the records of the new addresses",
+        () ->
+            requireNonNull(
+                        StoredMetadata.readMetadata(
+                            cluster.getNode(0).getDisk().getStorage().getStore()))
+                    .findNodeAt(cluster.getNodes().getLast().getAddress())
+                != null);
+    SimulatedNode node = random.nextBoolean() ? cluster.addNode() : cluster.getNodes().getLast();
+    node.wipe();
+    node.setJoinNodes(List.of(other.getNode(0), cluster.getNode(0)));
+    node.start();
+    cluster.waitUntil("the admission of " + node, node::isServing);
+    ClusterIdentity joined = ClusterBinding.readLabel(node.getDisk().getStorage());
+    if (!joined.equals(cluster.getIdentity())) {
+      throw new AssertionError(
+          "%s has joined cluster %s, expected %s".formatted(node, joined, cluster.getIdentity()));
+    }
+  }
+
+  private static void startInRandomOrder(
+      SimulatedCluster cluster, List<SimulatedNode> nodes, RandomGenerator random) {
     Collections.shuffle(nodes, random);
     long maxGapNanos = ((100 * MILLISECOND) << random.nextInt(8)) / nodes.size();
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).start();
-      original.getScheduler().runFor(random.nextLong(maxGapNanos));
+      cluster.getScheduler().runFor(random.nextLong(maxGapNanos));
       if (random.nextInt(3) == 0) {
         SimulatedNode node = nodes.get(random.nextInt(index + 1));
         node.powerOff();
         node.start();
       }
     }
-    appendText(copy, "copy");
-    appendText(original, "original");
-    checkTexts(copy, List.of("common", "copy"));
-    checkTexts(original, List.of("common", "original"));
-    checkDuplicateIsExcluded(copy, copy.getNode(random.nextInt(copy.getNodes().size())));
-    copy.getNodes().forEach(copy::retireNode);
-    Map<String, Long> counts = copy.getCounts();
-    counts.keySet().retainAll(List.of("cluster.incarnation_created", EXCLUDED_COUNTER));
-    return counts;
   }
 
   private static void checkDuplicateIsExcluded(SimulatedCluster cluster, SimulatedNode first) {
@@ -68,6 +126,7 @@ final class ClusterCopy {
         () -> first.getNode().countSessions(false) == cluster.getNodes().size() - 1);
     SimulatedNode second = cluster.addNode();
     second.getDisk().getStorage().restore(first.getDisk().getStorage());
+    second.setCluster(cluster.getIdentity());
     second.start();
     cluster.waitUntil(
         "the exclusion of a second copy of " + first,

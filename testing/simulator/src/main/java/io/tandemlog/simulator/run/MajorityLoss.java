@@ -28,6 +28,9 @@ final class MajorityLoss {
   private final Administrator administrator;
   private final long commitNanos;
 
+  /** The only survivor, if its join list no longer names another node. */
+  private @Nullable SimulatedNode loneSurvivor;
+
   MajorityLoss(
       SimulatedCluster cluster,
       RandomGenerator random,
@@ -78,6 +81,11 @@ final class MajorityLoss {
     }
     lostNodes.forEach(SimulatedNode::wipe);
     lostNodes.forEach(SimulatedNode::start);
+    if (loneSurvivor != null) {
+      loneSurvivor.kill();
+      loneSurvivor.setJoinNodes(cluster.getNodes());
+      loneSurvivor.start();
+    }
     cluster.waitUntilReplicated();
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     workload.checkAndClose();
@@ -105,6 +113,11 @@ final class MajorityLoss {
     SimulatedNode node = cluster.getNode(random.nextInt(cluster.getNodes().size()));
     if (random.nextInt(10) == 0 && !lostNodes.contains(node)) {
       node.powerOff();
+      if (cluster.getNodes().size() == lostNodes.size() + 1) {
+        // After a reboot, an only member waits for every address of its join list.
+        node.setJoinNodes(List.of(node));
+        loneSurvivor = node;
+      }
       node.start();
     }
     return "the recovery: " + result;

@@ -24,6 +24,7 @@ final class FakeCluster {
   Consumer<ReceivedCommit> commitHandler = commits::add;
 
   List<String> addresses = List.of();
+  long incarnationId;
   long clusterId = CLUSTER_ID;
   int commitWindowBytes = 8 << 20;
   String secret = "";

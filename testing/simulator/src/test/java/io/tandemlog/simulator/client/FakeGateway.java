@@ -180,7 +180,8 @@ final class FakeGateway implements ConnectionHandler {
               getClusterMicros(),
               cluster.commitWindowBytes,
               cluster.addresses,
-              ClientIds.deriveClientId(hello.identity()))
+              ClientIds.deriveClientId(hello.identity()),
+              cluster.incarnationId)
           .writeFrame(getOutput());
     } else {
       send(

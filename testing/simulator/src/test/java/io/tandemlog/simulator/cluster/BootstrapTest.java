@@ -6,6 +6,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,7 +32,8 @@ class BootstrapTest {
     fixture = ControlFixture.startCluster(1, 4, 6);
     fixture.pollCommand(fixture.cluster.getNode(1), "remove", "{\"node\":1}", "done");
 
-    SimulatedNode node = startNode("new", "new:7400", List.of("host0:7400", "host1:7400"));
+    SimulatedNode node = fixture.cluster.addNode();
+    node.start();
     fixture.runFor(10 * SECOND);
 
     assertThat(node.isServing()).isTrue();
@@ -52,6 +54,20 @@ class BootstrapTest {
                 .path("message")
                 .asString())
         .isEqualTo("3 of the 4 expected nodes have joined");
+  }
+
+  @Test
+  void initExpectsANodeForEachReplicaAndIsDegradedWithFewer() {
+    startNodes(1, "-");
+    fixture.runFor(SECOND);
+    assertThat(fixture.runCommand(nodes.getFirst(), "init", "{}").path("message").asString())
+        .contains("1 of the 3 expected nodes", "--expected-nodes");
+
+    fixture.runCommand(nodes.getFirst(), "init", "{\"partitions\":2,\"expected_nodes\":1}");
+
+    assertThat(getSummaryLater()).contains("only 1 of their 3 replicas");
+    assertThat(fixture.runCommand(nodes.getFirst(), "status", "").path("state").asString())
+        .isEqualTo("degraded");
   }
 
   /** Each word lists one node's join addresses: a shared list, a star, a chain and two cycles. */
@@ -103,14 +119,17 @@ class BootstrapTest {
     fixture.runFor(100 * MILLISECOND);
     assertThat(fixture.runCommand(nodes.get(0), "init", "{}").path("created").asBoolean(true))
         .isFalse();
+    nodes.get(0).kill();
+    nodes.get(0).setClusterSetting(ClusterIdentity.parse(clusterId));
+    nodes.get(0).start();
     assertThat(assertOneHealthyCluster()).isEqualTo(clusterId);
   }
 
   @Test
   void emptiedNodeWithoutJoinAddressesIsInvited() {
     String clusterId = formCluster("- 0 0");
-    nodes.get(0).kill();
-    nodes.get(0).getDisk().getStorage().wipe();
+    nodes.get(0).wipe();
+    nodes.get(0).setClusterSetting(ClusterIdentity.parse(clusterId));
     nodes.get(0).start();
 
     assertThat(assertOneHealthyCluster()).isEqualTo(clusterId);
@@ -215,7 +234,7 @@ class BootstrapTest {
     formCluster("012 012 012");
     SimulatedNode foreignNode = startNode("foreign", "foreign:7400", List.of());
     fixture.runFor(SECOND);
-    fixture.runCommand(foreignNode, "init", "{\"partitions\":6}");
+    fixture.runCommand(foreignNode, "init", "{\"partitions\":6,\"replicas\":1}");
     fixture.runFor(SECOND);
     foreignNode.kill();
     nodes.get(0).kill();
@@ -252,162 +271,66 @@ class BootstrapTest {
     assertThat(nodes.get(0).getNode().getNodeId()).isZero();
   }
 
-  @Test
-  void nodeWaitsForTheClusterThatSharesItsJoinList() {
-    startTwoClusters("host0 foreign0", FOREIGN_HOSTS);
-    List<SimulatedNode> stoppedNodes = findNodes("host1 host2");
-    stoppedNodes.forEach(SimulatedNode::kill);
-
-    SimulatedNode node = startEmptyNode("new", "host0 foreign0");
-    fixture.runFor(10 * SECOND);
-    stoppedNodes.forEach(SimulatedNode::start);
-
-    assertJoinsOwnCluster(node);
-  }
-
-  @Test
-  void nodeWaitsForTheAnswerOfASlowJoinAddress() {
-    startTwoClusters("host0 foreign0", FOREIGN_HOSTS);
-    fixture.cluster.getNetwork().setExtraDelay(findNode("host0").getHost(), 200 * MILLISECOND);
-
-    SimulatedNode node = startEmptyNode("new", "host0 foreign0");
-    fixture.runFor(5 * SECOND);
-    fixture.cluster.getNetwork().setExtraDelay(findNode("host0").getHost(), 0);
-
-    assertJoinsOwnCluster(node);
-  }
-
-  /** The node on host2 is down, or is the one with the empty disk. */
-  @ParameterizedTest
-  @CsvSource({
-    "new, foreign0 host0 host1",
-    "new, foreign0 host0 host2",
-    "new, foreign0 foreign1 host0",
-    "new, foreign0 host0",
-    "host2, foreign0 host0 host2",
-    "host2, foreign0 foreign1 host0"
-  })
-  void nodeJoinsTheClusterThatSharesItsJoinList(String host, String joinList) {
-    startTwoClusters(joinList, FOREIGN_HOSTS);
-    findNode("host2").kill();
-
-    assertJoinsOwnCluster(startEmptyNode(host, joinList));
-  }
-
   /** The node on host2 is down, or is the one with the empty disk. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          # No member has the list. The lowest, most, silent and own addresses decide nothing.
-          new   | foreign0 foreign1 host0 | host0 host1 host2    | foreign0 foreign1
-          new   | foreign0 host0 host1    | host0 host1 host2    | foreign0 foreign1
-          new   | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1
-          new   | foreign0 host0          | host0 host1 host2    | foreign0 foreign1
-          host2 | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1
-          # Only the foreign members have an old entry, in a different list.
-          new   | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1 host0
-          host2 | foreign0 host0 host2    | host0 host1 host2    | foreign0 foreign1 host0
-          new   | foreign0 host0          | host0 host1 host2    | foreign0 foreign1 host0
-          # The members have the old entries too, but in a longer list.
-          new   | foreign0 host0 host1    | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
-          new   | foreign0 host0 host2    | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
-          new   | foreign0 foreign1 host0 | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
-          new   | foreign0 host0          | foreign0 foreign1 host0 host1 host2 | foreign0 foreign1
-          # Each cluster lists the other.
-          new   | foreign0 host0          | foreign0 host0       | foreign0 host0
-          new   | foreign0 host0          | foreign0 host0 host1 | foreign0 host0
-          # One cluster has the list, and the other has a member at the node's address.
-          host2 | foreign0 host0          | host0 host1          | foreign0 host0
+          new   | foreign0 foreign1 host0 | host0 host1 host2 | foreign0 foreign1
+          new   | foreign0 host0 host2    | host0 host1 host2 | foreign0 foreign1 host0
+          new   | foreign0 host0          | foreign0 host0    | foreign0 host0
+          new   | foreign0 host0          | host0 host1       | foreign0 host0
+          host2 | foreign0 host0 host2    | host0 host1 host2 | foreign0 foreign1
+          host2 | foreign0 foreign1       | host0 host1 host2 | foreign0 foreign1
           """)
-  void nodeWithAnAmbiguousJoinListJoinsNoCluster(
+  void nodeJoinsOnlyTheStatedClusterWithAnyJoinLists(
       String host, String joinList, String memberJoinList, String foreignJoinList) {
     startTwoClusters(memberJoinList, foreignJoinList);
     findNode("host2").kill();
 
-    SimulatedNode node = startEmptyNode(host, joinList);
+    assertJoinsOwnCluster(startEmptyNode(host, joinList, fixture.cluster.getIdentity()));
+  }
 
-    assertJoinsNoCluster(node);
-    restartNode(node, "host0 host1");
+  @Test
+  void nodeWaitsForItsClusterWhileOnlyAnotherAnswers() {
+    startTwoClusters("host0 host1 host2", FOREIGN_HOSTS);
+    findNode("host0").kill();
+    SimulatedNode node = startEmptyNode("new", "foreign0 host0", fixture.cluster.getIdentity());
+
+    assertJoinsNoCluster(
+        node, "foreign0:7400 belongs to cluster " + getClusterId(findNode("foreign0")));
+
+    findNode("host0").start();
     assertJoinsOwnCluster(node);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"host0", FOREIGN_HOSTS})
-  void silenceOfOneClusterDoesNotSelectTheOther(String stoppedHosts) {
+  @CsvSource({"new, host0 host1", "host2, host0 host1", "new, foreign0 host0"})
+  void nodeWithoutAClusterIdJoinsNoCluster(String host, String joinList) {
     startTwoClusters("host0 host1 host2", FOREIGN_HOSTS);
-    SimulatedNode node = startEmptyNode("new", "foreign0 foreign1 host0");
-    fixture.runFor(5 * SECOND);
 
-    findNodes(stoppedHosts).forEach(SimulatedNode::kill);
-    fixture.runFor(60 * SECOND);
-    findNodes(stoppedHosts).forEach(SimulatedNode::start);
-
-    assertJoinsNoCluster(node);
-    assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
-        .contains("[foreign0:7400, foreign1:7400] and [host0:7400]");
+    assertJoinsNoCluster(
+        startEmptyNode(host, joinList, ClusterIdentity.NONE),
+        "restart this node with --cluster-id");
   }
 
-  @Test
-  void invitedNodeDoesNotJoinTheOnlyClusterThatAnswersInItsJoinList() {
-    startTwoClusters("host0 host1", FOREIGN_HOSTS);
-    findNodes("host1 foreign0").forEach(SimulatedNode::kill);
+  /** Only the node with the index {@code statedIndex} has the setting. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void emptiedNodesFormNoSecondClusterBesideAClusterId(int statedIndex) {
+    String clusterId = formCluster("012 012 012");
+    nodes.forEach(SimulatedNode::wipe);
+    nodes.get(statedIndex).setClusterSetting(ClusterIdentity.parse(clusterId));
+    nodes.forEach(SimulatedNode::start);
+    fixture.runFor(3 * SECOND);
 
-    SimulatedNode node = startEmptyNode("host2", "foreign0 host1");
-    fixture.runFor(10 * SECOND);
-    findNode("foreign0").start();
-
-    assertJoinsNoCluster(node);
-  }
-
-  @Test
-  void joinListOfOnlyRunningMembersOverridesAnInvitation() {
-    startTwoClusters("host0 host1 host2", FOREIGN_HOSTS);
-    findNodes("host1 foreign0").forEach(SimulatedNode::kill);
-
-    SimulatedNode node = startEmptyNode("host2", "foreign0");
-    fixture.runFor(10 * SECOND);
-    findNode("foreign0").start();
-    fixture.runFor(20 * SECOND);
-
-    assertThat(getClusterId(node)).isEqualTo(getClusterId(findNode("foreign0")));
-  }
-
-  @Test
-  void memberOfAnOlderReleaseCountsAsACluster() {
-    startOlderMember();
-
-    SimulatedNode node = startEmptyNode("new", "host0 older");
-    fixture.runFor(30 * SECOND);
-
-    assertThat(node.getNode().getNodeId()).isZero();
-    assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
-        .contains("[host0:7400] and [older:7400]", "an older release");
-  }
-
-  /** An older release admits every node that registers, whichever cluster that has chosen. */
-  @Test
-  void nodeDoesNotRegisterAtAnOlderRelease() {
-    Set<String> receivedCommands = startOlderMember();
-
-    startEmptyNode("new", "older");
-    fixture.runFor(10 * SECOND);
-
-    assertThat(receivedCommands).isNotEmpty().doesNotContain("join.register");
-  }
-
-  /** Also starts the fixture's cluster. Returns the commands that the older member receives. */
-  private Set<String> startOlderMember() {
-    fixture = ControlFixture.startCluster(1, 3, 6);
-    Set<String> receivedCommands = new HashSet<>();
-    fixture
-        .cluster
-        .getNetwork()
-        .addHost("older")
-        .startProcess(1)
-        .listen(7400, loop -> new FakeOlderMember(loop, receivedCommands));
-    return receivedCommands;
+    for (SimulatedNode node : nodes) {
+      assertThat(
+              fixture.runCommand(node, "init", "{\"expected_nodes\":1}").path("message").asString())
+          .contains(clusterId);
+    }
+    assertThat(nodes).allMatch(node -> node.readNodeId() == 0);
   }
 
   /** Starts the fixture's cluster on host0 to host2, and another on {@link #FOREIGN_HOSTS}. */
@@ -419,6 +342,9 @@ class BootstrapTest {
     fixture.pollCommand(nodes.get(0), "init", "{\"partitions\":6,\"expected_nodes\":2}", "created");
     nodes.addAll(fixture.cluster.getNodes());
     for (SimulatedNode node : nodes) {
+      ClusterIdentity cluster = ClusterIdentity.parse(getClusterId(node));
+      node.kill();
+      node.setCluster(cluster);
       restartNode(node, node.getAddress().startsWith("host") ? memberJoinList : foreignJoinList);
       fixture.runFor(5 * SECOND);
     }
@@ -427,13 +353,13 @@ class BootstrapTest {
   }
 
   /** Starts a node on a new {@code host}, or replaces the disk of the node that is there. */
-  private SimulatedNode startEmptyNode(String host, String joinList) {
+  private SimulatedNode startEmptyNode(String host, String joinList, ClusterIdentity cluster) {
     if (findNodes(host).isEmpty()) {
-      nodes.add(startNode(host, host + ":7400", listAddresses(joinList)));
-    } else {
-      findNode(host).wipe();
-      restartNode(findNode(host), joinList);
+      nodes.add(startNode(host, host + ":7400", List.of()));
     }
+    findNode(host).wipe();
+    findNode(host).setClusterSetting(cluster);
+    restartNode(findNode(host), joinList);
     return findNode(host);
   }
 
@@ -449,14 +375,13 @@ class BootstrapTest {
     assertThat(node.readNodeId()).isEqualTo(4);
   }
 
-  private void assertJoinsNoCluster(SimulatedNode node) {
+  private void assertJoinsNoCluster(SimulatedNode node, String expectedSummary) {
     fixture.runFor(30 * SECOND);
     assertThat(node.getNode().getNodeId()).isZero();
     assertThat(fixture.runCommand(findNode("foreign0"), "status", "").path("nodes")).hasSize(2);
-    assertThat(fixture.runCommand(findNode("host0"), "status", "").path("nodes")).hasSize(3);
+    assertThat(fixture.runCommand(findNode("host1"), "status", "").path("nodes")).hasSize(3);
     assertThat(fixture.runCommand(node, "status", "").path("summary").asString())
-        .contains("several clusters, at [foreign0:7400", "] and [host", "--join")
-        .contains(getClusterId(findNode("foreign0")) + " and " + getClusterId(findNode("host0")));
+        .contains(expectedSummary);
   }
 
   private String getClusterId(SimulatedNode node) {

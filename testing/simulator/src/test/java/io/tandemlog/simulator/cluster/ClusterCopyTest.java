@@ -5,6 +5,11 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.storage.memory.MemoryStorage;
@@ -15,6 +20,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -44,7 +50,7 @@ class ClusterCopyTest {
   }
 
   @Test
-  void dryRunOfARecoveryLeavesACopyWaiting() {
+  void dryRunOfARecoveryChangesNothingInACopy() {
     ControlFixture moved = stopAndCopy(startClusterWithRecords(1, 3), "new");
     SimulatedNode survivor = moved.cluster.getNode(0);
     survivor.start();
@@ -53,7 +59,118 @@ class ClusterCopyTest {
     moved.runCommand(survivor, "recover", "{\"lost\":[\"2\",\"3\"]}");
     moved.runFor(10 * SECOND);
 
-    assertThat(getSummary(moved, survivor)).contains("new address");
+    assertThat(moved.runCommand(survivor, "status", "{}").path("nodes").findValuesAsString("state"))
+        .doesNotContain("replaced");
+    assertThat(moved.cluster.findLeader(MessageTargets.CONTROLLER_GROUP)).isNull();
+  }
+
+  /** The disk is that of host2, whose join list was host0 to host2. host3 is a member too. */
+  @ParameterizedTest
+  @CsvSource({
+    "new, new other, false",
+    "new, new, false",
+    "new, host0 new other, false",
+    "host2, host2 other, false",
+    "new, host0 host1 host2, true",
+    "new, host0 host1 new, true",
+    "new, host3, true",
+    "host2, host0 other, true",
+    "host2, host2, true"
+  })
+  void changedSettingsNeedTheCommandUnlessTheyLeadToStoredMembers(
+      String hostName, String joinHosts, boolean isAccepted) {
+    ControlFixture fixture = startClusterWithRecords(1, 4);
+    SimulatedNode source = fixture.cluster.getNode(2);
+    source.kill();
+    SimulatedHost host =
+        hostName.equals("host2")
+            ? source.getHost()
+            : fixture.cluster.getNetwork().addHost(hostName);
+    String joinList = joinHosts.replace(" ", ":7400,") + ":7400";
+    SimulatedNode node = createCopyAt(fixture, source, host, hostName + ":7400", joinList);
+
+    if (!isAccepted) {
+      assertThat(node.awaitStartRefusal())
+          .contains("tandem disk set-cluster", "--cluster-id " + fixture.cluster.getIdentity());
+      node.setCluster(fixture.cluster.getIdentity());
+    }
+    node.start();
+
+    fixture.cluster.waitUntil("the start", node::isServing);
+  }
+
+  @Test
+  void commandConfirmsOnlyOneStart() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    ControlFixture copy = stopAndCopy(original, "copy");
+    assertThat(RestoreMark.values())
+        .allMatch(mark -> mark.isSet(copy.cluster.getNode(0).getDisk().getStorage().getStore()));
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    assertHealthyAtOwnAddresses(copy);
+
+    assertThat(copy.cluster.createUnpreparedCopy("second").getNode(0).awaitStartRefusal())
+        .contains("of cluster " + copy.cluster.getIdentity());
+  }
+
+  @Test
+  void memberRefusesTheSettingOfAnotherCluster() {
+    SimulatedCluster cluster = startCluster(1, 3, 3).cluster;
+    ClusterIdentity other = cluster.createCopyIdentity();
+    SimulatedNode node = cluster.getNode(0);
+    node.kill();
+
+    node.setClusterSetting(other);
+
+    assertThat(node.awaitStartRefusal())
+        .contains("--cluster-id is " + other, "belongs to cluster " + cluster.getIdentity() + ";");
+  }
+
+  @Test
+  void majoritySwapsAddressesBesideAMemberOutsideTheJoinList() {
+    ControlFixture fixture = startClusterWithRecords(1, 4);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    nodes.forEach(SimulatedNode::kill);
+
+    for (int index = 0; index < 3; index++) {
+      SimulatedHost host = nodes.get((index + 1) % 3).getHost();
+      startCopy(fixture, nodes.get(index), host, "host0:7400,host1:7400,host2:7400");
+    }
+    fixture.runFor(5 * SECOND);
+    nodes.getLast().start();
+
+    fixture.pollCommand(nodes.getLast(), "status", "{}", "healthy");
+  }
+
+  @Test
+  void connectedClientRefusesACopyAtAMembersAddress() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    TandemClient client = original.cluster.addClient().client();
+    original.cluster.waitFor(client.whenConnected());
+    ControlFixture backup = stopAndCopy(original, "backup");
+    List<SimulatedNode> copies = startCopyAtFirstAddress(original, backup, 3);
+    backup.pollCommand(copies.getFirst(), "status", "{}", "healthy");
+
+    var commit = client.commit(Transaction.builder().append("inbox", "record").build());
+    original.runFor(5 * SECOND);
+    assertThat(commit).isNotDone();
+    original.cluster.getNodes().subList(1, 3).forEach(SimulatedNode::start);
+
+    original.cluster.waitFor(commit);
+  }
+
+  @Test
+  void lateMemberAtItsOldAddressRejoinsAMovedCluster() {
+    ControlFixture original = startClusterWithRecords(1, 3);
+    original.cluster.getNodes().forEach(SimulatedNode::kill);
+    SimulatedCluster moved = original.cluster.createUnpreparedCopy("new");
+    moved.setIdentity(original.cluster.getIdentity());
+    moved.getNodes().subList(1, 3).forEach(SimulatedNode::start);
+    original.runFor(10 * SECOND);
+
+    original.cluster.getNode(0).start();
+
+    original.waitUntilHealthy();
+    original.assertAllRecordsRemain();
   }
 
   @Test
@@ -136,8 +253,7 @@ class ClusterCopyTest {
   @ParameterizedTest
   @ValueSource(strings = {"6 6 6 6 6 6 6", "1 2 3 4 5 6 6", "1 2 3 4 5 6 0"})
   void clusterFormsAgainWithAnyConnectedJoinLists(String joinLists) {
-    ControlFixture fixture = startClusterWithRecords(1, 7);
-    fixture.cluster.getNodes().forEach(SimulatedNode::kill);
+    ControlFixture fixture = stopAndCopy(startClusterWithRecords(1, 7), "backup");
     List<SimulatedNode> moved = new ArrayList<>();
     for (String next : List.of(joinLists.split(" ", -1))) {
       SimulatedNode source = fixture.cluster.getNode(moved.size());
@@ -145,23 +261,6 @@ class ClusterCopyTest {
     }
 
     moved.forEach(node -> fixture.pollCommand(node, "status", "{}", "healthy"));
-  }
-
-  @Test
-  void lateMemberAtItsOldAddressFollowsOnlyItsJoinList() {
-    ControlFixture original = startClusterWithRecords(1, 3);
-    ControlFixture moved = stopAndCopy(original, "new");
-    moved.cluster.getNodes().subList(1, 3).forEach(SimulatedNode::start);
-    SimulatedNode late = original.cluster.getNode(0);
-    late.start();
-    original.runFor(10 * SECOND);
-    assertThat(late.getNode().countSessions(false)).isZero();
-
-    late.kill();
-    startCopy(original, late, late.getHost(), "newhost1:7400");
-
-    moved.waitUntilHealthy();
-    moved.assertAllRecordsRemain();
   }
 
   @Test
@@ -175,11 +274,12 @@ class ClusterCopyTest {
     SimulatedNode node = original.cluster.getNode(0);
     original.cluster.getNodes().forEach(SimulatedNode::kill);
 
+    node.setCluster(original.cluster.getIdentity());
     SimulatedNode misdirected = startCopy(original, node, node.getHost(), "copyhost1:7400");
     original.runFor(10 * SECOND);
 
     assertThat(misdirected.getNode().countSessions(false)).isZero();
-    assertThat(getSummary(original, misdirected)).contains("different copies", "--join");
+    assertThat(getSummary(original, misdirected)).contains("different clusters", "--join");
   }
 
   /** The original's join list still names the removed node's address, at which the copy runs. */
@@ -196,7 +296,7 @@ class ClusterCopyTest {
     original.runFor(10 * SECOND);
 
     assertThat(node.getNode().countSessions(false)).isZero();
-    assertThat(getSummary(original, node)).contains("copy of the cluster");
+    assertThat(getSummary(original, node)).contains("different clusters");
 
     original.cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
     original.pollCommand(node, "status", "{}", "healthy");
@@ -212,12 +312,7 @@ class ClusterCopyTest {
     original.pollCommand(moved, "status", "{}", "healthy");
     moved.kill();
 
-    List<SimulatedNode> copies = new ArrayList<>();
-    for (SimulatedNode source : backup.cluster.getNodes()) {
-      SimulatedHost host =
-          copies.isEmpty() ? original.cluster.getNode(0).getHost() : source.getHost();
-      copies.add(startCopy(backup, source, host, "host0:7400,backuphost1:7400,backuphost2:7400"));
-    }
+    List<SimulatedNode> copies = startCopyAtFirstAddress(original, backup, 3);
     original.runFor(10 * SECOND);
 
     assertThat(original.cluster.getNode(1).getNode().countSessions(false)).isEqualTo(1);
@@ -297,6 +392,7 @@ class ClusterCopyTest {
     ControlFixture copy = stopAndCopy(original, "copy");
     List<SimulatedNode> nodes = new ArrayList<>(copy.cluster.getNodes());
     nodes.forEach(node -> node.getDisk().getStorage().restore(backups.removeFirst()));
+    copy.cluster.setIdentity(copy.cluster.getIdentity());
     Random random = new Random(seed);
     Collections.shuffle(nodes, random);
 
@@ -316,7 +412,7 @@ class ClusterCopyTest {
     template.getNode(0).start();
     template.getScheduler().runFor(SECOND);
     template.getNode(0).kill();
-    ControlFixture clones = new ControlFixture(template.createCopy("clone"));
+    ControlFixture clones = new ControlFixture(template.createUnpreparedCopy("clone"));
     for (SimulatedNode node : clones.cluster.getNodes()) {
       node.getDisk().getStorage().restore(template.getNode(0).getDisk().getStorage());
       node.start();
@@ -370,8 +466,9 @@ class ClusterCopyTest {
     SimulatedNode first = fixture.cluster.getNode(2);
     long resetCount = fixture.getCount("session.reset");
     SimulatedNode second =
-        startCopyAt(
+        createCopyAt(
             fixture, first, fixture.cluster.getNetwork().addHost("clone"), address, "host0:7400");
+    second.start();
     fixture.runFor(5 * SECOND);
 
     assertThat(getSummary(fixture, second)).contains("second copy of node 3");
@@ -411,7 +508,9 @@ class ClusterCopyTest {
     SimulatedNode survivor = moved.cluster.getNode(0);
     survivor.start();
     moved.runFor(5 * SECOND);
-    assertThat(getSummary(moved, survivor)).contains("new address").doesNotContain("init");
+    assertThat(getSummary(moved, survivor))
+        .contains("start or reconnect nodes 2, 3")
+        .doesNotContain("init");
 
     moved.pollCommand(
         survivor, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
@@ -450,10 +549,8 @@ class ClusterCopyTest {
     node.setJoinNodes(List.of(first));
     node.start();
     original.runFor(5 * SECOND);
-    original.cluster.getNodes().forEach(SimulatedNode::kill);
-    String joinList = "host0:7400,copy1:7400,copy2:7400";
-    SimulatedNode copy = startCopy(original, first, first.getHost(), joinList);
-    startCopy(original, original.cluster.getNode(1), "copy1", joinList);
+    SimulatedNode copy =
+        startCopyAtFirstAddress(original, stopAndCopy(original, "backup"), 2).getFirst();
     original.runFor(10 * SECOND);
     assertThat(copy.isServing()).isTrue();
 
@@ -461,7 +558,7 @@ class ClusterCopyTest {
     original.runFor(10 * SECOND);
 
     assertThat(node.getNode().countSessions(false)).isZero();
-    assertThat(getSummary(original, node)).contains("copy of the cluster");
+    assertThat(getSummary(original, node)).contains("different clusters");
   }
 
   private static ControlFixture startClusterWithRecords(long seed, int nodeCount) {
@@ -477,17 +574,29 @@ class ClusterCopyTest {
     original.pollCommand(original.cluster.getNode(1), "remove", "{\"node\":1}", "done");
     original.cluster.retireNode(removed);
     original.runFor(3 * SECOND);
-    original.cluster.getNodes().forEach(SimulatedNode::kill);
+    ControlFixture backup = stopAndCopy(original, "backup");
     List<SimulatedNode> copies = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       SimulatedHost host =
           index == 0 ? removed.getHost() : original.cluster.getNetwork().addHost("copy" + index);
       copies.add(
           startCopy(
-              original, original.cluster.getNode(index), host, "host0:7400,copy1:7400,copy2:7400"));
+              backup, backup.cluster.getNode(index), host, "host0:7400,copy1:7400,copy2:7400"));
     }
     original.cluster.waitUntil(
         "the copy", () -> copies.stream().allMatch(SimulatedNode::isServing));
+    return copies;
+  }
+
+  /** Starts {@code count} nodes of {@code backup}, the first at the address of the original's. */
+  private static List<SimulatedNode> startCopyAtFirstAddress(
+      ControlFixture original, ControlFixture backup, int count) {
+    List<SimulatedNode> copies = new ArrayList<>();
+    for (SimulatedNode source : backup.cluster.getNodes().subList(0, count)) {
+      SimulatedHost host =
+          copies.isEmpty() ? original.cluster.getNode(0).getHost() : source.getHost();
+      copies.add(startCopy(backup, source, host, "host0:7400,backuphost1:7400,backuphost2:7400"));
+    }
     return copies;
   }
 
@@ -503,10 +612,12 @@ class ClusterCopyTest {
 
   private static SimulatedNode startCopy(
       ControlFixture fixture, SimulatedNode source, SimulatedHost host, String joinList) {
-    return startCopyAt(fixture, source, host, host.getName() + ":7400", joinList);
+    SimulatedNode node = createCopyAt(fixture, source, host, host.getName() + ":7400", joinList);
+    node.start();
+    return node;
   }
 
-  private static SimulatedNode startCopyAt(
+  private static SimulatedNode createCopyAt(
       ControlFixture fixture,
       SimulatedNode source,
       SimulatedHost host,
@@ -524,7 +635,6 @@ class ClusterCopyTest {
                 List.of(joinList.split(",", -1)),
                 ""));
     node.getDisk().getStorage().restore(source.getDisk().getStorage());
-    node.start();
     return node;
   }
 

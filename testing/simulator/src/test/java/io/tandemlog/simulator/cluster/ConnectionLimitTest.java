@@ -40,9 +40,9 @@ class ConnectionLimitTest {
 
   @Test
   void nodeJoinsAMemberThatIsAtItsLimit() {
+    SimulatedNode newNode = fixture.addSecondNode();
     connectClients(10);
 
-    SimulatedNode newNode = fixture.cluster.addNode();
     newNode.start();
     fixture.runFor(10 * SECOND);
 

@@ -115,7 +115,7 @@ class DiskReplacementTest {
 
   private static void wipeDisk(SimulatedNode node) {
     node.kill();
-    node.getDisk().getStorage().wipe();
+    node.wipe();
     node.start();
   }
 }

@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The first node of a cluster of three starts on a disk from the time when it was alone. */
 class OnlyVoterRollbackTest {
   private final ControlFixture fixture =
-      ControlFixture.startCluster(1, ClusterSettings.createDefault(1, 2).withReplicaCount(3));
+      new ControlFixture(
+          SimulatedCluster.start(1, ClusterSettings.createDefault(1, 2).withReplicaCount(3)));
   private final SimulatedNode first = fixture.cluster.getNode(0);
   private final List<SimulatedNode> peers;
 
@@ -21,6 +22,12 @@ class OnlyVoterRollbackTest {
     MemoryStorage backup = first.getDisk().getStorage().copy();
     peers = List.of(fixture.cluster.addNode(), fixture.cluster.addNode());
     peers.forEach(SimulatedNode::start);
+    fixture.runFor(5 * SECOND);
+    assertThat(fixture.runCommand(peers.getFirst(), "status", "{}").path("summary").asString())
+        .contains("host0:7400 is the only member, and its --join names no other node");
+    first.kill();
+    first.setJoinNodes(peers);
+    first.start();
     fixture.runFor(10 * SECOND);
     assertThat(fixture.findPartitions(partition -> partition.path("replicas").size() == 3))
         .hasSize(2);
@@ -49,7 +56,8 @@ class OnlyVoterRollbackTest {
     peers.forEach(SimulatedNode::kill);
     if (isRebooted) {
       first.powerOff();
-      first.setJoinNodes(peers);
+    } else {
+      first.setJoinNodes(List.of(first));
     }
     first.start();
     fixture.runFor(20 * SECOND);
@@ -65,6 +73,7 @@ class OnlyVoterRollbackTest {
   @ValueSource(strings = {"recover", "trust-disk"})
   void servesAloneOnceTheLossIsAccepted(String command) {
     peers.forEach(fixture.cluster::retireNode);
+    first.setJoinNodes(List.of(first));
     first.start();
     fixture.runFor(5 * SECOND);
     assertThat(fixture.cluster.findLeader(0)).isNull();

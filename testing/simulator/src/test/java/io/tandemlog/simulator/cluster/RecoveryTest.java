@@ -100,9 +100,7 @@ class RecoveryTest {
         new ControlFixture(
             new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(2, 4)));
     SimulatedCluster cluster = fixture.cluster;
-    cluster.getNodes().forEach(SimulatedNode::start);
-    fixture.pollCommand(
-        cluster.getNode(0), "init", "{\"replicas\":2,\"expected_nodes\":2}", "created");
+    cluster.initialize();
     SimulatedNode survivor = cluster.getNode(1);
     TandemClient client = connectClient(cluster, survivor);
     appendText(cluster, client, "before");
@@ -190,7 +188,7 @@ class RecoveryTest {
     appendText(cluster, newWriter, "new-3");
     for (SimulatedNode node : lostNodes) {
       node.kill();
-      node.getDisk().getStorage().wipe();
+      node.wipe();
       node.start();
     }
     fixture.waitUntilHealthy();
@@ -477,9 +475,9 @@ class RecoveryTest {
   void survivorOfTwoNodesIsRecoveredByAddressAndRefusesWritesAlone() {
     ControlFixture fixture =
         new ControlFixture(
-            new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(2, 4)));
-    fixture.cluster.getNodes().forEach(SimulatedNode::start);
-    fixture.pollCommand(fixture.cluster.getNode(0), "init", "{\"expected_nodes\":2}", "created");
+            new SimulatedCluster(
+                new Scheduler(1), ClusterSettings.createDefault(2, 4).withReplicaCount(3)));
+    fixture.cluster.initialize();
     SimulatedNode survivor = fixture.cluster.getNode(1);
     TandemClient client = connectClient(fixture.cluster, survivor);
     fixture.cluster.getNode(0).wipe();

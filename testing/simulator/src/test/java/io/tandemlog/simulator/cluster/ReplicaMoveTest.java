@@ -122,11 +122,11 @@ class ReplicaMoveTest {
   void clusterOfOneCanRemoveASecondNode() {
     ControlFixture fixture =
         new ControlFixture(
-            new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(1, 4)));
+            new SimulatedCluster(
+                new Scheduler(1), ClusterSettings.createDefault(1, 4).withReplicaCount(3)));
     SimulatedNode firstNode = fixture.cluster.getNode(0);
-    firstNode.start();
-    fixture.pollCommand(firstNode, "init", "{\"partitions\":4}", "partitions");
-    SimulatedNode secondNode = fixture.cluster.addNode();
+    fixture.cluster.initialize();
+    SimulatedNode secondNode = fixture.addSecondNode();
     secondNode.start();
     fixture.cluster.waitUntil("a second voter", () -> hasVoterInPartition(firstNode, 2));
     fixture.commitRecords();

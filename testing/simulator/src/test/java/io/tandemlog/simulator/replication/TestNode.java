@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
@@ -300,8 +301,8 @@ final class TestNode {
     }
 
     @Override
-    public long getClusterId() {
-      return 1;
+    public ClusterIdentity getCluster() {
+      return new ClusterIdentity(1, 0);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
@@ -135,7 +136,7 @@ final class SessionCluster {
       loops.forEach(_ -> counters.add(new Counters()));
       NodeIdentity identity =
           new NodeIdentity(
-              clusterId,
+              new ClusterIdentity(clusterId, 0),
               nodeId,
               nodeId,
               process.getLoop(0).getRandom().nextLong(),

@@ -52,7 +52,8 @@ public final class ClusterCommand {
     @Option(
         names = "--expected-nodes",
         paramLabel = "N",
-        description = "Wait, for up to --timeout, until this many nodes have joined.")
+        description =
+            "Wait, for up to --timeout, until this many nodes have joined. Default: --replicas.")
     private @Nullable Integer expectedNodeCount;
 
     @Option(names = "--json", description = "Print the result as one JSON object.")

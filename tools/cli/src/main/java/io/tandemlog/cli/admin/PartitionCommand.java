@@ -68,9 +68,7 @@ public final class PartitionCommand {
       ObjectNode arguments = AdminClient.createArguments();
       lostNodes.forEach(arguments.putArray("lost")::add);
       keptNodes.forEach(arguments.putArray("keep")::add);
-      // A survivor at a new address can report only after it has stopped waiting for the lost
-      // nodes.
-      arguments.put("precedes_recovery", acceptsDataLoss);
+
       try (AdminClient admin = new AdminClient(clientOptions)) {
         JsonNode plan = admin.execute("recover", arguments);
         console.printResult(isJson ? plan.toString() : formatPlan(plan));

@@ -2,6 +2,7 @@ package io.tandemlog.cli.server;
 
 import io.tandemlog.http.HttpServer;
 import io.tandemlog.http.HttpSettings;
+import io.tandemlog.server.control.disk.DiskMismatchException;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.server.node.runtime.ThreadNiceness;
@@ -43,7 +44,12 @@ public final class ServerCommand implements Callable<Integer> {
     ServerSettings settings = merged.toSettings(Runtime.getRuntime().maxMemory());
     HttpSettings httpSettings = merged.toHttpSettings(Runtime.getRuntime().maxMemory());
     // Shutdown hooks could wait for the failed thread, and state may be half changed.
-    Server server = Server.start(settings, _ -> process.exitImmediately(ExitCode.SOFTWARE));
+    Server server =
+        Server.start(
+            settings,
+            failure ->
+                process.exitImmediately(
+                    failure instanceof DiskMismatchException ? ExitCode.USAGE : ExitCode.SOFTWARE));
     ThreadNiceness.raiseForCompiler(settings.loopCount());
     HttpServer http;
     try {

@@ -5,6 +5,7 @@ import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.cli.io.SecretOption;
 import io.tandemlog.http.HttpSettings;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.control.bootstrap.JoinProtocol;
@@ -64,6 +65,13 @@ final class ServerOptions {
       split = ",",
       description = "Addresses of a few nodes of the cluster, the same on every node.")
   List<String> joinAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description =
+          "The cluster of this node, as init and status print it. A node with an empty directory needs it to join, and can only take part in init without it.")
+  @Nullable String clusterId;
 
   @Option(names = "--zone", paramLabel = "NAME", description = "The node's failure domain.")
   String zone = "";
@@ -163,6 +171,7 @@ final class ServerOptions {
         new NodeSettings(
             advertised,
             joins,
+            clusterId == null ? ClusterIdentity.NONE : parseClusterId(clusterId),
             zone,
             secret,
             sessions.toSettings(heapBytes),
@@ -214,6 +223,14 @@ final class ServerOptions {
               + " is not a loopback address: give --secret-file and the --tls options (see \"tandem tls create\"), or --insecure to trust the network");
     }
     return resolved;
+  }
+
+  static ClusterIdentity parseClusterId(String text) {
+    try {
+      return ClusterIdentity.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException("--cluster-id: " + e.getMessage());
+    }
   }
 
   private static InetSocketAddress parseAddress(String option, String address) {

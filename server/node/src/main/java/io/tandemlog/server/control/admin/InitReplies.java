@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.admin;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.ControlContext;
@@ -27,16 +28,19 @@ public final class InitReplies {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final ControlContext context;
+  private final ClusterIdentity cluster;
   private final MetadataService metadata;
   private final ProbeService probes;
   private final StatusCollector collector;
 
   public InitReplies(
       ControlContext context,
+      ClusterIdentity cluster,
       MetadataService metadata,
       ProbeService probes,
       StatusCollector collector) {
     this.context = context;
+    this.cluster = cluster;
     this.metadata = metadata;
     this.probes = probes;
     this.collector = collector;
@@ -55,7 +59,7 @@ public final class InitReplies {
     if (count != actualCount) {
       throw CommandException.ofInvalid(
           "\"%s\" is %d, but cluster %s already exists with %d, which init cannot change"
-              .formatted(name, count, metadata.getMetadata().formatClusterId(), actualCount));
+              .formatted(name, count, cluster, actualCount));
     }
   }
 
@@ -108,7 +112,7 @@ public final class InitReplies {
     private JsonObject describeCluster() {
       ClusterMetadata current = metadata.getMetadata();
       return new JsonObject()
-          .put("cluster_id", current.formatClusterId())
+          .put("cluster_id", cluster.toString())
           .put("created", isCreated)
           .put("partitions", current.partitions().getCount())
           .put("replicas", current.placements().getFirst().target().size())

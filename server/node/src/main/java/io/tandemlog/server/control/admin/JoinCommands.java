@@ -1,27 +1,25 @@
 package io.tandemlog.server.control.admin;
 
-import io.tandemlog.server.control.bootstrap.IncarnationService;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.bootstrap.JoinProtocol;
-import io.tandemlog.server.control.bootstrap.MemberSearch;
+import io.tandemlog.server.control.bootstrap.StartBarrier;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.kernel.AdminService;
-import java.util.List;
 
 /** A member's side of {@link JoinProtocol}, and of {@code init}. */
 public record JoinCommands(
-    NodeDescription self,
-    List<String> joinAddresses,
+    NodeServices services,
     MetadataService metadata,
     ControllerService controller,
-    IncarnationService incarnation,
-    MemberSearch search,
+    StartBarrier barrier,
     InitReplies initReplies)
     implements CommandHandler {
 
@@ -34,30 +32,20 @@ public record JoinCommands(
     switch (command) {
       case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
       case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
-      case JoinProtocol.IDENTIFY -> reply.succeed(encodeAnswer(describeSelf(), arguments));
-      case JoinProtocol.REGISTER -> reply.succeed(encodeAnswer(registerNode(arguments), arguments));
-      case JoinProtocol.SEARCH -> reply.succeed(search.answerSearch(arguments).toString());
+      case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
+      case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
+
       case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());
       default -> throw CommandException.ofInvalid("unknown command \"" + command + "\"");
     }
   }
 
   private JsonObject describeSelf() {
-    return JoinProtocol.encodeNode(self)
+    return JoinProtocol.encodeNode(services.self())
         .put(JoinProtocol.IS_MEMBER, true)
-        .put(JoinProtocol.JOIN_ADDRESSES, joinAddresses)
-        .put(JoinProtocol.CLUSTER_ID, metadata.getMetadata().clusterId())
-        .put(JoinProtocol.INCARNATION_ID, incarnation.getStoredId())
+        .put(JoinProtocol.CLUSTER_ID, services.cluster().toString())
+        .put(JoinProtocol.START_ID, services.startId())
         .put(JoinProtocol.METADATA_VERSION, metadata.getMetadata().version());
-  }
-
-  /** Adds what an empty caller needs to choose its cluster, if {@code arguments} describe one. */
-  private String encodeAnswer(JsonObject answer, JsonObject arguments) {
-    if (arguments.get(JoinProtocol.ADDRESS) instanceof String address) {
-      answer.put(
-          JoinProtocol.HAS_MEMBER_AT_CALLER, metadata.getMetadata().findNodeAt(address) != null);
-    }
-    return answer.toString();
   }
 
   private JsonObject describeCluster() {
@@ -66,17 +54,19 @@ public record JoinCommands(
 
   private JsonObject registerNode(JsonObject arguments) {
     NodeDescription node = JoinProtocol.decodeNode(arguments);
-    if (incarnation.isWaiting()) {
+    ClusterIdentity statedCluster = JoinProtocol.getCluster(arguments);
+    // A founder states no cluster. It can only fetch the id that init has assigned to its disk.
+    boolean isFounder =
+        !statedCluster.isKnown()
+            && services.cluster().incarnationId() == ClusterIdentity.FIRST_INCARNATION;
+    if (!isFounder && !statedCluster.equals(services.cluster())) {
       return describeSelf();
-    }
-    if (arguments.get(JoinProtocol.JOIN_ADDRESSES) != null) {
-      incarnation.checkJoinAddresses(
-          node.address(), arguments.getStrings(JoinProtocol.JOIN_ADDRESSES));
     }
     ClusterMetadata current = metadata.getMetadata();
     NodeRecord record = current.findNode(other -> other.diskId() == node.diskId());
     if (record == null) {
-      if (arguments.getLong(JoinProtocol.CLUSTER_ID) == current.clusterId()) {
+      if (!isFounder) {
+        barrier.checkGrowth(services.self().address(), node.address());
         controller.requestAdmission(node);
       }
     } else if (!record.getAddress().equals(node.address())) {

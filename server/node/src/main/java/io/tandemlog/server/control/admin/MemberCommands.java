@@ -3,6 +3,7 @@ package io.tandemlog.server.control.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.control.bootstrap.JoinProtocol;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
@@ -106,18 +107,7 @@ public final class MemberCommands implements CommandHandler {
                 ? List.of()
                 : arguments.getStrings("keep").stream().map(nodes::resolveNode).toList();
         boolean acceptsDataLoss = arguments.getBoolean("accept_data_loss");
-        if (joinCommands.incarnation().isWaiting()) {
-          requireSecret(reply);
-          boolean endsWait = acceptsDataLoss || arguments.getBoolean("precedes_recovery");
-          if (endsWait) {
-            joinCommands.search().setLostNodes(lostIds);
-          }
-          throw CommandException.ofUnavailable(
-              requireNonNull(joinCommands.search().findProblem()).cause()
-                  + (endsWait
-                      ? ""
-                      : "; it cannot report, and only --accept-data-loss ends its wait for the lost nodes"));
-        }
+
         collector.collectStatus(
             reply,
             status -> {
@@ -147,7 +137,8 @@ public final class MemberCommands implements CommandHandler {
                   new JsonObject()
                       .put("node", nodeId)
                       .put("safe", risks.isEmpty())
-                      .put("reasons", risks));
+                      .put("reasons", risks)
+                      .put(JoinProtocol.CLUSTER_ID, joinCommands.services().cluster().toString()));
             });
       }
       default ->
@@ -188,12 +179,17 @@ public final class MemberCommands implements CommandHandler {
 
   private Supplier<StatusEvaluator> createStatusQuery(boolean includesCounters) {
     return () -> {
-      Problem ownProblem = joinCommands.search().findProblem();
+      Problem ownProblem = joinCommands.barrier().findProblem();
       Function<NodeRecord, String> addressFinder = nodes.admission().snapshotAddresses();
       return status ->
           Action.ofResult(
               StatusDocument.describeCluster(
-                  status, localNodeId, ownProblem, addressFinder, includesCounters));
+                  status,
+                  joinCommands.services().cluster(),
+                  localNodeId,
+                  ownProblem,
+                  addressFinder,
+                  includesCounters));
     };
   }
 

@@ -1,20 +1,19 @@
 package io.tandemlog.server.control.bootstrap;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.kernel.ClusterView;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The administrative commands through which nodes find each other, and their shared fields. */
 public final class JoinProtocol {
-  /**
-   * A node without an id announces itself. The answer is its id, or where to ask next. Older
-   * releases must not know this name, because they admit a node whatever its {@link #CLUSTER_ID}.
-   */
+  /** A node without an id announces itself. The answer is its id, or where to ask next. */
   public static final String REGISTER = "join.register-v2";
 
   /** Asks which disk answers at an address, whether it is a member, and with which metadata. */
@@ -26,22 +25,15 @@ public final class JoinProtocol {
   /** The {@code init} that has just created the cluster, which its first member answers. */
   public static final String FINISH_INIT = "join.finish-init";
 
-  /** A member that reaches no majority exchanges an {@link Announcement} with a join address. */
-  public static final String SEARCH = "join.search";
-
   /** Fetches the metadata without a session. */
   public static final String GET_METADATA = "join.metadata";
 
-  public static final String INCARNATION_ID = "incarnation_id";
+  public static final String START_ID = "start_id";
   public static final String CLUSTER_ID = "cluster_id";
   public static final String METADATA_VERSION = "metadata_version";
   public static final String IS_MEMBER = "member";
   public static final String NODE_ID = "node_id";
-  public static final String JOIN_ADDRESSES = "join";
-  public static final String ADDRESS = "address";
-
-  /** Whether the answering member's cluster has a member at the request's {@link #ADDRESS}. */
-  public static final String HAS_MEMBER_AT_CALLER = "member_at_caller";
+  private static final String ADDRESS = "address";
 
   static final String NEXT_ADDRESS = "next";
   static final String RETRY_MILLIS = "retry_ms";
@@ -65,7 +57,25 @@ public final class JoinProtocol {
         object.getLong("disk"), getAddress(object), getShortText(object, "zone"));
   }
 
-  static String getAddress(JsonObject object) {
+  /**
+   * Returns the cluster that the sender belongs to or may join, or {@link ClusterIdentity#NONE}.
+   */
+  public static ClusterIdentity getCluster(JsonObject object) {
+    try {
+      return object.get(CLUSTER_ID) == null
+          ? ClusterIdentity.NONE
+          : ClusterIdentity.parse(getShortText(object, CLUSTER_ID));
+    } catch (IllegalArgumentException e) {
+      throw CommandException.ofInvalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the node id in an answer to {@link #REGISTER}, or {@link ClusterView#NO_NODE}. */
+  static int getAssignedId(JsonObject answer) {
+    return answer.getInt(NODE_ID, ClusterView.NO_NODE, 1, Integer.MAX_VALUE);
+  }
+
+  private static String getAddress(JsonObject object) {
     String address = getShortText(object, ADDRESS);
     Matcher matcher = ADDRESS_PATTERN.matcher(address);
     if (!matcher.matches() || Integer.parseInt(matcher.group(1)) > 65_535) {

@@ -35,10 +35,9 @@ public final class PeerAdmission implements LinkListener {
   private final MetadataService metadata;
   private final Map<Integer, String> advertisedAddresses = new HashMap<>();
   private final Map<Integer, String> suggestedAddresses = new HashMap<>();
-  private long incarnationId = PeerRules.NO_INCARNATION;
+
   private @Nullable Problem exclusion;
   private final Set<String> fetchedAddresses = new HashSet<>();
-  private boolean isStarting = true;
 
   public PeerAdmission(
       ControlContext context,
@@ -52,16 +51,6 @@ public final class PeerAdmission implements LinkListener {
     advertisedAddresses.put(context.nodeId(), services.self().address());
     sessions.addLinkListener(this);
     metadata.addListener(_ -> publishRules());
-  }
-
-  /** Ends the sessions with the nodes of any other incarnation. */
-  void setIncarnationId(long newId) {
-    incarnationId = newId;
-    publishRules();
-  }
-
-  long getIncarnationId() {
-    return incarnationId;
   }
 
   /**
@@ -86,14 +75,18 @@ public final class PeerAdmission implements LinkListener {
     return sessions.isConnected(nodeId);
   }
 
-  /** Dials the node at {@code address} from now on, unless it has a session. */
-  void suggestAddress(int nodeId, String address) {
-    if (nodeId != context.nodeId()
-        && !isConnected(nodeId)
-        && !metadata.getMetadata().isRetired(nodeId)) {
-      suggestedAddresses.put(nodeId, address);
-      sessions.setAddress(nodeId, address);
+  /** Dials the member at {@code address} from now on, and returns true, unless it has a session. */
+  boolean suggestAddress(int nodeId, String address) {
+    ClusterMetadata current = metadata.getMetadata();
+    if (nodeId == context.nodeId()
+        || isConnected(nodeId)
+        || current.getNode(nodeId) == null
+        || current.isRetired(nodeId)) {
+      return false;
     }
+    suggestedAddresses.put(nodeId, address);
+    sessions.setAddress(nodeId, address);
+    return true;
   }
 
   /** Returns the member that is connected or else dialed at {@code address}, or {@code NO_NODE}. */
@@ -138,8 +131,7 @@ public final class PeerAdmission implements LinkListener {
 
   @Override
   public void onRefused(int nodeId, String address, PeerRefusal refusal) {
-    if (refusal == PeerRefusal.NOT_MEMBER
-        || (refusal == PeerRefusal.OTHER_INCARNATION && mayReportRetirement(address))) {
+    if (refusal == PeerRefusal.NOT_MEMBER) {
       fetchMetadata(address);
     } else if (refusal == PeerRefusal.DUPLICATE && !advertisedAddresses.containsKey(nodeId)) {
       // A process that has had a session with that node was there first, and keeps dialing.
@@ -147,25 +139,10 @@ public final class PeerAdmission implements LinkListener {
     }
   }
 
-  /** Returns whether the member that sent {@code answer} is ahead, in this node's incarnation. */
-  boolean hasNewerMetadata(JsonObject answer) {
-    return answer.getLong(JoinProtocol.CLUSTER_ID) == metadata.getMetadata().clusterId()
-        && answer.getLong(JoinProtocol.INCARNATION_ID) == incarnationId
+  /** Returns whether the member that sent {@code answer} is ahead, in this node's cluster. */
+  private boolean hasNewerMetadata(JsonObject answer) {
+    return JoinProtocol.getCluster(answer).equals(services.cluster())
         && answer.getLong(JoinProtocol.METADATA_VERSION) > metadata.getLatestVersion();
-  }
-
-  /**
-   * Returns whether a member of another incarnation at {@code address} can stop this node. It may
-   * be a copy, so it stops no node that serves already, and only through the operator's join list.
-   */
-  boolean mayReportRetirement(String address) {
-    return isStarting
-        && incarnationId != PeerRules.NO_INCARNATION
-        && services.joinAddresses().contains(address);
-  }
-
-  void onStartFinished() {
-    isStarting = false;
   }
 
   boolean isFetchingMetadata() {
@@ -186,21 +163,9 @@ public final class PeerAdmission implements LinkListener {
           fetchedAddresses.remove(address);
           if (hasNewerMetadata(answer)) {
             onMetadataFetched(JoinProtocol.decodeMetadata(answer));
-          } else if (mayReportRetirement(address)
-              && isRetiredIn(JoinProtocol.decodeMetadata(answer))) {
-            excludeSelf(
-                "the cluster at %s has removed this node, or declared it lost".formatted(address),
-                "empty its data directory to join again; if that cluster is a copy, remove %s from --join and restart"
-                    .formatted(address));
           }
         },
         _ -> fetchedAddresses.remove(address));
-  }
-
-  private boolean isRetiredIn(ClusterMetadata fetched) {
-    return fetched.clusterId() == metadata.getMetadata().clusterId()
-        && fetched.version() > metadata.getLatestVersion()
-        && fetched.isRetired(context.nodeId());
   }
 
   private void onMetadataFetched(ClusterMetadata fetched) {
@@ -233,12 +198,6 @@ public final class PeerAdmission implements LinkListener {
     current.nodes().values().stream()
         .filter(node -> !current.isRetired(node.id()))
         .forEach(node -> diskIds.put(node.id(), node.description().diskId()));
-    sessions.setRules(
-        new PeerRules(
-            incarnationId,
-            current.version(),
-            current.nextNodeId(),
-            diskIds,
-            services.joinAddresses()));
+    sessions.setRules(new PeerRules(current.version(), current.nextNodeId(), diskIds));
   }
 }

@@ -8,7 +8,6 @@ import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.NodeLoop;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -17,24 +16,30 @@ import org.slf4j.LoggerFactory;
 /**
  * The behaviour of a node whose data cannot be opened at all. The data may be a partition's last
  * copy, and an operator may be able to restore the missing file. So it stays in place until a
- * member reports that every group has a caught-up majority without this node.
+ * member of its cluster reports that every group has a caught-up majority without this node.
  */
 public final class UnusableDisk implements CommandHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnusableDisk.class);
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_ADDRESS_COUNT = 64;
 
   private final NodeServices services;
   private final NodeLoop loop;
   private final String problem;
-  private final ArrayDeque<String> memberAddresses = new ArrayDeque<>();
+  private final ContactQueue contacts;
   private boolean hasReportedOutage;
 
   public UnusableDisk(NodeServices services, String cause) {
     this.services = services;
     loop = services.getControlLoop();
-    problem = "the data of " + services.self().address() + " cannot be opened: " + cause;
-    services.joinAddresses().forEach(this::addAddress);
+    problem =
+        "the data of "
+            + services.self().address()
+            + " cannot be opened: "
+            + cause
+            + (services.cluster().isKnown()
+                ? ""
+                : "; its cluster is unknown, so a rebuild needs --cluster-id");
+    contacts = new ContactQueue(services);
   }
 
   /** Waits until the data can be set aside. */
@@ -67,11 +72,7 @@ public final class UnusableDisk implements CommandHandler {
 
   /** Adds the address of a possible member. */
   public void addAddress(String address) {
-    if (!address.equals(services.self().address())
-        && !memberAddresses.contains(address)
-        && memberAddresses.size() < MAX_ADDRESS_COUNT) {
-      memberAddresses.add(address);
-    }
+    contacts.addAddress(address);
   }
 
   private void awaitQuarantine() {
@@ -83,19 +84,20 @@ public final class UnusableDisk implements CommandHandler {
   }
 
   private void askNextMember(Runnable onNotNeeded, Runnable retry) {
-    String address = memberAddresses.poll();
+    String address = contacts.takeAddress();
     if (address == null) {
       loop.schedule(RETRY_NANOS, retry);
       return;
     }
-    memberAddresses.add(address);
+    contacts.returnAddress(address);
     AdminCall.startCall(
         services,
         address,
         "safe-to-stop",
         new JsonObject().put("node", services.self().address()),
         answer -> {
-          if (answer.getBoolean("safe")) {
+          if (answer.getBoolean("safe")
+              && JoinProtocol.getCluster(answer).equals(services.cluster())) {
             loop.execute(onNotNeeded);
           } else {
             loop.schedule(RETRY_NANOS, retry);

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.context;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.ScrubStatus;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
  * What a node has before it belongs to a cluster.
  *
  * @param counters one element for each loop
+ * @param cluster the cluster that the node belongs to or may join, or {@link ClusterIdentity#NONE}
  * @param startId a random number, never 0, that tells this start of the node from all others
  * @param authenticator knows the tokens, and what this node presents to other nodes
  */
@@ -22,6 +24,7 @@ public record NodeServices(
     NodeStorage storage,
     NodeDescription self,
     List<String> joinAddresses,
+    ClusterIdentity cluster,
     long startId,
     TokenAuthenticator authenticator,
     Supplier<ScrubStatus> scrubStatus,

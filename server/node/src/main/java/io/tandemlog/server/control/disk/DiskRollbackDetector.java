@@ -28,10 +28,6 @@ public final class DiskRollbackDetector {
   private final NodeStorage storage;
   private final StoredMembership membership;
   private final Map<Integer, DiskStamp> stamps;
-  private final Map<Integer, Long> acceptedStartIds = new TreeMap<>();
-
-  /** Each node's last stamp that waits for {@link #acceptStart}. */
-  private final Map<Integer, DiskStamp> deferredStamps = new TreeMap<>();
 
   private BitSet peerIds = new BitSet();
   private long earlierStartCount;
@@ -86,24 +82,8 @@ public final class DiskRollbackDetector {
     return stamps.getOrDefault(nodeId, DiskStamp.UNKNOWN);
   }
 
-  /**
-   * Records the stamps of {@code startId} from now on. Called once that start's address history is
-   * durable: a stamp without it would claim that the node has kept its address.
-   */
-  public void acceptStart(int nodeId, long startId) {
-    acceptedStartIds.put(nodeId, startId);
-    DiskStamp deferred = deferredStamps.remove(nodeId);
-    if (deferred != null) {
-      recordStamp(nodeId, deferred);
-    }
-  }
-
   public void recordStamp(int nodeId, DiskStamp stamp) {
-    Long acceptedStartId = acceptedStartIds.get(nodeId);
-    if (acceptedStartId == null || acceptedStartId != stamp.startId()) {
-      deferredStamps.put(nodeId, stamp);
-      return;
-    }
+
     DiskStamp known = getStamp(nodeId);
     // A stamp that is behind in one field and ahead in the other comes from a rolled-back disk.
     if (stamp.isAheadOf(known) && !known.isAheadOf(stamp)) {
@@ -134,8 +114,6 @@ public final class DiskRollbackDetector {
   public void setPeers(ClusterMetadata metadata, BitSet newPeerIds) {
     peerIds = newPeerIds;
     stamps.keySet().removeIf(metadata::isRetired);
-    acceptedStartIds.keySet().removeIf(metadata::isRetired);
-    deferredStamps.keySet().removeIf(metadata::isRetired);
   }
 
   private DiskStamp createStamp() {

@@ -15,7 +15,6 @@ import io.tandemlog.server.kernel.security.TokenTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -161,11 +160,6 @@ public record ClusterMetadata(
 
   private @Nullable NodeRecord findRecord(Predicate<NodeRecord> predicate) {
     return nodes.values().stream().filter(predicate).findFirst().orElse(null);
-  }
-
-  /** Returns the cluster id as users see it. */
-  public String formatClusterId() {
-    return HexFormat.of().toHexDigits(clusterId);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.routing;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.ClusterTime;
@@ -27,6 +28,7 @@ public final class LoopView implements ClusterView {
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeLoop loop;
+  private final ClusterIdentity cluster;
   private final int localNodeId;
   private final IntConsumer misrouteHandler;
   private final List<Listener> listeners = new ArrayList<>();
@@ -57,12 +59,14 @@ public final class LoopView implements ClusterView {
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
   public LoopView(
       NodeLoop loop,
+      ClusterIdentity cluster,
       int localNodeId,
       ClusterMetadata metadata,
       ClusterTime time,
       TokenVersions tokenVersions,
       IntConsumer misrouteHandler) {
     this.loop = loop;
+    this.cluster = cluster;
     this.localNodeId = localNodeId;
     this.metadata = metadata;
     this.time = time;
@@ -81,8 +85,8 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
-  public long getClusterId() {
-    return metadata.clusterId();
+  public ClusterIdentity getCluster() {
+    return cluster;
   }
 
   @Override

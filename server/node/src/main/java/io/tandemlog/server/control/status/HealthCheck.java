@@ -71,6 +71,22 @@ final class HealthCheck {
         problems.addForNode(nodeId, problem);
       }
     }
+    addReplicaShortage(problems);
+  }
+
+  private void addReplicaShortage(ProblemList problems) {
+    int replicaCount =
+        metadata.listPartitionPlacements().stream()
+            .mapToInt(each -> each.target().size())
+            .min()
+            .orElseThrow();
+    if (replicaCount < metadata.replicationFactor()) {
+      problems.add(
+          Problem.ofDegraded(
+              "partitions have only %d of their %d replicas"
+                  .formatted(replicaCount, metadata.replicationFactor()),
+              "add nodes until %d can hold replicas".formatted(metadata.replicationFactor())));
+    }
   }
 
   /** Returns why the group is not healthy, or null. */

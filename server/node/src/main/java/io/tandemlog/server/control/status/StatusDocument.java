@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.status;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.command.Problem;
@@ -41,6 +42,7 @@ public final class StatusDocument {
   /** {@code ownProblem} says why the answering node is apart from its cluster, if it is. */
   public static JsonObject describeCluster(
       ClusterStatus status,
+      ClusterIdentity cluster,
       int localNodeId,
       @Nullable Problem ownProblem,
       Function<NodeRecord, String> addressFinder,
@@ -88,10 +90,7 @@ public final class StatusDocument {
       health.addProblems(problems);
     }
     return problems
-        .writeTo(
-            new JsonObject()
-                .put("cluster_id", metadata.formatClusterId())
-                .put("node_id", localNodeId))
+        .writeTo(new JsonObject().put("cluster_id", cluster.toString()).put("node_id", localNodeId))
         .put("verified", status.isVerified())
         .put("metadata_version", metadata.version())
         .put("format_level", metadata.formatLevel())

@@ -139,12 +139,13 @@ public final class Gateway {
         new Welcome(
             Hello.VERSION,
             assignsGateway ? Welcome.ASSIGNS_GATEWAY : 0,
-            cluster == null ? 0 : cluster.getClusterId(),
+            cluster == null ? 0 : cluster.getCluster().clusterId(),
             cluster == null ? 0 : cluster.getLocalNodeId(),
             getClusterMicros(),
             Math.toIntExact(budget.getWindowBytes()),
             assignsGateway ? requireNonNull(cluster).assignGateway() : getGatewayAddresses(),
-            client.clientId);
+            client.clientId,
+            cluster == null ? 0 : cluster.getCluster().incarnationId());
     sendWelcomeAfterElections(client, MAX_WELCOME_POLLS);
     scheduleTick();
   }

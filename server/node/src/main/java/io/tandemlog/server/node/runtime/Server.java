@@ -3,6 +3,7 @@ package io.tandemlog.server.node.runtime;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.server.control.disk.DiskMismatchException;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.NodeSalvager;
@@ -250,10 +251,14 @@ public final class Server implements AutoCloseable {
           continuityFile.deleteFile();
         }
       }
-      LOGGER.error(
-          "the node has stopped after a failure in thread {}",
-          Thread.currentThread().getName(),
-          failure);
+      if (failure instanceof DiskMismatchException) {
+        LOGGER.error("The node does not start: {}", failure.getMessage());
+      } else {
+        LOGGER.error(
+            "the node has stopped after a failure in thread {}",
+            Thread.currentThread().getName(),
+            failure);
+      }
     } finally {
       failureHandler.accept(failure);
     }

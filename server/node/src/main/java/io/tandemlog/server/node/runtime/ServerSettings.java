@@ -1,5 +1,6 @@
 package io.tandemlog.server.node.runtime;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
@@ -47,7 +48,7 @@ public record ServerSettings(
 
   /** Returns the settings of a node with two loops that shares its process, as in a test. */
   public static ServerSettings createEmbedded(
-      Path dataDirectory, String address, List<String> joinAddresses) {
+      Path dataDirectory, String address, List<String> joinAddresses, ClusterIdentity cluster) {
     long memoryBytes = 128 << 20;
     return new ServerSettings(
         dataDirectory,
@@ -57,8 +58,14 @@ public record ServerSettings(
         DEFAULT_LOOP_CADENCE,
         DEFAULT_STOP_TIMEOUT,
         StorageSettings.forMemory(memoryBytes),
-        NodeSettings.createDefault(address, joinAddresses, "", memoryBytes),
+        NodeSettings.createDefault(address, joinAddresses, cluster, memoryBytes),
         null);
+  }
+
+  /** Returns the embedded settings of a node without the setting {@code cluster-id}. */
+  public static ServerSettings createEmbedded(
+      Path dataDirectory, String address, List<String> joinAddresses) {
+    return createEmbedded(dataDirectory, address, joinAddresses, ClusterIdentity.NONE);
   }
 
   /**

@@ -132,7 +132,7 @@ public final class FollowStarter {
       if (token != null) {
         ErrorDetail error =
             new PositionChecker(
-                    context.cluster().getClusterId(),
+                    context.cluster().getCluster().clusterId(),
                     branch,
                     state.getTimelines(),
                     stream,
@@ -157,7 +157,7 @@ public final class FollowStarter {
       boolean isPastTail = offset > streamState.nextOffset();
       HistoryToken token =
           new HistoryToken(
-              context.cluster().getClusterId(),
+              context.cluster().getCluster().clusterId(),
               branch.encodeForClient(),
               isPastTail ? 0 : getHistoryEndOffset(),
               isPastTail ? RecordStamp.UNKNOWN : stamps.apply(getHistoryEndOffset()));

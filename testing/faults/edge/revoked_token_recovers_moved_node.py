@@ -1,10 +1,11 @@
-"""Checks that a revoked token cannot make a moved node create an incarnation.
+"""Checks that a revoked token cannot make a moved node recover the cluster alone.
 
 Node 3 of 3 is stopped, and an admin token is revoked. The node restarts at a new address while the
 others are paused, and the token runs `partition recover --lost` there, without and with
 --accept-data-loss. --control omits those commands.
 """
 
+import json
 import signal
 
 from rig import IS_CONTROL, Cluster, run_scenario, wait_until
@@ -38,8 +39,9 @@ def check_report():
             timeout_seconds=20,
         )
         print(result.returncode, result.stdout, result.stderr)
-    has_created = wait_until(lambda: "creating incarnation" in cluster.read_log(MOVED_NODE), 8)
-    return has_created, f"the moved node created an incarnation: {has_created}"
+    result = cluster.run_cli("status", "--json", nodes=[MOVED_NODE])
+    states = sorted(node["state"] for node in json.loads(result.stdout)["nodes"])
+    return states != ["down", "down", "up"], f"the moved node reports the members as {states}"
 
 
 run_scenario(check_report)
