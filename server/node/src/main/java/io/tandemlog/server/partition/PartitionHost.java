@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.messages.FetchRefusal;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
@@ -204,7 +205,9 @@ public final class PartitionHost
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
     PartitionUpgrade upgrade = PartitionUpgrade.restoreState(state, context.store());
+    boolean isDiskRestored = RestoreMark.TIMELINES.isSet(store);
     return replica -> {
+      timelineVerifier.restoredDisk.onMarkLoaded(isDiskRestored);
       PartitionMachine machine = new PartitionMachine(this, replica, state, upgrade);
       machines.put(groupId, machine);
       // The shares of the other partitions have become smaller.

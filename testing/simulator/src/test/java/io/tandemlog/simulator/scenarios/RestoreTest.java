@@ -14,6 +14,7 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -544,6 +546,66 @@ class RestoreTest {
     assertThat(scenario.readTexts(stream)).containsExactly("half");
   }
 
+  /** With 1 late node its partitions wait for proof, and with 2 they have no majority. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void markedDisksServeOnlyOnceAllPartitionsAreCompared(int lateNodeCount, boolean isConsistent) {
+    startCluster(1, 5, 10);
+    List<MemoryStorage> backup = new ArrayList<>();
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      scenario.commit(client, appendToAll("before " + node, STREAMS.toArray(String[]::new)));
+      scenario.runFor(SECOND);
+      backup.add(node.getDisk().getStorage().copy());
+    }
+    List<SimulatedNode> nodes = restoreAndMarkDisks(isConsistent ? copyDisks() : backup);
+
+    nodes.subList(lateNodeCount, 5).forEach(SimulatedNode::start);
+    assertThat(countReadableStreams()).isZero();
+    assertThat(scenario.getCount("partition.timeline_started")).isPositive();
+    rebootNodes(nodes.subList(lateNodeCount, 5));
+    assertThat(countReadableStreams()).isZero();
+
+    nodes.subList(0, lateNodeCount).forEach(SimulatedNode::start);
+    assertThat(countReadableStreams()).isEqualTo(isConsistent ? STREAMS.size() : 0);
+  }
+
+  @Test
+  void powerLossAfterAVerifiedRestoreDoesNotWaitForEveryNode() {
+    startCluster(1, 5, 10);
+    List<SimulatedNode> nodes = restoreAndMarkDisks(copyDisks());
+    nodes.forEach(SimulatedNode::start);
+    assertThat(countReadableStreams()).isEqualTo(STREAMS.size());
+
+    nodes.getFirst().powerOff();
+    rebootNodes(nodes.subList(1, 5));
+
+    assertThat(countReadableStreams()).isPositive();
+  }
+
+  @Test
+  void recoveryEndsTheWaitOfARestoreForALostPartition() {
+    scenario = Scenario.startUnreplicated(3, 3);
+    String stream = scenario.findStream(scenario.cluster.getNode(0), "stream");
+    client = scenario.connectClient(scenario.cluster.getNode(0));
+    scenario.commit(client, appendToAll("saved", stream));
+    List<SimulatedNode> nodes = restoreAndMarkDisks(copyDisks()).subList(0, 2);
+    nodes.forEach(SimulatedNode::start);
+    scenario.runFor(5 * SECOND);
+    // The wait is in the partitions' logs by now, so it also holds on a disk without the mark.
+    nodes.forEach(node -> RestoreMark.TIMELINES.clear(node.getDisk().getStorage().getStore()));
+    rebootNodes(nodes);
+    assertThat(countReadableStreams()).isZero();
+    assertThat(getStatus()).contains("restored disks that have not been compared");
+
+    String arguments = "{\"lost\":[\"3\"],\"accept_data_loss\":true}";
+    scenario.cluster.waitUntil(
+        "the recovery",
+        () ->
+            scenario.cluster.waitFor(client.admin("recover", arguments)).contains("\"done\":true"));
+
+    assertThat(scenario.readTexts(stream)).containsExactly("saved");
+  }
+
   @Test
   void recoveredConflictDoesNotReturnAfterAReboot() {
     scenario = Scenario.startUnreplicated(3, 3);
@@ -594,6 +656,28 @@ class RestoreTest {
     scenario.cluster.waitFor(
         client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}"));
     assertThat(scenario.readTexts(STREAM)).containsExactly("saved");
+  }
+
+  /** Returns all nodes, which are stopped. */
+  private List<SimulatedNode> restoreAndMarkDisks(List<MemoryStorage> backup) {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(SimulatedNode::powerOff);
+    for (int index = 0; index < nodes.size(); index++) {
+      MemoryStorage storage = nodes.get(index).getDisk().getStorage();
+      storage.restore(backup.get(index));
+      RestoreMark.setAll(storage.getStore());
+    }
+    return nodes;
+  }
+
+  /** Waits for longer than the timeout of a verification after a reboot. */
+  private long countReadableStreams() {
+    var reads =
+        STREAMS.stream()
+            .map(stream -> client.readAll(List.of(stream), Position.earliest()))
+            .toList();
+    scenario.runFor(25 * SECOND);
+    return reads.stream().filter(read -> read.state() == Future.State.SUCCESS).count();
   }
 
   private void recoverWithDataLoss() {

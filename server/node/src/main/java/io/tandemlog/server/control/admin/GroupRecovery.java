@@ -182,11 +182,13 @@ public final class GroupRecovery {
     }
     for (int groupId : metadata.partitions().getIds()) {
       TimelineStatus timeline = status.getTimelineStatus(groupId);
-      if (timeline == TimelineStatus.UNVERIFIED) {
-        electingIds.add(groupId);
-      } else if (timeline == TimelineStatus.CONFLICTING) {
+      // A restore cannot be verified against a partition without a surviving replica.
+      if (timeline == TimelineStatus.CONFLICTING
+          || (timeline == TimelineStatus.RESTORED && !unrecoverableIds.isEmpty())) {
         int leaderId = status.getLeader(groupId);
         survivors.add(new Survivor(leaderId, requireNonNull(status.getReplica(groupId, leaderId))));
+      } else if (timeline != TimelineStatus.VERIFIED) {
+        electingIds.add(groupId);
       }
     }
     // A displaced disk may return until it is retired, and must not once a group has restarted.

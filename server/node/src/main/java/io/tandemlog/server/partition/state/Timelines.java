@@ -32,10 +32,6 @@ public record Timelines(
     List<Ancestor> ancestors) {
   static final Timelines FIRST = new Timelines(0, 0, 0, TimelineStatus.VERIFIED, 0, List.of());
 
-  /** In the order of their stored values. */
-  private static final List<TimelineStatus> STATUSES =
-      List.of(TimelineStatus.UNVERIFIED, TimelineStatus.VERIFIED, TimelineStatus.CONFLICTING);
-
   private static final int MAX_ANCESTOR_COUNT = 64;
   private static final int RANDOM_BITS = 40;
 
@@ -138,7 +134,7 @@ public record Timelines(
         Wire.readVarint(input),
         Wire.readVarint(input),
         Wire.readVarintAsInt(input),
-        STATUSES.get(input.readByte()),
+        TimelineStatus.read(input),
         Wire.readVarint(input),
         ancestors);
   }
@@ -153,6 +149,7 @@ public record Timelines(
     Wire.writeVarint(output, id);
     Wire.writeVarint(output, unprovenTerm);
     Wire.writeVarint(output, epoch);
-    Wire.writeVarint(output.writeByte(STATUSES.indexOf(status)), minCheckedId);
+    status.write(output);
+    Wire.writeVarint(output, minCheckedId);
   }
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * A leader's steps before it serves: it starts a timeline if an election without proof or a
  * recovery calls for one, and has it verified. Both steps are logged, so a successor continues
  * them. Unavailable partitions hold up no other: the verification then goes on while the leader
- * serves, unless an earlier one has logged a conflict.
+ * serves, unless an earlier one has logged a conflict, or an operator has restored the disks.
  */
 public final class TimelineStarter {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimelineStarter.class);
@@ -46,14 +46,14 @@ public final class TimelineStarter {
     if (proposed != null && !proposed.equals(current)) {
       return false;
     } else if (replica.getUnprovenTerm() > current.unprovenTerm() || epoch > current.epoch()) {
-      proposeTimelines(
+      Timelines successor =
           current.createSuccessor(
               replica.getUnprovenTerm(),
               epoch,
               state.getLastEntryIndex(),
               state.getCeiling(),
-              context.loop().getRandom()),
-          "partition.timeline_started");
+              context.loop().getRandom());
+      proposeTimelines(applyRestoreMark(successor), "partition.timeline_started");
       return false;
     } else if (current.isVerified()) {
       return true;
@@ -62,7 +62,7 @@ public final class TimelineStarter {
       verification = verifier.startVerification(state, this::onVerificationChange);
     }
     if (!verification.isFinished()) {
-      isServingUnverified = verification.hasTimedOut() && !hasLoggedConflict();
+      isServingUnverified = verification.hasTimedOut() && !current.status().requiresAllLeaders();
       return isServingUnverified;
     } else if (verification.getConflict() == null) {
       proposeTimelines(current.withStatus(TimelineStatus.VERIFIED), "partition.timeline_verified");
@@ -74,15 +74,24 @@ public final class TimelineStarter {
   }
 
   public TimelineStatus getStatus() {
-    return hasLoggedConflict() || (verification != null && verification.getConflict() != null)
-        ? TimelineStatus.CONFLICTING
-        : TimelineStatus.UNVERIFIED;
+    if (verification != null && verification.getConflict() != null) {
+      return TimelineStatus.CONFLICTING;
+    }
+    Timelines current = state.getTimelines();
+    return current.isVerified() ? TimelineStatus.UNVERIFIED : current.status();
   }
 
   public void close() {
     if (verification != null) {
       verifier.stopVerification(verification);
     }
+  }
+
+  /** The log carries the mark to a later leader, whose own disk may be a new one. */
+  private Timelines applyRestoreMark(Timelines successor) {
+    return successor.status() == TimelineStatus.UNVERIFIED && verifier.restoredDisk.isMarked()
+        ? successor.withStatus(TimelineStatus.RESTORED)
+        : successor;
   }
 
   private boolean hasLoggedConflict() {

@@ -32,6 +32,8 @@ public final class TimelineVerifier {
   /** Added to the interval, so that a loop sends at most 10,000 queries a second. */
   private static final long NANOS_PER_QUERY = TimeUnit.MICROSECONDS.toNanos(100);
 
+  public final RestoredDisk restoredDisk;
+
   private final LoopContext context;
   private final Map<Integer, HostedReplica> replicas = new HashMap<>();
   private final Map<Integer, Verification> verifications = new TreeMap<>();
@@ -43,6 +45,7 @@ public final class TimelineVerifier {
 
   public TimelineVerifier(LoopContext context) {
     this.context = context;
+    restoredDisk = new RestoredDisk(context);
   }
 
   public void registerHandlers() {

@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.timeline;
 
 import io.tandemlog.server.kernel.PartitionMap;
-import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.timeline.TimelineMessages.LeaderReport;
@@ -87,14 +86,14 @@ final class Verification {
   /**
    * If no majority of a partition's voters can have proof, it has no leader, and its next one will
    * start a timeline. That leader then compares the two partitions. Only leaders can refute a known
-   * conflict.
+   * conflict, or verify a restore.
    */
   void onVoterReport(int nodeId, VoterReport report) {
     IntArraySet nodeIds =
         unprovenVoters.computeIfAbsent(report.partitionId(), _ -> new IntArraySet());
     nodeIds.add(nodeId);
     if (2 * nodeIds.size() >= report.voterCount()
-        && state.getTimelines().status() != TimelineStatus.CONFLICTING) {
+        && !state.getTimelines().status().requiresAllLeaders()) {
       finishPartition(report.partitionId());
     }
   }
