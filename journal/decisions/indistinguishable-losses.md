@@ -1,5 +1,7 @@
 # Losses that no node can tell from a normal run
 
+Superseded by [the second review of these cases](majority-without-evidence.md).
+
 ## Problem
 
 Nine fault cases in the section `loss` stay open. Each takes at least two faults, or a fault and an operator's mistake. For each, we looked for an input

@@ -1,4 +1,8 @@
-"""`node trust-disk` on current disks ends commits as EXPIRED, seconds into the retry window.
+"""Commits that span `node trust-disk` must report true outcomes.
+
+No node can tell that the trusted disks are current, so a commit with an unanswered transmission may
+be in a lost history. It must end as EXPIRED with an unknown outcome, and its retry must not store a
+duplicate. Every other commit must succeed.
 
 All three machines reboot, and one stays down. Commits begin while no partition has a leader, so no
 replica has logged them. --control starts the third node instead of running the command.
@@ -18,6 +22,13 @@ from tandemlog import Client, TandemError, Transaction
 COMMIT_COUNT = 50
 
 
+def classify_result(result):
+    if not isinstance(result, BaseException):
+        return "committed"
+    is_expired = isinstance(result, TandemError) and result.code.name == "EXPIRED"
+    return "unknown" if is_expired and not result.is_outcome_known else repr(result)
+
+
 async def run_test():
     cluster = Cluster(3, java_options="-XX:MaxRAM=500m -XX:TieredStopAtLevel=1").form_cluster(4)
     client = Client(cluster.get_addresses())
@@ -29,7 +40,8 @@ async def run_test():
     if "--after-disconnect" in sys.argv:
         await asyncio.sleep(0.2)
     names = [f"agent-{index}" for index in range(COMMIT_COUNT)]
-    futures = [client.commit(Transaction().append(name, "record"), timeout=90) for name in names]
+    transactions = [Transaction().append(name, "record") for name in names]
+    futures = [client.commit(transaction, timeout=90) for transaction in transactions]
     await asyncio.sleep(12)
     if IS_CONTROL:
         cluster.start_nodes(2)
@@ -37,12 +49,23 @@ async def run_test():
         arguments = ["node", "trust-disk", "--all", "--accept-data-loss"]
         result = await asyncio.to_thread(cluster.run_command, *arguments, nodes=[0])
         assert result.returncode == 0, result.stderr
-    outcomes = Counter(
-        result.code.name if isinstance(result, TandemError) else "committed"
-        for result in await asyncio.gather(*futures, return_exceptions=True)
+    outcomes = list(map(classify_result, await asyncio.gather(*futures, return_exceptions=True)))
+    retries = [client.commit(transaction, timeout=30) for transaction in transactions]
+    await asyncio.gather(*retries, return_exceptions=True)
+    record_counts = Counter([record.stream async for record in client.read(names)])
+    expected_counts = {"committed": {1}} | ({} if IS_CONTROL else {"unknown": {0, 1}})
+    wrong_count = sum(
+        record_counts[name] not in expected_counts.get(outcome, ())
+        for name, outcome in zip(names, outcomes, strict=True)
     )
-    record_count = len([record async for record in client.read(names)])
-    return outcomes["EXPIRED"], f"outcomes are {dict(outcomes)}, and {record_count} records exist"
+    # After a noticed disconnect, only a transmission at the start of a leader goes unanswered.
+    has_needless_expiry = (
+        "--after-disconnect" in sys.argv and outcomes.count("unknown") > COMMIT_COUNT / 2
+    )
+    return (
+        wrong_count or has_needless_expiry,
+        f"outcomes are {dict(Counter(outcomes))}, and {wrong_count} contradict their streams",
+    )
 
 
 run_scenario(run_test)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""machine_snapshot.py [away|restarted|present|partition] [--control] [--same-inode] [--choose].
+"""machine_snapshot.py [away|restarted|present|partition] [--control] [--same-inode].
 
 A's data directory and continuity file are copied. A and B then acknowledge records while C is away,
 and A is restored.
@@ -10,12 +10,15 @@ and A is restored.
   on. Needs root.
 --control restores the data directory only, as for a machine that boots from a disk snapshot.
 --same-inode makes the continuity file look like the original, as after a hypervisor's revert.
---choose, for away and restarted, accepts that the first read lacks records. It requires that status
-reports the fork once B is back, and that trust-disk on B restores every record.
+In away and restarted, A and C then serve without the records, so the loss must be detected: each
+position after a missing record gets HISTORY_CHANGED, and status reports the fork once B is back.
+trust-disk on B must then restore every record that B knew to be committed.
 """
 
+import json
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rig import (
     IS_CONTROL,
@@ -30,6 +33,7 @@ from rig import (
 A, B, C, COPY = 0, 1, 2, 3
 MODE = next((argument for argument in sys.argv[1:] if not argument.startswith("-")), "away")
 STREAMS = [f"agent-{index}" for index in range(40)]
+KEEPS_STALE_PROOF = "--same-inode" in sys.argv and MODE in ("away", "restarted") and not IS_CONTROL
 
 
 def describe_nodes(cluster, nodes):
@@ -63,6 +67,46 @@ def restart_failed_nodes(cluster):
     cluster.wait_until_healthy(C, 10)
 
 
+def collect_positions(follows):
+    """Returns {(stream, offset): the position after it} of the records that `follows` delivered."""
+    lines = [line for follow in follows for line in follow.result()]
+    records = [json.loads(line[5:]) for line in lines if "acknowledged-" in line]
+    return {(record["stream"], record["offset"]): record["next_position"] for record in records}
+
+
+def find_accepted_positions(cluster, positions):
+    """Returns the streams whose last position in `positions` does not get HISTORY_CHANGED."""
+    last_positions = {stream: position for (stream, _), position in sorted(positions.items())}
+    return [
+        stream
+        for stream, position in last_positions.items()
+        if "HISTORY_CHANGED" not in str(cluster.read_event_stream(C, stream, position))
+    ]
+
+
+def check_fork_detection(cluster, acknowledged, positions, known_streams):
+    if not wait_until(lambda: "log has forked" in cluster.get_status(C).get("summary", ""), 30):
+        lost_count = count_lost_records(acknowledged, cluster.read_records(C, STREAMS) or {})
+        return lost_count, f"status reports no fork, and {lost_count} records are missing"
+    time.sleep(5)
+    describe_nodes(cluster, (A, B, C))
+    cluster.show_command(C, "node", "trust-disk", cluster.get_addresses(B), "--accept-data-loss")
+    records = cluster.read_records(C, STREAMS)
+    if records is None or not cluster.wait_until_healthy(C):
+        return True, f"after trust-disk, status says: {cluster.get_status(C).get('summary')}"
+    lost_keys = {key for key, data in acknowledged.items() if records.get(key) != data}
+    lost_streams = {stream for stream, _ in lost_keys}
+    lost_positions = {key: positions[key] for key in lost_keys & positions.keys()}
+    undetected_streams = find_accepted_positions(cluster, lost_positions)
+    is_reported = "tandem.forked" in str(cluster.get_status(C).get("warnings"))
+    return (
+        lost_streams & known_streams or undetected_streams or not is_reported,
+        f"{len(lost_streams)} streams lack records; B knew the commits of "
+        f"{len(lost_streams & known_streams)}, and {len(undetected_streams)} accept a later "
+        f"position; status names the saved entries: {is_reported}",
+    )
+
+
 def stage_restore():
     cluster = Cluster().form_cluster(12)
     cluster.commit_records(B, "early", 400, STREAMS)
@@ -71,6 +115,18 @@ def stage_restore():
     cluster.copy_machine(A, "snapshot", not IS_CONTROL)
     if MODE != "restarted":
         time.sleep(2)
+    # A follower that is killed right after a commit has not learned of it.
+    known_streams = {
+        stream
+        for stream in STREAMS
+        if MODE != "restarted"
+        or not KEEPS_STALE_PROOF
+        or cluster.list_leader_and_followers(stream)[0] == B
+    }
+    pool = ThreadPoolExecutor(len(STREAMS))
+    followed_streams = STREAMS if KEEPS_STALE_PROOF else []
+    follows = [pool.submit(cluster.read_event_stream, B, stream) for stream in followed_streams]
+    time.sleep(0.5 if follows else 0)
     acknowledged = cluster.commit_records(B, "acknowledged", 400, STREAMS)
     assert len(acknowledged) == 400, "the commits failed"
     if MODE != "restarted":
@@ -78,6 +134,8 @@ def stage_restore():
     if MODE != "present":
         cluster.kill_nodes(A, B)
     cluster.power_off_nodes(A)
+    positions = collect_positions(follows)
+    assert positions or not follows, "the follows have delivered no record"
     cluster.copy_machine("snapshot", A, not IS_CONTROL)
     cluster.start_nodes(A, C)
     if MODE == "restarted":
@@ -94,17 +152,11 @@ def stage_restore():
     later = cluster.commit_records(C, "later", 400, STREAMS, 5)
     log_step(len(later.keys() & acknowledged.keys()), "offsets were acknowledged a second time")
     if MODE == "away":
+        if later and (streams := find_accepted_positions(cluster, positions)):
+            return True, f"follows of {streams} resume after missing records"
         cluster.start_nodes(B)
-    if "--choose" in sys.argv and first_read is not None:
-        if not wait_until(lambda: "forked" in cluster.get_status(C).get("summary", ""), 30):
-            assert count_lost_records(acknowledged, first_read), "B was back before an election"
-            return True, "records are missing, and status reports no fork"
-        time.sleep(5)
-        describe_nodes(cluster, (A, B, C))
-        cluster.show_command(
-            C, "node", "trust-disk", cluster.get_addresses(B), "--accept-data-loss"
-        )
-        first_read = None
+    if KEEPS_STALE_PROOF:
+        return check_fork_detection(cluster, acknowledged, positions, known_streams)
     restart_failed_nodes(cluster)
     describe_nodes(cluster, (A, B, C))
     final_read = cluster.read_records(C, STREAMS)

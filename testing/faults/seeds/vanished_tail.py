@@ -8,6 +8,10 @@ with --one-bit only one, which a recovery corrects.
 All three nodes start. The continuity files stay, unless --reboot is given. --control leaves B's
 disk intact. With --marked, A knows that B's copy is old, and A's log ends as if the power had
 failed just after the empty batch that marks the record as synced.
+
+With --reboot alone, no node has a trace of the record, so it is lost. A follow that resumes after
+it must then get HISTORY_CHANGED, before and after the stream has grown again, and one that resumes
+before it must continue. In every other mode the record must exist, or the partition must wait.
 """
 
 import sys
@@ -33,6 +37,18 @@ def erase_after_mark(segment, position):
         file.write(bytes(segment.stat().st_size - end))
 
 
+def check_detection(cluster, kept_id, lost_id):
+    for later_count in (0, 2):
+        assert len(cluster.commit_records(C, "later", later_count, ["agent"])) == later_count
+        events = str(cluster.read_event_stream(C, "agent", lost_id))
+        if "HISTORY_CHANGED" not in events or "later-" in events:
+            return True, f"a follow that resumes after the lost record gets {events}"
+    events = str(cluster.read_event_stream(C, "agent", kept_id))
+    if "HISTORY_CHANGED" in events or "later-0." not in events or "later-1." not in events:
+        return True, f"a follow that resumes before the lost record gets {events}"
+    return False, "the record is lost, and exactly the position after it gets HISTORY_CHANGED"
+
+
 def stage_vanished_tail():
     cluster = Cluster().form_cluster(1)
     cluster.commit_records(B, "early", 5, ["agent"])
@@ -51,7 +67,8 @@ def stage_vanished_tail():
     # A later entry, which follows within a second, would show that the damaged one existed.
     (cluster.power_off_nodes if "--reboot" in sys.argv else cluster.kill_nodes)(A, B)
     assert acknowledged == {("agent", 5): "acknowledged-0."}, acknowledged
-    event_id = [line for line in follow.result() if line.startswith("id:")][-1][3:].strip()
+    event_ids = [line[3:].strip() for line in follow.result() if line.startswith("id:")]
+    kept_id, lost_id = list(dict.fromkeys(event_ids))[-2:]
     mask = 0b1 if "--one-bit" in sys.argv else 0b11
     segment, position = cluster.flip_log_bit(A, "acknowledged-0.", mask)
     if "--marked" in sys.argv:
@@ -74,14 +91,9 @@ def stage_vanished_tail():
         return "damaged entries" not in summary, f"the partition waits; status says: {summary}"
     if records.get(("agent", 5)) == "acknowledged-0.":
         return False, "the acknowledged record is there"
-    log_step("later commits:", cluster.commit_records(C, "later", 2, ["agent"]))
-    events = cluster.read_event_stream(C, "agent", event_id)
-    log_step(f"a follow that resumes after {event_id} gets", events)
-    return (
-        True,
-        f"the acknowledged record is gone; HISTORY_CHANGED was "
-        f"{'' if 'HISTORY_CHANGED' in str(events) else 'not '}reported; status says: {summary}",
-    )
+    if IS_CONTROL or set(sys.argv) & {"--reboot", "--one-bit", "--marked"} != {"--reboot"}:
+        return True, f"the acknowledged record is gone; status says: {summary}"
+    return check_detection(cluster, kept_id, lost_id)
 
 
 run_scenario(stage_vanished_tail)

@@ -38,8 +38,17 @@ final class ForkArchiver {
 
   /** What happens to the replica once its entries are saved. */
   enum Outcome {
-    REBUILD,
-    TRUNCATION
+    REBUILD("discarded", "replication.forked_replica_rebuilt"),
+    TRUNCATION("truncated", "replication.halted_replica_truncated"),
+    SNAPSHOT_INSTALLATION("replaced by a snapshot", "replication.forked_replica_replaced");
+
+    private final String description;
+    private final String counterName;
+
+    Outcome(String description, String counterName) {
+      this.description = description;
+      this.counterName = counterName;
+    }
   }
 
   /**
@@ -134,13 +143,10 @@ final class ForkArchiver {
     LOGGER.warn(
         "Group {} has continued with a history that differs from this replica's, so acknowledged records may be lost. The replica is {}; its last {} entries are saved as tandem.forked/{}",
         state.groupId,
-        outcome == Outcome.REBUILD ? "discarded" : "truncated",
+        outcome.description,
         lastEntry.index() - nextIndex,
         fileName);
-    host.counters.increment(
-        outcome == Outcome.REBUILD
-            ? "replication.forked_replica_rebuilt"
-            : "replication.halted_replica_truncated");
+    host.counters.increment(outcome.counterName);
     onSaved.run();
   }
 }

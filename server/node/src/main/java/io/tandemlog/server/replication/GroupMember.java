@@ -128,17 +128,19 @@ final class GroupMember implements RaftEnvironment {
     return RecoveryNumbers.getFirstTerm(recoveryNumber + 1);
   }
 
-  /** Starts a {@link ForkArchiver}, unless one is running. Every caller repeats its request. */
-  void archiveEntries(long sharedIndex, ForkArchiver.Outcome outcome, Runnable onSaved) {
-    if (!isArchiving) {
-      isArchiving = true;
-      Runnable finish =
-          () -> {
-            isArchiving = false;
-            onSaved.run();
-          };
-      new ForkArchiver(host, this, sharedIndex, outcome, finish).start();
+  /** Starts a {@link ForkArchiver}, and returns true, unless one is running. */
+  boolean archiveEntries(long sharedIndex, ForkArchiver.Outcome outcome, Runnable onSaved) {
+    if (isArchiving) {
+      return false;
     }
+    isArchiving = true;
+    Runnable finish =
+        () -> {
+          isArchiving = false;
+          onSaved.run();
+        };
+    new ForkArchiver(host, this, sharedIndex, outcome, finish).start();
+    return true;
   }
 
   /** See {@link Raft#restartAsOnlyVoter}. Does nothing if the replica has reached {@code term}. */

@@ -237,20 +237,54 @@ final class SnapshotReceiver {
       return;
     }
     if (logged.getLast().part.isLast) {
-      HostServices.runMaintenance(
-          host.loop,
-          host.store::flush,
-          () -> {
-            isBusy = false;
-            isDurable = true;
-            advanceImport();
-          });
+      // A halted replica has saved its entries already.
+      if (oldLastEntry.index() == 0 || member.failureHandler.isHalted()) {
+        flushTables();
+      } else {
+        host.checkpointer.checkpointGroup(group, this::compareWithOldReplica);
+      }
       return;
     }
     isBusy = false;
     logged.forEach(_ -> budget.releaseBytes(parts.removeFirst().byteCount));
     sendProgress();
     advanceImport();
+  }
+
+  private void compareWithOldReplica() {
+    if (isClosed) {
+      return;
+    }
+    host.loop.runInStoreOrder(
+        () -> importer.compareNextPart(host.store, StagedTables.getStagedId(groupId)),
+        comparison -> {
+          switch (comparison) {
+            case UNFINISHED -> compareWithOldReplica();
+            case CONTINUED -> flushTables();
+            case FORKED -> onForkFound();
+          }
+        });
+  }
+
+  private void onForkFound() {
+    // A replica that has received entries meanwhile can be ahead of the snapshot.
+    if (!isClosed
+        && (isObsolete()
+            || !member.archiveEntries(
+                0, ForkArchiver.Outcome.SNAPSHOT_INSTALLATION, this::flushTables))) {
+      group.abandonImport();
+    }
+  }
+
+  private void flushTables() {
+    HostServices.runMaintenance(
+        host.loop,
+        host.store::flush,
+        () -> {
+          isBusy = false;
+          isDurable = true;
+          advanceImport();
+        });
   }
 
   private void onTick() {

@@ -64,6 +64,7 @@ public final class DataDirectory implements NodeStorage {
   private volatile @Nullable Contents contents;
 
   private volatile long storeBytes;
+  private volatile boolean hasForkFiles;
   private boolean isClosed;
 
   /** Set until a repair of the store has ended. A read outage postpones it to the next opening. */
@@ -220,6 +221,7 @@ public final class DataDirectory implements NodeStorage {
         file.getFD().sync();
       }
       FileTrees.syncPath(directory);
+      hasForkFiles = true;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + directory.resolve(fileName) + ": " + e, e);
     }
@@ -230,7 +232,12 @@ public final class DataDirectory implements NodeStorage {
     Contents current = contents;
     return current == null
         ? DiskUsage.UNKNOWN
-        : current.driver().getLog().getDiskUsage().addUsedBytes(storeBytes);
+        : current
+            .driver()
+            .getLog()
+            .getDiskUsage()
+            .addUsedBytes(storeBytes)
+            .withForkFiles(hasForkFiles);
   }
 
   @Override
@@ -354,7 +361,12 @@ public final class DataDirectory implements NodeStorage {
       BlockDirectory logDirectory =
           new MonitoredDirectory(new LocalDirectory(root.resolve(LOG), true), monitor);
       // A full compaction needs space for a second copy of the store.
-      LongSupplier sampleStore = () -> storeBytes = store.getFileBytes();
+      LongSupplier sampleStore =
+          () -> {
+            hasForkFiles = Files.isDirectory(path.resolve(FORKED));
+            storeBytes = store.getFileBytes();
+            return storeBytes;
+          };
       opened =
           new Contents(
               metadata,

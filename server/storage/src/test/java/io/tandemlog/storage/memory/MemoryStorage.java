@@ -292,7 +292,7 @@ public final class MemoryStorage implements NodeStorage {
 
   @Override
   public DiskUsage getDiskUsage() {
-    return log == null ? DiskUsage.UNKNOWN : log.getDiskUsage();
+    return log == null ? DiskUsage.UNKNOWN : log.getDiskUsage().withForkFiles(!forkFiles.isEmpty());
   }
 
   @Override

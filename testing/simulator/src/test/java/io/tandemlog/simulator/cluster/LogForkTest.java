@@ -187,6 +187,40 @@ class LogForkTest {
     fixture.assertAllRecordsRemain();
   }
 
+  /** The streams of the leader's side are shorter than the holder's, or have other records. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void forkThatIsOlderThanTheLeadersTermsIsSavedBeforeASnapshotReplacesIt(int laterCommitCount) {
+    commitAndRevert();
+    fixture.forgetLastCommit();
+    reverted.start();
+    lagging.start();
+    IntStream.range(0, laterCommitCount).forEach(_ -> fixture.commitRecords());
+
+    returnIntactNodeAfterManyTerms();
+
+    assertIntactNodeHasSavedItsEntries();
+    assertThat(fixture.getStatus().path("warnings").toString()).contains("node 2", "tandem.forked");
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void snapshotThatContinuesAnOldReplicaReportsNoFork() {
+    fixture.commitRecords();
+    fixture.commitRecords();
+    fixture.runFor(SECOND);
+    intact.kill();
+    fixture.commitRecords();
+    TandemClient client = cluster.addClient().client();
+    cluster.waitFor(client.trim("stream-0", 1));
+    cluster.waitFor(client.trim("stream-1", 3));
+
+    returnIntactNodeAfterManyTerms();
+
+    assertThat(intact.getDisk().getStorage().getForkFiles()).isEmpty();
+    assertThat(fixture.getStatus().toString()).doesNotContain("tandem.forked");
+  }
+
   @Test
   void copyAtANewAddressDoesNotCountBesideItsOriginal() {
     fixture.runFor(5 * SECOND);
@@ -272,6 +306,18 @@ class LogForkTest {
     assertThat(intact.getDisk().getStorage().getForkFiles().values())
         .filteredOn(file -> new String(file, ISO_8859_1).contains("stream-"))
         .hasSize(4);
+  }
+
+  private void returnIntactNodeAfterManyTerms() {
+    for (int round = 0; round < 70; round++) {
+      List.of(reverted, lagging).forEach(SimulatedNode::kill);
+      List.of(reverted, lagging).forEach(SimulatedNode::start);
+      fixture.runFor(SECOND);
+    }
+    fixture.runFor(3 * cluster.getSettings().replication().checkpointInterval().toNanos());
+    intact.start();
+    fixture.waitUntilHealthy();
+    assertThat(fixture.getCount("replication.snapshot_installed")).isGreaterThanOrEqualTo(4);
   }
 
   private void continueBeyondRebuildDelay() {

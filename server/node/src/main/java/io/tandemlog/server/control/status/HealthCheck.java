@@ -64,6 +64,12 @@ final class HealthCheck {
       }
     }
     addNetworkProblems(problems);
+    List<Integer> forkedIds = status.findNodes(report -> report.usage().hasForkFiles());
+    if (!forkedIds.isEmpty()) {
+      problems.addWarning(
+          "partitions have given up entries that may hold acknowledged records: %s; inspect tandem.forked in the data directory, and then delete it"
+              .formatted(ProblemList.formatIds("node", forkedIds)));
+    }
     for (int nodeId : metadata.nodes().keySet()) {
       NodeReport report = status.getReport(nodeId);
       Problem problem = report == null ? null : findNodeProblem(nodeId, report, areGroupsHealthy);
@@ -151,6 +157,10 @@ final class HealthCheck {
       return Problem.ofUnavailable(
           "disks from different times, on which transactions may be incomplete",
           "restore a backup of the stopped cluster, or run \"tandem partition recover --accept-data-loss\"");
+    } else if (status.getTimelineStatus(groupId) == TimelineStatus.RESTORED) {
+      return Problem.ofUnavailable(
+          "restored disks that have not been compared with every other partition",
+          "start all restored nodes, or see \"tandem partition recover --help\" if some are lost");
     } else if (status.getTimelineStatus(groupId) == TimelineStatus.UNVERIFIED) {
       return Problem.ofUnavailable(
           "no comparison with all other partitions yet, which follows a reboot or a restore",

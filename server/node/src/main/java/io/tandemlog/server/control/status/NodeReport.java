@@ -69,11 +69,7 @@ public record NodeReport(
   static NodeReport read(ByteBuf input) {
     LoopPart loops = LoopPart.createEmpty();
     for (int count = Wire.readLength(input); count > 0; count--) {
-      loops
-          .timelines()
-          .put(
-              Wire.readVarintAsInt(input),
-              input.readBoolean() ? TimelineStatus.CONFLICTING : TimelineStatus.UNVERIFIED);
+      loops.timelines().put(Wire.readVarintAsInt(input), TimelineStatus.read(input));
     }
     for (int count = Wire.readLength(input); count > 0; count--) {
       loops.replicas().add(ReplicaReport.read(input));
@@ -87,7 +83,12 @@ public record NodeReport(
         input.readBoolean(),
         Wire.readVarintAsInt(input),
         Wire.readString(input),
-        new DiskUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong()),
+        new DiskUsage(
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readBoolean()),
         loops,
         Wire.readVarintAsInt(input),
         input.readBoolean(),
@@ -104,7 +105,7 @@ public record NodeReport(
         .forEach(
             (partitionId, status) -> {
               Wire.writeVarint(output, partitionId);
-              output.writeBoolean(status == TimelineStatus.CONFLICTING);
+              status.write(output);
             });
     Wire.writeVarint(output, loops.replicas().size());
     loops.replicas().forEach(replica -> replica.write(output));
@@ -122,6 +123,7 @@ public record NodeReport(
     Wire.writeString(output, disk);
     output.writeLong(usage.usedBytes()).writeLong(usage.freeBytes());
     output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
+    output.writeBoolean(usage.hasForkFiles());
     Wire.writeVarint(output, maxFormatLevel);
     output.writeBoolean(isServing);
     continuity.write(output);

@@ -22,7 +22,10 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
   private final int partitionId;
   private final List<PayloadLocation> payloads = new ArrayList<>();
 
+  private final SnapshotComparison comparison;
+
   public PartitionImporter(int partitionId) {
+    comparison = new SnapshotComparison(partitionId);
     this.partitionId = partitionId;
   }
 
@@ -55,6 +58,11 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
                   return stored.getEndOffset() < records.getEndOffset();
                 }),
         _ -> {});
+  }
+
+  @Override
+  public StateMachine.Comparison compareNextPart(KeyValueReader store, int stagedGroupId) {
+    return comparison.compareNextPage(store, stagedGroupId);
   }
 
   /** The positions of {@code received} are indexes into {@code data}. */

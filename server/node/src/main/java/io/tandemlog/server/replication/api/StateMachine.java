@@ -79,5 +79,20 @@ public interface StateMachine {
      * records that the old replica has intact. Blocks.
      */
     default void restoreRecords(ByteBuf data, KeyValueReader store, SharedLog log) {}
+
+    /**
+     * Compares the next part of the old replica's checkpoint with the complete snapshot, whose keys
+     * have the group id {@code stagedGroupId}. Blocks.
+     */
+    default Comparison compareNextPart(KeyValueReader store, int stagedGroupId) {
+      return Comparison.CONTINUED;
+    }
+  }
+
+  /** Whether a snapshot continues the history of the replica that it replaces. */
+  enum Comparison {
+    UNFINISHED,
+    CONTINUED,
+    FORKED
   }
 }

@@ -17,7 +17,7 @@ public final class StagedTables {
   private StagedTables() {}
 
   /** Returns the group id in the staged keys of {@code groupId}. */
-  static int getStagedId(int groupId) {
+  public static int getStagedId(int groupId) {
     return groupId | STAGED_BIT;
   }
 
