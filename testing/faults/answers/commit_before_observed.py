@@ -4,7 +4,6 @@ Each case first observes a transaction on a stream of one partition, and then ap
 another partition.
 
   http-commit  One HTTP caller commits twice, at two nodes, and passes the first timestamp on.
-  http-plain   The same without the timestamp. It runs only if --cases names it.
   http-read    One HTTP caller reads a record, and then commits at the same node.
   condition    One Python client learns of the transaction from CONDITION_FAILED, and then commits.
   listing      One Python client learns of it from a listing, and then commits.
@@ -52,8 +51,6 @@ async def run_test():
         if case == "http-commit":
             timestamp = await append_over_http(0, cause)
             return timestamp, await append_over_http(1, effect, timestamp)
-        if case == "http-plain":
-            return await append_over_http(0, cause), await append_over_http(1, effect)
         first = await writer.commit(Transaction().append(cause, "x"))
         if case == "http-read":
             record = json.loads(

@@ -1,12 +1,14 @@
-"""A command's commit must be ordered after one that another command has reported before.
+"""A commit follows another client's acknowledged commit on a shared stream, and what that client saw.
 
-Two `tandem commit` processes get a line in turn, for streams of different partitions. The trigger
-is a leader change by `node drain --leaders-only` and its `--cancel`. --control gives both lines to
-one process.
+One `tandem commit` process appends to a stream of one partition, and then to a stream of another.
+A second process then appends to the latter, and the three timestamps must ascend. With --http, the
+clients are HTTP callers at two nodes, which pass no timestamp. The trigger is a leader change by
+`node drain --leaders-only` and its `--cancel`. --control changes no leader.
 """
 
 import asyncio
 import json
+import sys
 import time
 
 from rig import IS_CONTROL, TANDEM, Cluster, run_scenario
@@ -32,7 +34,7 @@ async def commit_line(command: asyncio.subprocess.Process, stream: str) -> int:
 
 async def change_leaders(cluster: Cluster, node_id: int) -> None:
     operator = tandemlog.Client(cluster.get_addresses())
-    while True:
+    while not IS_CONTROL:
         for is_cancel in False, True:
             await asyncio.sleep(0.7)
             arguments = {"node": node_id, "leaders_only": True, "cancel": is_cancel}
@@ -45,21 +47,31 @@ async def run_test() -> tuple[bool, str]:
     other_partition = next(index for index, leader in enumerate(leaders) if leader != leaders[0])
     (cause,) = cluster.find_names("cause", 0)
     (effect,) = cluster.find_names("effect", other_partition)
-    commands = [await start_command(cluster) for _ in range(1 if IS_CONTROL else 2)]
+    commands = [await start_command(cluster) for _ in range(0 if "--http" in sys.argv else 2)]
+
+    async def commit_record(client_index: int, stream: str) -> int:
+        if commands:
+            return await commit_line(commands[client_index], stream)
+        transaction = {"appends": [{"stream": stream, "data": "x"}]}
+        _, result = await asyncio.to_thread(cluster.post_commit, client_index, transaction)
+        return int(result["timestamp"])
+
     changer = asyncio.create_task(change_leaders(cluster, leaders[0]))
-    pair_count = inversion_count = 0
+    round_count = inversion_count = 0
     deadline = time.monotonic() + DURATION_SECONDS
     try:
         while time.monotonic() < deadline:
-            cause_timestamp = await commit_line(commands[0], cause)
-            inversion_count += await commit_line(commands[-1], effect) < cause_timestamp
-            pair_count += 1
+            cause_timestamp = await commit_record(0, cause)
+            shared_timestamp = await commit_record(0, effect)
+            effect_timestamp = await commit_record(1, effect)
+            inversion_count += not cause_timestamp < shared_timestamp < effect_timestamp
+            round_count += 1
     finally:
         changer.cancel()
         for command in commands:
             command.kill()
             await command.wait()
-    return inversion_count > 0, f"{inversion_count} of {pair_count} pairs have inverted timestamps"
+    return inversion_count > 0, f"{inversion_count} of {round_count} rounds are inverted"
 
 
 run_scenario(run_test)
