@@ -70,6 +70,26 @@ async def test_shares_idempotency_keys_with_the_java_client(nodes, client, tmp_p
     await assert_error(client.commit(other), ErrorCode.KEY_MISMATCH)
 
 
+async def test_the_pages_of_a_listing_are_one_snapshot(client):
+    await client.commit(Transaction().append("paged-a", "x").append("paged-b", "x"))
+    listing = client.list_streams("paged-", page_size=1)
+    assert await anext(listing) == ("paged-a", 0, 1)
+    await client.commit(Transaction().append("paged-a", "x").append("paged-b", "x"))
+    assert [summary async for summary in listing] == [("paged-b", 0, 1)]
+
+
+async def test_the_pages_of_a_stat_are_one_snapshot(client, monkeypatch):
+    run_request = client._core.requests.run_request
+
+    async def commit_and_run_request(*arguments):
+        await client.commit(Transaction().append("stat-first", "x").append("stat-last", "x"))
+        return await run_request(*arguments)
+
+    monkeypatch.setattr(client._core.requests, "run_request", commit_and_run_request)
+    states = await client.stat_many(["stat-first", *map(str, range(10_000)), "stat-last"])
+    assert states["stat-first"].next_offset == states["stat-last"].next_offset > 0
+
+
 async def test_lists_trims_and_deletes(client):
     names = [f"listed-{index}" for index in range(5)]
     await asyncio.gather(*(client.commit(Transaction().append(name, "x")) for name in names * 2))

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import socket
 import ssl
 
 import pytest
@@ -36,6 +37,17 @@ def nodes(tmp_path_factory):
 async def open_and_close(nodes, **settings):
     async with connect(nodes.addresses, **settings):
         pass
+
+
+async def test_a_host_name_may_end_in_a_dot(nodes, monkeypatch):
+    resolve = socket.getaddrinfo
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda _, *rest, **options: resolve("127.0.0.1", *rest, **options)
+    )
+    port = nodes.addresses[0].rpartition(":")[2]
+    settings = {"tls": nodes.ca_file, "credential": nodes.secret_file.read_text()}
+    async with connect(f"localhost.:{port}", pin_gateway=True, **settings) as client:
+        assert (await client.stat("unused")).next_offset == 0
 
 
 async def test_commits_a_large_record_with_the_secret_and_an_ssl_context(nodes):

@@ -19,7 +19,7 @@ from .history import (
 from .log_model import LogModel, Transaction, Violation
 from .minority import check_minorities
 from .order_rules import check_group_snapshots
-from .read_rules import check_listings, check_reads
+from .read_rules import check_common_timestamps, check_listings, check_reads
 from .retention_rules import check_retention
 from .status_rules import FAILOVER_LIMIT_SECONDS, check_approved_stops, check_status
 from .token_rules import check_revoked_tokens
@@ -294,6 +294,7 @@ CHECKS = (
     check_stats,
     check_reads,
     check_listings,
+    check_common_timestamps,
     check_group_snapshots,
     check_revoked_tokens,
     check_status,

@@ -249,11 +249,12 @@ class Client(Connection):
         start_time = time.monotonic()
         body = encode_bytes(prefix) + encode_bytes("") + encode_var(LISTING_LIMIT)
         response = await self.send_request(FrameType.LIST_STREAMS, body)
+        timestamp = response.read_i64()
         states = [
             StreamState(response.read_string(), response.read_var(), response.read_var(), 0)
             for _ in range(response.read_var())
         ]
-        self._history.listings.append(Stat(start_time, time.monotonic(), None, states))
+        self._history.listings.append(Stat(start_time, time.monotonic(), timestamp, states))
 
     async def trim_stream(self, stream: str, offset: int) -> None:
         trim = Trim(stream, offset, time.monotonic())

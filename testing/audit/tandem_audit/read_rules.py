@@ -8,8 +8,20 @@ from .log_model import LogModel, Violation
 from .wire import RETRYABLE_ERRORS
 
 
+def check_common_timestamps(history: History, model: LogModel) -> Iterator[Violation]:
+    """Each transaction in a stat or a listing precedes each one that it lacks."""
+    all_streams = dict.fromkeys(dict(model.list_logs()), 0)
+    for stats, absent_streams in (history.stats, {}), (history.listings, all_streams):
+        for stat in stats:
+            ends = absent_streams | {state.stream: state.next_offset for state in stat.states}
+            logs = [(model.get_log(stream).transactions, end) for stream, end in ends.items()]
+            included = [log[end - 1].timestamp for log, end in logs if 0 < end <= len(log)]
+            excluded = [log[end].timestamp for log, end in logs if end < len(log)]
+            if included and excluded and max(included) >= min(excluded):
+                yield "P2.common_timestamp", f"{stat} has {max(included)}, not {min(excluded)}"
+
+
 def check_listings(history: History, model: LogModel) -> Iterator[Violation]:
-    """A listing is linearizable for each stream, but is no snapshot."""
     for listing in history.listings:
         interval = listing.start_time, listing.end_time
         offsets = {each.stream: (each.first_offset, each.next_offset) for each in listing.states}

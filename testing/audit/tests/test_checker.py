@@ -177,6 +177,7 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P2.listing", lambda history: set_fields(history.listings[2].states[1], first_offset=0)),
     ("P2.listing", lambda history: history.listings[2].states.pop()),
     ("P2.listing", lambda history: history.listings[2].states.append(StreamState("c", 0, 1, 0))),
+    ("P2.common_timestamp", lambda history: history.listings[1].states.pop()),
     ("listing.order", lambda history: history.listings[2].states.reverse()),
     ("listing.order", lambda history: history.listings[2].states.append(StreamState("b", 2, 4, 0))),
     (

@@ -1,4 +1,4 @@
-"""A commit follows another client's acknowledged commit on a shared stream, and what that client saw.
+"""A commit follows another client's commit on a shared stream, and what that client saw.
 
 One `tandem commit` process appends to a stream of one partition, and then to a stream of another.
 A second process then appends to the latter, and the three timestamps must ascend. With --http, the

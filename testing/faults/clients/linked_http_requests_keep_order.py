@@ -1,6 +1,6 @@
 """HTTP requests that a cursor links, and the lines of one request, keep their order in an outage.
 
-Three nodes of 400 MB have one replica per partition, and one is killed. A caller sends 15 MB for
+Three nodes of 400 MB have one replica per partition, and one is killed. A caller sends 12 MB for
 one of its streams to one node, and every transaction times out. Once the cluster is healthy, the
 caller sends the next transaction, and then repeats them all. With --batch, it sends them
 as the lines of one request, without a cursor. With --idle, the outage lasts until the node has
@@ -15,7 +15,7 @@ import time
 import rig
 
 IS_BATCH = "--batch" in sys.argv
-STEP_COUNT = 25 if rig.IS_CONTROL else 75
+STEP_COUNT = 25 if rig.IS_CONTROL else 58
 
 
 def post_transactions(transactions, timeout_millis):

@@ -227,7 +227,8 @@ class GatewayConnection:
                     ip_address,
                     port,
                     ssl=tls,
-                    server_hostname=host if tls else None,
+                    # A certificate has no final dot in its names, and `ssl` compares them exactly.
+                    server_hostname=host.removesuffix(".") if tls else None,
                 )
                 return
             except OSError as error:

@@ -152,18 +152,24 @@ def read_state(reader: Reader) -> StreamState:
 
 
 def read_stat_result(
-    reader: Reader, stream_count: int, is_snapshot: bool
+    reader: Reader, stream_count: int
 ) -> tuple[int, list[StreamState], list[bytes]]:
-    """Returns the timestamp, the states, and for a snapshot the branches of their histories."""
+    """Returns the timestamp, the states, and the branches of their histories."""
     timestamp, state_count = reader.read_int64(), reader.read_varint()
     if state_count != stream_count:
         raise MalformedFrameError(f"STAT has {state_count} states for {stream_count} streams")
     states = [read_state(reader) for _ in range(state_count)]
-    return timestamp, states, [reader.read_bytes() for _ in states if is_snapshot]
+    return timestamp, states, [reader.read_bytes() for _ in states]
 
 
-def read_summaries(reader: Reader) -> list[StreamSummary]:
-    return [
+def read_stat_page(reader: Reader) -> tuple[int, list[StreamState]]:
+    """Returns the timestamp and the states."""
+    return reader.read_int64(), [read_state(reader) for _ in range(reader.read_varint())]
+
+
+def read_stream_page(reader: Reader) -> tuple[int, list[StreamSummary]]:
+    """Returns the timestamp and the streams."""
+    return reader.read_int64(), [
         StreamSummary(reader.read_string(), reader.read_varint(), reader.read_varint())
         for _ in range(reader.read_varint())
     ]

@@ -16,6 +16,7 @@ from ._limits import check_limit, check_range, check_timeout, encode_stream_name
 from ._listing import StreamListing
 from ._reads import SnapshotReader, StatResult
 from ._requests import read_stat_result, read_state
+from ._stat import encode_stat_request, stat_streams
 from ._wire import Reader, encode_bytes, encode_string, encode_varint
 from .errors import ErrorCode, TandemError, copy_error
 from .follow import Follow, FollowSet, list_stream_names
@@ -33,8 +34,6 @@ from .values import (
 )
 
 DEFAULT_SERVERS = "127.0.0.1:7400"
-
-_STREAMS_PER_STAT = 10_000
 
 
 class Client:
@@ -161,7 +160,7 @@ class Client:
         check_range("limit_per_stream", limit_per_stream, 0)
         names = list_stream_names(streams)
         check_limit("stream count of a read", len(names), limits.MAX_STAT_STREAMS)
-        request_snapshot = partial(self._request_states, names, is_snapshot=True)
+        request_snapshot = partial(self._request_snapshot, names)
         timeout = self.settings.request_timeout
         return SnapshotReader(
             self._core.follows, request_snapshot, position, limit_per_stream, timeout
@@ -171,13 +170,8 @@ class Client:
         return (await self.stat_many([stream]))[stream]
 
     async def stat_many(self, streams: Iterable[str]) -> dict[str, StreamState]:
-        """Returns the state of each stream. Unlike a read, this is not one snapshot."""
-        names = list_stream_names(streams)
-        states = {}
-        for index in range(0, len(names), _STREAMS_PER_STAT):
-            page = names[index : index + _STREAMS_PER_STAT]
-            states.update((await self._request_states(page, is_snapshot=False)).states)
-        return states
+        """Returns the state of each stream, as one snapshot."""
+        return await stat_streams(self._core.requests, list_stream_names(streams))
 
     def list_streams(
         self, prefix: str = "", *, after: str = "", page_size: int = limits.MAX_LIST_PAGE_STREAMS
@@ -216,12 +210,12 @@ class Client:
         text = await self._core.requests.run_request(frame_type, body, Reader.read_string)
         return json.loads(text)
 
-    async def _request_states(self, names: list[str], is_snapshot: bool) -> StatResult:
+    async def _request_snapshot(self, names: list[str]) -> StatResult:
         if not names:
             return StatResult({}, [])
-        body = wire.encode_varints(is_snapshot, len(names)) + b"".join(map(_encode_stream, names))
+        body = encode_stat_request(names, is_read=True)
         timestamp, states, branches = await self._core.requests.run_request(
-            wire.STAT, body, lambda reader: read_stat_result(reader, len(names), is_snapshot)
+            wire.STAT, body, lambda reader: read_stat_result(reader, len(names))
         )
         gateway = self._core.gateway
         gateway.seen_timestamp = max(gateway.seen_timestamp, timestamp)

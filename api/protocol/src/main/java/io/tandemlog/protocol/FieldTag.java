@@ -11,5 +11,8 @@ public final class FieldTag {
   /** A {@link HistoryToken}. */
   public static final int FOLLOW_OPEN_HISTORY = 1;
 
+  /** In STAT and LIST_STREAMS, the timestamp of a snapshot that spans several requests. */
+  public static final int SNAPSHOT_TIMESTAMP = 1;
+
   private FieldTag() {}
 }

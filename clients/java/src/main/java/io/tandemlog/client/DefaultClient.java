@@ -16,6 +16,7 @@ import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,14 +153,15 @@ final class DefaultClient implements TandemClient {
   }
 
   @Override
-  public CompletableFuture<List<StreamState>> stat(List<String> streams) {
-    return requests.stat(streams);
+  public CompletableFuture<Void> statInPages(
+      List<String> streams, ObjIntConsumer<List<StreamState>> pageConsumer) {
+    return requests.statInPages(streams, pageConsumer);
   }
 
   @Override
-  public CompletableFuture<List<StreamSummary>> listStreams(
-      String prefix, String after, int limit) {
-    return requests.listStreams(prefix, after, limit);
+  public CompletableFuture<StreamPage> listPage(
+      String prefix, String after, int limit, long timestamp) {
+    return requests.listPage(prefix, after, limit, timestamp);
   }
 
   @Override

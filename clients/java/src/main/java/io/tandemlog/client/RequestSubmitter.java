@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,11 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 
 /** The application threads' side of requests: checks arguments, and defines the frames' fields. */
 final class RequestSubmitter {
-  private static final int STREAMS_PER_STAT = 10_000;
-
   private final ClientContext context;
   private final RequestTable table;
 
@@ -36,14 +37,28 @@ final class RequestSubmitter {
   /** {@code branches} has the branch of a {@link HistoryToken} for each state, in their order. */
   record SnapshotResult(Snapshot snapshot, List<byte[]> branches) {}
 
-  CompletableFuture<List<StreamState>> stat(List<String> streams) {
-    List<CompletableFuture<StatResult>> pages = new ArrayList<>();
-    for (int index = 0; index < streams.size(); index += STREAMS_PER_STAT) {
-      int endIndex = Math.min(streams.size(), index + STREAMS_PER_STAT);
-      pages.add(submitStat(streams.subList(index, endIndex), false));
+  record StatPage(long timestamp, List<StreamState> states) {}
+
+  CompletableFuture<Void> statInPages(
+      List<String> streams, ObjIntConsumer<List<StreamState>> pageConsumer) {
+    if (streams.isEmpty()) {
+      return CompletableFuture.allOf();
     }
-    return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> pages.stream().flatMap(page -> page.join().states.stream()).toList());
+    return streams.size() > PagedStat.PAGE_STREAMS
+        ? new PagedStat(this, streams, pageConsumer).start()
+        : submitStat(streams, false).thenAccept(result -> pageConsumer.accept(result.states, 0));
+  }
+
+  /**
+   * The result has no states if {@code timestamp} is 0 or too old. For 0 it has a new timestamp.
+   */
+  CompletableFuture<StatPage> submitStatPage(List<String> streams, long timestamp) {
+    return submitStat(
+        streams,
+        false,
+        TaggedFields.NONE.withField(
+            FieldTag.SNAPSHOT_TIMESTAMP, value -> value.writeLong(timestamp)),
+        input -> readStatPage(input, streams.size(), /* mayBeEmpty= */ true));
   }
 
   /** Returns the states of the distinct {@code streams} at one timestamp, with no record count. */
@@ -69,7 +84,7 @@ final class RequestSubmitter {
             });
   }
 
-  CompletableFuture<List<StreamSummary>> listStreams(String prefix, String after, int limit) {
+  CompletableFuture<StreamPage> listPage(String prefix, String after, int limit, long timestamp) {
     ClientBuilder.checkAtLeast("limit", limit, 1);
     if (limit > Limits.MAX_LIST_PAGE_STREAMS) {
       return refuse(ErrorDetail.ofLimit("page size", limit, Limits.MAX_LIST_PAGE_STREAMS));
@@ -81,7 +96,8 @@ final class RequestSubmitter {
     }
     ByteBuf body = encodeStrings(prefix, after);
     Wire.writeVarint(body, limit);
-    return submit(FrameType.LIST_STREAMS, body, RequestSubmitter::readSummaries);
+    TaggedFields.writeField(body, FieldTag.SNAPSHOT_TIMESTAMP, value -> value.writeLong(timestamp));
+    return submit(FrameType.LIST_STREAMS, body, RequestSubmitter::readStreamPage);
   }
 
   CompletableFuture<StreamState> trim(String stream, long offset) {
@@ -120,10 +136,16 @@ final class RequestSubmitter {
     }
   }
 
-  private CompletableFuture<StatResult> submitStat(List<String> streams, boolean isSnapshot) {
+  private CompletableFuture<StatResult> submitStat(List<String> streams, boolean isRead) {
     int streamCount = streams.size();
-    ByteBuf body = Unpooled.buffer().writeBoolean(isSnapshot);
-    Wire.writeVarint(body, streamCount);
+    return submitStat(
+        streams, isRead, TaggedFields.NONE, input -> readStatResult(input, streamCount, isRead));
+  }
+
+  private <T> CompletableFuture<T> submitStat(
+      List<String> streams, boolean isRead, TaggedFields fields, Function<ByteBuf, T> decoder) {
+    ByteBuf body = Unpooled.buffer().writeBoolean(isRead);
+    Wire.writeVarint(body, streams.size());
     for (String stream : streams) {
       ErrorDetail error = NameChecks.checkStreamName(stream);
       if (error != null) {
@@ -131,14 +153,15 @@ final class RequestSubmitter {
       }
       Wire.writeString(body, stream);
     }
-    return submit(FrameType.STAT, body, input -> readStatResult(input, streamCount, isSnapshot));
+    fields.write(body);
+    return submit(FrameType.STAT, body, decoder);
   }
 
   /** Runs on the loop. */
-  private StatResult readStatResult(ByteBuf input, int streamCount, boolean isSnapshot) {
+  private StatPage readStatPage(ByteBuf input, int streamCount, boolean mayBeEmpty) {
     long timestamp = Wire.readLong(input);
     int stateCount = Wire.readLength(input);
-    if (stateCount != streamCount) {
+    if (stateCount != streamCount && !(mayBeEmpty && stateCount == 0)) {
       throw new MalformedFrameException(
           "STAT result has " + stateCount + " states for " + streamCount + " streams");
     }
@@ -146,22 +169,28 @@ final class RequestSubmitter {
     for (int i = 0; i < stateCount; i++) {
       states.add(StreamState.readCompact(input));
     }
-    List<byte[]> branches = new ArrayList<>();
-    for (int i = 0; isSnapshot && i < stateCount; i++) {
-      branches.add(Wire.readBytes(input));
-    }
     context.observeTimestamp(timestamp);
-    return new StatResult(timestamp, states, branches);
+    return new StatPage(timestamp, states);
   }
 
-  private static List<StreamSummary> readSummaries(ByteBuf input) {
+  private StatResult readStatResult(ByteBuf input, int streamCount, boolean isRead) {
+    StatPage page = readStatPage(input, streamCount, /* mayBeEmpty= */ false);
+    List<byte[]> branches = new ArrayList<>();
+    for (int i = 0; isRead && i < streamCount; i++) {
+      branches.add(Wire.readBytes(input));
+    }
+    return new StatResult(page.timestamp, page.states, branches);
+  }
+
+  private static StreamPage readStreamPage(ByteBuf input) {
+    long timestamp = Wire.readLong(input);
     List<StreamSummary> summaries = new ArrayList<>();
     for (int count = Wire.readLength(input); count > 0; count--) {
       summaries.add(
           new StreamSummary(
               Wire.readString(input), Wire.readVarint(input), Wire.readVarint(input)));
     }
-    return summaries;
+    return new StreamPage(timestamp, summaries);
   }
 
   private static ByteBuf encodeStrings(String... values) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +111,25 @@ public interface TandemClient extends AutoCloseable {
     return read(streams, start, Long.MAX_VALUE, records::add).thenApply(snapshot -> records);
   }
 
-  /** Returns the state of each of {@code streams}, in order. Each state is linearizable. */
-  CompletableFuture<List<StreamState>> stat(List<String> streams);
+  /** Returns the state of each of {@code streams}, in order. The states are one snapshot. */
+  default CompletableFuture<List<StreamState>> stat(List<String> streams) {
+    List<StreamState> states = new ArrayList<>();
+    return statInPages(
+            streams,
+            (page, startIndex) -> {
+              states.subList(startIndex, states.size()).clear();
+              states.addAll(page);
+            })
+        .thenApply(unused -> List.copyOf(states));
+  }
+
+  /**
+   * Like {@link #stat(List)}, but passes up to 10,000 states at a time, with the index of the
+   * first, to {@code pageConsumer}. Index 0 comes again if a new snapshot replaces the pages so
+   * far.
+   */
+  CompletableFuture<Void> statInPages(
+      List<String> streams, ObjIntConsumer<List<StreamState>> pageConsumer);
 
   default CompletableFuture<StreamState> stat(String stream) {
     return stat(List.of(stream)).thenApply(states -> states.get(0));
@@ -123,7 +141,17 @@ public interface TandemClient extends AutoCloseable {
    *
    * @param after the last name of the previous page, or empty for the first page
    */
-  CompletableFuture<List<StreamSummary>> listStreams(String prefix, String after, int limit);
+  default CompletableFuture<List<StreamSummary>> listStreams(
+      String prefix, String after, int limit) {
+    return listPage(prefix, after, limit, 0).thenApply(StreamPage::streams);
+  }
+
+  /**
+   * Like {@link #listStreams}, where each call is a new snapshot, but for several pages of one.
+   *
+   * @param timestamp the timestamp of the previous page, or 0 for a new snapshot
+   */
+  CompletableFuture<StreamPage> listPage(String prefix, String after, int limit, long timestamp);
 
   /** Makes {@code offset} the first offset of {@code stream}. */
   CompletableFuture<StreamState> trim(String stream, long offset);

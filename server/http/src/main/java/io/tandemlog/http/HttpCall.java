@@ -96,7 +96,9 @@ final class HttpCall {
     String foreignOrigin = RequestChecks.checkOrigin(headers, services.settings());
     if (foreignOrigin != null) {
       responseHeaders.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, foreignOrigin);
-      responseHeaders.add(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, SeenTimestamp.HEADER);
+      responseHeaders.add(
+          HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
+          SeenTimestamp.HEADER + ", " + StreamEndpoints.SNAPSHOT_HEADER);
     }
     route = Route.find(path);
     boolean isPreflight =
@@ -262,6 +264,10 @@ final class HttpCall {
   /** A retry on a new connection lets a TCP load balancer choose another node. */
   void closeAfterServerError(HttpResponseStatus status) {
     isKeepAlive &= status.codeClass() != HttpStatusClass.SERVER_ERROR;
+  }
+
+  void setResponseHeader(String name, long value) {
+    responseHeaders.set(name, value);
   }
 
   boolean isResponseStarted() {

@@ -42,6 +42,9 @@ final class HttpError extends RuntimeException {
   }
 
   static HttpError fromClientFailure(Throwable failure) {
+    if (failure.getCause() instanceof HttpError callbackError) {
+      return callbackError;
+    }
     TandemException error = TandemException.unwrap(failure);
     if (error.getCause() instanceof TimeoutException) {
       return new HttpError(ErrorCode.UNAVAILABLE, "the node's loops are stopped or busy");

@@ -33,6 +33,12 @@ final class ResponseLines {
     }
   }
 
+  void clearLines() {
+    parts.forEach(part -> unusedReservedBytes += part.length);
+    parts.clear();
+    currentPart.clear();
+  }
+
   void sendResponse() {
     finishPart();
     call.sendBody(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamEndpoints {
   private static final int DEFAULT_PAGE_STREAMS = 1000;
 
-  private static final int STAT_PAGE_STREAMS = 10_000;
+  static final String SNAPSHOT_HEADER = "Tandem-Snapshot";
 
   /** What a typical stream's name, state and response line take. Any excess is charged later. */
   private static final long BYTES_PER_STREAM = 256;
@@ -80,39 +80,41 @@ final class StreamEndpoints {
 
   static void statStreams(HttpCall call) {
     List<String> streams = reserveStreams(call, call.getParameters().checkNames("streams"));
-    statRemainingStreams(call, streams, new ResponseLines(call, streams.size() * BYTES_PER_STREAM));
-  }
-
-  /** Requests one page at a time, so that each is charged before the next can arrive. */
-  private static void statRemainingStreams(
-      HttpCall call, List<String> streams, ResponseLines lines) {
-    if (streams.isEmpty()) {
-      lines.sendResponse();
-      return;
-    }
-    int pageSize = Math.min(streams.size(), STAT_PAGE_STREAMS);
-    call.respondWhenDone(
-        call.getClient().stat(streams.subList(0, pageSize)),
-        states -> {
-          Iterator<String> names = streams.iterator();
-          states.forEach(
-              state -> lines.addLine(json -> StreamFormat.writeState(json, names.next(), state)));
-          statRemainingStreams(call, streams.subList(pageSize, streams.size()), lines);
-        });
+    ResponseLines lines = new ResponseLines(call, streams.size() * BYTES_PER_STREAM);
+    // Each page is charged before the next is requested. The client runs on the call's thread.
+    CompletableFuture<Void> stat =
+        call.getClient()
+            .statInPages(
+                streams,
+                (states, startIndex) -> {
+                  if (startIndex == 0) {
+                    lines.clearLines();
+                  }
+                  Iterator<String> names = streams.listIterator(startIndex);
+                  states.forEach(
+                      state ->
+                          lines.addLine(
+                              json -> StreamFormat.writeState(json, names.next(), state)));
+                });
+    call.respondWhenDone(stat, _ -> lines.sendResponse());
   }
 
   static void listStreams(HttpCall call) {
-    Parameters parameters = call.getQuery().checkNames("prefix", "after", "limit");
+    Parameters parameters = call.getQuery().checkNames("prefix", "after", "limit", "snapshot");
     int limit =
         (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
     call.reserveMemory(limit * BYTES_PER_STREAM);
     call.respondWhenDone(
         call.getClient()
-            .listStreams(
-                parameters.getString("prefix", ""), parameters.getString("after", ""), limit),
+            .listPage(
+                parameters.getString("prefix", ""),
+                parameters.getString("after", ""),
+                limit,
+                parameters.getLong("snapshot", 0, 1, Long.MAX_VALUE)),
         page -> {
           ResponseLines lines = new ResponseLines(call, limit * BYTES_PER_STREAM);
-          for (StreamSummary stream : page) {
+          call.setResponseHeader(SNAPSHOT_HEADER, page.timestamp());
+          for (StreamSummary stream : page.streams()) {
             lines.addLine(
                 json ->
                     StreamFormat.writeOffsets(

@@ -127,6 +127,22 @@ class RequestTest {
   }
 
   @Test
+  void laterPageOfAListingKeepsTheSnapshotThatItNames() throws Exception {
+    cluster.append("paged/a", "x");
+    cluster.append("paged/b", "x");
+    String path = "/v1/streams?prefix=paged/&limit=1";
+    String snapshot =
+        cluster.send(path, null).headers().firstValue("Tandem-Snapshot").orElseThrow();
+    cluster.append("paged/b", "y");
+
+    assertThat(cluster.send(path + "&after=paged/a&snapshot=" + snapshot, null).body())
+        .contains("\"next_offset\":1");
+    assertThat(cluster.send(path + "&after=paged/a", null).body()).contains("\"next_offset\":2");
+    assertThat(cluster.send(path + "&snapshot=" + Long.MAX_VALUE, null).body())
+        .contains("INVALID_REQUEST", "an earlier page");
+  }
+
+  @Test
   void readOfManyStreamsMayExceedTheDeliveryBudget() throws Exception {
     List<String> streams = IntStream.range(0, 1000).mapToObj(index -> "many-" + index).toList();
     Transaction.Builder transaction = Transaction.builder();

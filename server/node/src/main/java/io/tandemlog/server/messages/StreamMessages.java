@@ -61,6 +61,8 @@ public final class StreamMessages {
    * left the timeline of the {@link Stat}.
    */
   public record StatAt(StreamName name, long timestamp, long knownNextOffset, long timelineId) {
+    public static final long ANY_TIMELINE = -1;
+
     public static final RequestType<StatAt, Optional<PastState>> TYPE =
         RequestType.of(
             MessageId.STAT_AT,
@@ -157,44 +159,6 @@ public final class StreamMessages {
     }
   }
 
-  /** Lists the first {@code limit} streams from {@code startName} and below {@code endName}. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record ListRange(byte[] startName, byte[] endName, int limit) {
-    public static final RequestType<ListRange, List<ListEntry>> TYPE =
-        RequestType.of(
-            MessageId.LIST,
-            ListRange::read,
-            ListRange::write,
-            input -> readList(input, ListEntry::read),
-            (entries, output) -> writeList(output, entries, ListEntry::write));
-
-    private static ListRange read(ByteBuf input) {
-      return new ListRange(
-          Wire.readBytes(input), Wire.readBytes(input), Wire.readVarintAsInt(input));
-    }
-
-    private void write(ByteBuf output) {
-      Wire.writeBytes(output, startName);
-      Wire.writeBytes(output, endName);
-      Wire.writeVarint(output, limit);
-    }
-  }
-
-  /** One listed stream. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record ListEntry(byte[] name, long firstOffset, long nextOffset) {
-
-    private static ListEntry read(ByteBuf input) {
-      return new ListEntry(Wire.readBytes(input), Wire.readVarint(input), Wire.readVarint(input));
-    }
-
-    private void write(ByteBuf output) {
-      Wire.writeBytes(output, name);
-      Wire.writeVarint(output, firstOffset);
-      Wire.writeVarint(output, nextOffset);
-    }
-  }
-
   /** The leader's description of a stream, and the gateways that follow it. */
   public record ExplainResult(ObjectNode json, List<Subscriber> subscribers) {
 
@@ -232,7 +196,7 @@ public final class StreamMessages {
     throw new MalformedMessageException("the JSON is not an object");
   }
 
-  private static <E> List<E> readList(ByteBuf input, Decoder<E> elementDecoder) {
+  static <E> List<E> readList(ByteBuf input, Decoder<E> elementDecoder) {
     List<E> elements = new ArrayList<>();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
       elements.add(elementDecoder.read(input));
@@ -240,7 +204,7 @@ public final class StreamMessages {
     return elements;
   }
 
-  private static <E> void writeList(
+  static <E> void writeList(
       ByteBuf output, List<E> elements, BiConsumer<E, ByteBuf> elementEncoder) {
     Wire.writeVarint(output, elements.size());
     elements.forEach(element -> elementEncoder.accept(element, output));

@@ -6,14 +6,14 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
+import io.tandemlog.server.messages.ListMessages;
+import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
-import io.tandemlog.server.messages.StreamMessages.ListEntry;
-import io.tandemlog.server.messages.StreamMessages.ListRange;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.Trim;
@@ -31,7 +31,6 @@ import io.tandemlog.server.partition.read.ListingQueue;
 import io.tandemlog.server.partition.read.StampFinder;
 import io.tandemlog.server.partition.read.StreamBarriers;
 import io.tandemlog.server.partition.read.StreamHistory;
-import io.tandemlog.server.partition.read.StreamListing;
 import io.tandemlog.server.partition.read.StreamRequests;
 import io.tandemlog.server.partition.read.UndoQueue;
 import io.tandemlog.server.partition.retention.RetentionEnforcer;
@@ -81,7 +80,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     stampFinder = new StampFinder(context, state);
     requests = new StreamRequests(context, replica, state, commits, barriers, history, stampFinder);
     followStarter = new FollowStarter(context, state, requests, barriers, history, stampFinder);
-    listings = new ListingQueue(context, replica, state.getStreams(), commits, listingPages);
+    listings = new ListingQueue(context, replica, state, history, commits, listingPages);
     LongSupplier batchBytes =
         () -> settings.deliveryBudgetBytes() / 2 / context.cluster().getPartitions().getCount();
     retention =
@@ -144,7 +143,10 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         Trim.TYPE, body -> List.of(body.name()), leader -> leader.requests::onTrim);
     router.registerStreamRequest(
         Delete.TYPE, body -> List.of(body.name()), leader -> leader.requests::onDelete);
-    router.registerRequest(ListRange.TYPE, leader -> leader::onList);
+    router.registerRequest(
+        ListMessages.READ_CLOCK,
+        leader -> (responder, _) -> leader.listings.onReadClock(responder));
+    router.registerRequest(ListRange.TYPE, leader -> leader.listings::onList);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
     router.registerRequest(
         CommitProtocol.CHECK_DISKS,
@@ -204,10 +206,6 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   boolean refuseIfLoadsAreFull(RequestResponder<?> responder) {
     return LoadAdmission.refuseIfFull(
         context, state.getStreams().isReadQueueFull() || stampFinder.isFull(), responder);
-  }
-
-  private void onList(RequestResponder<List<ListEntry>> responder, ListRange range) {
-    listings.submit(new StreamListing(state.getPartitionId(), range), responder);
   }
 
   private void onExplain(RequestResponder<ExplainResult> responder, StreamName name) {

@@ -52,7 +52,7 @@ public final class History {
     discards.add(new Discard(clientId, sender, advanceTime()));
   }
 
-  /** Starts a stat or a read. */
+  /** Starts a stat, a listing or a read. */
   public Request startRequest(long clientId) {
     Request request = new Request(this, clientId);
     requests.add(request);

@@ -2,10 +2,7 @@ package io.tandemlog.checker.history;
 
 import io.tandemlog.checker.history.Violation.Kind;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Checks that stats, reads and follows are linearizable, atomic and contiguous. */
 final class ReadChecks {
@@ -20,10 +17,10 @@ final class ReadChecks {
       for (SeenState state : request.states) {
         checkState(request, state);
         if (request.readResult != null) {
-          checkSnapshot(request.readResult.timestamp(), state);
           checkReadRecords(request, request.readResult, state);
         }
       }
+      new SnapshotChecks(model, request).checkRequest();
     }
     model.history.truncations.forEach(this::checkTruncation);
     model.history.follows.forEach(this::checkFollow);
@@ -52,18 +49,13 @@ final class ReadChecks {
     if (last != null && last.equals(stream.commitsByOffset.get(state.nextOffset()))) {
       model.report(Kind.HALF_VISIBLE, "%s ends inside %s", state, last);
     }
-    for (String name : listCursorNames(stream, state)) {
+    if (request.listing != null) {
+      return;
+    }
+    for (String name : stream.listCursorNames(state)) {
       checkCursorValue(
           state, stream, name, state.cursors().getOrDefault(name, 0L), startTime, endTime);
     }
-  }
-
-  private static Set<String> listCursorNames(StreamModel stream, SeenState state) {
-    Set<String> cursorNames = new TreeSet<>(state.cursors().keySet());
-    for (Commit commit : stream.commits) {
-      commit.content.cursors().forEach(cursor -> cursorNames.add(cursor.name()));
-    }
-    return cursorNames;
   }
 
   private void checkCursorValue(
@@ -81,35 +73,6 @@ final class ReadChecks {
       Kind kind = offset < minOffset ? Kind.STALE_READ : Kind.FUTURE_READ;
       model.report(
           kind, "%s has offset %d, expected %d to %d", subject, offset, minOffset, maxOffset);
-    }
-  }
-
-  private void checkSnapshot(long timestamp, SeenState state) {
-    StreamModel stream = model.getStream(state.stream());
-    TreeMap<Long, Commit> commits = stream.commitsByOffset;
-    Map.Entry<Long, Commit> included = commits.lowerEntry(state.nextOffset());
-    Map.Entry<Long, Commit> excluded = commits.ceilingEntry(state.nextOffset());
-    if (included != null && included.getValue().timestamp > timestamp) {
-      model.report(
-          Kind.TORN_SNAPSHOT, "%s at %d includes %s", state, timestamp, included.getValue());
-    }
-    if (excluded != null && excluded.getValue().timestamp <= timestamp) {
-      model.report(Kind.TORN_SNAPSHOT, "%s at %d lacks %s", state, timestamp, excluded.getValue());
-    }
-    if (state.firstOffset() > state.nextOffset()) {
-      model.report(Kind.TORN_SNAPSHOT, "%s at %d has a later trim", state, timestamp);
-    }
-    for (String name : listCursorNames(stream, state)) {
-      Set<Long> values = stream.getCursorValuesAt(name, timestamp);
-      if (!values.contains(state.cursors().getOrDefault(name, 0L))) {
-        model.report(
-            Kind.TORN_SNAPSHOT,
-            "%s at %d, expected cursor %s at %s",
-            state,
-            timestamp,
-            name,
-            values);
-      }
     }
   }
 

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One stat, trim, delete or read call. A request that fails is simply never finished. */
+/** One stat, listing, trim, delete or read. A request that fails is simply never finished. */
 public final class Request {
   final long startTime;
   final List<SeenRecord> records = new ArrayList<>();
   long endTime = History.NEVER;
   List<SeenState> states = List.of();
   @Nullable ReadResult readResult;
+  @Nullable Listing listing;
   boolean isNotFound;
   private final History history;
   private final long clientId;
@@ -49,6 +50,19 @@ public final class Request {
     readResult = new ReadResult(start, limitPerStream, timestamp);
     finish(states);
   }
+
+  /**
+   * Finishes a listing from the first stream on, whose pages all have {@code timestamp}.
+   *
+   * @param isComplete whether no stream follows {@code states}
+   */
+  public void finishListing(
+      long timestamp, int pageSize, boolean isComplete, List<SeenState> states) {
+    listing = new Listing(timestamp, pageSize, isComplete);
+    finish(states);
+  }
+
+  record Listing(long timestamp, int pageSize, boolean isComplete) {}
 
   record ReadResult(Start start, long limitPerStream, long timestamp) {}
 }

@@ -135,6 +135,14 @@ final class StreamModel {
     return values;
   }
 
+  Set<String> listCursorNames(SeenState state) {
+    Set<String> cursorNames = new TreeSet<>(state.cursors().keySet());
+    for (Commit commit : commits) {
+      commit.content.cursors().forEach(cursor -> cursorNames.add(cursor.name()));
+    }
+    return cursorNames;
+  }
+
   List<Long> getUndeterminedValues(String cursorName) {
     List<Long> values = new ArrayList<>();
     for (Content content : undeterminedContents) {

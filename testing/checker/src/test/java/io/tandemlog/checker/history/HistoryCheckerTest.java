@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test builds a small history with one planted fault, on the streams "a" and "b". */
@@ -105,6 +106,40 @@ class HistoryCheckerTest {
     publish(CLIENT, submit(CLIENT, createContent("a", "b")), 10);
     trimA(1);
     assertThat(findKinds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "1, 5, true", "1, 0, false", "0, 5, false"})
+  void statHasBothTheRecordAndTheCursorOfATransactionOrNeither(
+      long nextOffset, long cursor, boolean isValid) {
+    Request stat = history.startRequest(READER);
+    Content record = createContent("b");
+    commit(
+        CLIENT,
+        new Content(
+            record.id(), "b", true, null, record.appends(), createWithCursor(0L, 5L).cursors()),
+        10);
+    cursorsOfA.put("cursor", 5L);
+    stat.finish(
+        List.of(
+            new SeenState("a", 0, 0, false, Map.of("cursor", cursor)),
+            new SeenState("b", 0, nextOffset, false, Map.of())));
+    assertThat(findKinds()).isEqualTo(isValid ? List.of() : List.of(Kind.TORN_SNAPSHOT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true", "2, false"})
+  void laterPageOfAListingHasExactlyTheTransactionsOfItsTimestamp(
+      long nextOffset, boolean isValid) {
+    Request listing = history.startRequest(READER);
+    commit(CLIENT, createContent("a", "b"), 10);
+    commit(CLIENT, createContent("a", "b"), 20);
+    List<SeenState> states =
+        List.of(
+            new SeenState("a", 0, 1, false, Map.of()),
+            new SeenState("b", 0, nextOffset, false, Map.of()));
+    listing.finishListing(10, 1, true, states.subList(0, nextOffset == 0 ? 1 : 2));
+    assertThat(findKinds()).isEqualTo(isValid ? List.of() : List.of(Kind.TORN_SNAPSHOT));
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -147,12 +149,62 @@ public final class RecordingClient {
     getBacklog(sender).transactions.keySet().removeIf(transaction -> !transaction.isPending());
   }
 
-  void stat(List<String> streams) {
+  /** {@code repeatCount} further copies of the first name can move the others to a second page. */
+  void stat(List<String> streams, int repeatCount) {
+    List<String> names = new ArrayList<>(Collections.nCopies(repeatCount, streams.getFirst()));
+    names.addAll(streams);
     Request request = history.startRequest(getClientId());
     track(
         "stat " + streams,
-        client.stat(streams),
-        states -> request.finish(toSeenStates(streams, states)),
+        client.stat(names),
+        states -> request.finish(toSeenStates(streams, states.subList(repeatCount, names.size()))),
+        _ -> {});
+  }
+
+  /**
+   * Lists the first {@code pageCount} pages of {@code prefix}, with {@code pauseNanos} between
+   * them.
+   */
+  void listStreams(String prefix, int pageSize, int pageCount, long pauseNanos) {
+    var listing =
+        new Listing(
+            history.startRequest(getClientId()),
+            prefix,
+            pageSize,
+            pageCount,
+            pauseNanos,
+            new ArrayList<>());
+    listPage(listing, "", 0);
+  }
+
+  private record Listing(
+      Request request,
+      String prefix,
+      int pageSize,
+      int pageCount,
+      long pauseNanos,
+      List<SeenState> states) {}
+
+  private void listPage(Listing listing, String after, long timestamp) {
+    List<SeenState> states = listing.states;
+    track(
+        "list " + listing.pageSize + " streams after \"" + after + "\" at " + timestamp,
+        client.listPage(listing.prefix, after, listing.pageSize, timestamp),
+        page -> {
+          for (StreamSummary stream : page.streams()) {
+            states.add(
+                new SeenState(
+                    stream.name(), stream.firstOffset(), stream.nextOffset(), false, Map.of()));
+          }
+          boolean isComplete = page.streams().size() < listing.pageSize;
+          if (isComplete || states.size() == listing.pageSize * listing.pageCount) {
+            listing.request.finishListing(page.timestamp(), listing.pageSize, isComplete, states);
+          } else {
+            scheduler.schedule(
+                listing.pauseNanos,
+                () -> listPage(listing, states.getLast().stream(), page.timestamp()));
+          }
+        },
         _ -> {});
   }
 

@@ -484,8 +484,10 @@ public final class Workload {
     List<String> streams = generator.pickStreams(stream, random.nextInt(1, 5));
     switch (random.nextInt(12)) {
       case 0 -> client.trackUnchecked("explain " + stream, client.client.explain(stream));
-      case 1 -> client.trackUnchecked("list streams", client.client.listStreams("s", "", 5));
-      case 2, 3, 4, 5 -> client.stat(streams);
+      case 1, 2 ->
+          client.listStreams(
+              "s", 1 << random.nextInt(6), random.nextInt(1, 5), 1L << random.nextInt(20, 31));
+      case 3, 4, 5 -> client.stat(streams, random.nextInt(200) == 0 ? 9_999 : 0);
       default ->
           client.read(streams, generator.createStart(stream), random.nextInt(1, 20), _ -> {});
     }

@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FollowMessages;
+import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
@@ -38,7 +39,8 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StreamMessages.ConfirmSnapshot.TYPE,
           StreamMessages.Trim.TYPE,
           StreamMessages.Delete.TYPE,
-          StreamMessages.ListRange.TYPE,
+          ListMessages.READ_CLOCK,
+          ListMessages.ListRange.TYPE,
           StreamMessages.EXPLAIN,
           CommitProtocol.CHECK_DISKS);
 

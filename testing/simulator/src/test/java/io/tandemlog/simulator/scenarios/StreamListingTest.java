@@ -70,7 +70,7 @@ class StreamListingTest {
   void partitionsOfANodeShareTheMemoryForPages() {
     Scenario scenario =
         new Scenario(
-            1, ClusterSettings.createDefault(3, 48).withData(DataSettings.createDefault(48 << 20)));
+            1, ClusterSettings.createDefault(1, 3).withData(DataSettings.createDefault(48 << 20)));
     TandemClient client = scenario.connectClient();
     scenario.commit(client, appendToAll("text", formatName(0)));
     List<SimulatedNode> nodes = scenario.cluster.getNodes();

@@ -4,10 +4,8 @@ import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.StreamNames;
 import io.tandemlog.client.TandemClient;
-import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,12 +28,9 @@ public final class StatCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<String> streams = streamNames.readNames(console);
-    List<StreamState> states = new ArrayList<>();
+    List<StreamState> states;
     try (TandemClient client = clientOptions.connect()) {
-      for (int start = 0; start < streams.size(); start += Limits.MAX_STAT_STREAMS) {
-        int end = Math.min(streams.size(), start + Limits.MAX_STAT_STREAMS);
-        states.addAll(client.stat(streams.subList(start, end)).join());
-      }
+      states = client.stat(streams).join();
     }
     stateOptions.printStates(console, streams, states);
     return ExitCode.OK;

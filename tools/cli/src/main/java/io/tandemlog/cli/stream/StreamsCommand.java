@@ -5,11 +5,11 @@ import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.StreamNameLines;
+import io.tandemlog.client.StreamPage;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.Limits;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -48,15 +48,17 @@ public final class StreamsCommand implements Callable<Integer> {
     try (TandemClient client = clientOptions.connect();
         ResultWriter writer = ResultWriter.createInterruptible(console)) {
       String lastName = after;
+      long timestamp = 0;
       for (long remainingCount = limit; remainingCount > 0; ) {
         int pageSize = (int) Math.min(remainingCount, Limits.MAX_LIST_PAGE_STREAMS);
-        List<StreamSummary> page = client.listStreams(prefix, lastName, pageSize).join();
-        page.forEach(summary -> writeSummary(writer, summary));
-        if (page.size() < pageSize) {
+        StreamPage page = client.listPage(prefix, lastName, pageSize, timestamp).join();
+        page.streams().forEach(summary -> writeSummary(writer, summary));
+        if (page.streams().size() < pageSize) {
           break;
         }
         writer.flush();
-        lastName = page.getLast().name();
+        lastName = page.streams().getLast().name();
+        timestamp = page.timestamp();
         remainingCount -= pageSize;
       }
     }

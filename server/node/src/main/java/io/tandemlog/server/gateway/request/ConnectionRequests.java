@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
@@ -266,6 +267,12 @@ public final class ConnectionRequests {
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
     }
+  }
+
+  /** Reads the tagged fields of STAT or LIST_STREAMS, and returns the snapshot timestamp's. */
+  static @Nullable ByteBuf readSnapshotField(ByteBuf body) throws InvalidRequestException {
+    return InvalidRequestException.readTaggedFields(body, Set.of(FieldTag.SNAPSHOT_TIMESTAMP))
+        .findValue(FieldTag.SNAPSHOT_TIMESTAMP);
   }
 
   /**

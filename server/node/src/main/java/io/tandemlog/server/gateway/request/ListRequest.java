@@ -1,48 +1,72 @@
 package io.tandemlog.server.gateway.request;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.StreamMessages.ListEntry;
-import io.tandemlog.server.messages.StreamMessages.ListRange;
+import io.tandemlog.server.messages.ListMessages;
+import io.tandemlog.server.messages.ListMessages.ListEntry;
+import io.tandemlog.server.messages.ListMessages.ListRange;
+import io.tandemlog.server.messages.ListMessages.ListResult;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 
-/** Merges one page of stream names from all partitions, asking a few of them at a time. */
+/**
+ * Merges one page of streams from all partitions, as of one timestamp. The first page of a listing
+ * takes the highest of the leaders' clocks, and the later pages name that timestamp.
+ */
 final class ListRequest {
-  private static final int MAX_OUTSTANDING_PARTITIONS = 8;
+  /** Bounds the sum of the limits of the unanswered ranges. */
+  private static final int MAX_OUTSTANDING_STREAMS = 4 * Limits.MAX_LIST_PAGE_STREAMS;
 
   private final ClientRequest request;
+  private final RequestServices services;
   private final IntList partitionIds;
   private final byte[] after;
 
-  /** The prefixes that remain to be listed, ascending. The first is in progress. */
-  private final ArrayDeque<byte[]> prefixes;
+  /** The readable prefixes that can have a name of this page, ascending. */
+  private final List<byte[]> prefixes;
 
   private final int limit;
   private final NavigableMap<byte[], Offsets> page = new TreeMap<>(Arrays::compareUnsigned);
-  private int nextPartitionIndex;
-  private int answerCount;
+  private final ArrayDeque<Scan> waitingScans = new ArrayDeque<>();
+
+  /** The timestamp of an earlier page, or 0. */
+  private final long requestedTimestamp;
+
+  private TermConfirmation confirmation = new TermConfirmation();
+  private long timestamp;
+  private int prefixIndex;
+  private int missingClockCount;
+  private int outstandingStreamCount;
+  private boolean isExact;
 
   private record Offsets(long firstOffset, long nextOffset) {}
+
+  /** The part of the current prefix that one partition has not listed yet. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Scan(int partitionId, byte[] startName, int limit) {}
 
   ListRequest(ClientRequest request, RequestServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
+    this.services = services;
     partitionIds = services.context().cluster().getPartitions().getIds();
     byte[] prefix = Wire.readBytes(body);
     after = Wire.readBytes(body);
     limit = Wire.readVarintAsInt(body);
-    InvalidRequestException.readTaggedFields(body, Set.of());
+    ByteBuf timestampField = ConnectionRequests.readSnapshotField(body);
+    requestedTimestamp = timestampField == null ? 0 : Wire.readLong(timestampField);
     InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
     int nameBytes = Math.max(prefix.length, after.length);
     InvalidRequestException.checkLimit(
@@ -50,51 +74,115 @@ final class ListRequest {
     if (limit == 0) {
       throw new InvalidRequestException("the page size is 0");
     }
-    prefixes = new ArrayDeque<>(access.listReadablePrefixes(prefix));
-    if (prefixes.isEmpty()) {
+    List<byte[]> readablePrefixes = access.listReadablePrefixes(prefix);
+    if (readablePrefixes.isEmpty()) {
       InvalidRequestException.throwIfPresent(access.checkStream(Right.READ, prefix));
     }
-    while (prefixes.size() > 1
-        && Arrays.compareUnsigned(after, getEndName(prefixes.element())) > 0) {
-      prefixes.remove();
-    }
+    prefixes =
+        readablePrefixes.stream()
+            .filter(readable -> Arrays.compareUnsigned(after, getEndName(readable)) < 0)
+            .toList();
     request.setWeight(limit);
   }
 
   void start() {
-    while (nextPartitionIndex
-        < Math.min(partitionIds.size(), answerCount + MAX_OUTSTANDING_PARTITIONS)) {
+    if (services.isKnownTimestamp(requestedTimestamp)) {
+      startPage(requestedTimestamp);
+      return;
+    }
+    timestamp = RequestServices.MIN_TIMESTAMP;
+    missingClockCount = partitionIds.size();
+    for (int partitionId : partitionIds) {
       request.sendPartitionRequest(
-          partitionIds.getInt(nextPartitionIndex++),
-          ListRange.TYPE,
-          this::createRange,
-          this::mergeEntries);
+          partitionId, ListMessages.READ_CLOCK, () -> MessageType.Empty.BODY, this::collectClock);
     }
   }
 
-  private ListRange createRange() {
-    byte[] prefix = prefixes.element();
-    return new ListRange(
-        Arrays.compareUnsigned(after, prefix) < 0 ? prefix : StoreKeys.getSuccessor(after),
-        page.size() < limit ? getEndName(prefix) : page.lastKey(),
-        limit);
+  private void collectClock(long clockMicros) {
+    timestamp = Math.max(timestamp, clockMicros);
+    if (--missingClockCount > 0) {
+      return;
+    }
+    if (requestedTimestamp < 0 || requestedTimestamp > timestamp) {
+      request.fail(
+          ErrorDetail.of(
+              ErrorCode.INVALID_REQUEST,
+              "the snapshot timestamp is "
+                  + requestedTimestamp
+                  + ", expected that of an earlier page, at most "
+                  + timestamp));
+    } else {
+      startPage(requestedTimestamp == 0 ? timestamp : requestedTimestamp);
+    }
   }
 
-  private void mergeEntries(List<ListEntry> entries) {
-    for (ListEntry entry : entries) {
+  private void startPage(long pageTimestamp) {
+    timestamp = pageTimestamp;
+    page.clear();
+    confirmation = new TermConfirmation();
+    isExact = true;
+    prefixIndex = 0;
+    startPrefix();
+  }
+
+  private void startPrefix() {
+    if (page.size() == limit || prefixIndex == prefixes.size()) {
+      finishPage();
+      return;
+    }
+    byte[] prefix = prefixes.get(prefixIndex);
+    byte[] startName =
+        Arrays.compareUnsigned(after, prefix) < 0 ? prefix : StoreKeys.getSuccessor(after);
+    // With hashed names, a partition's share rarely exceeds the mean by four standard deviations.
+    int meanCount = Math.ceilDiv(limit, partitionIds.size());
+    int scanLimit = Math.min(limit, meanCount + (int) (4 * Math.sqrt(meanCount)));
+    for (int partitionId : partitionIds) {
+      waitingScans.add(new Scan(partitionId, startName, scanLimit));
+    }
+    sendScans();
+  }
+
+  private void sendScans() {
+    while (!waitingScans.isEmpty() && outstandingStreamCount < MAX_OUTSTANDING_STREAMS) {
+      Scan scan = waitingScans.remove();
+      byte[] endName = page.size() < limit ? getEndName(prefixes.get(prefixIndex)) : page.lastKey();
+      if (Arrays.compareUnsigned(scan.startName, endName) < 0) {
+        outstandingStreamCount += scan.limit;
+        ListRange range = new ListRange(scan.startName, endName, scan.limit, timestamp);
+        request.sendPartitionRequest(
+            scan.partitionId, ListRange.TYPE, () -> range, result -> mergeResult(scan, result));
+      }
+    }
+    if (outstandingStreamCount == 0) {
+      prefixIndex++;
+      startPrefix();
+    }
+  }
+
+  private void mergeResult(Scan scan, ListResult result) {
+    for (ListEntry entry : result.entries()) {
       page.put(entry.name(), new Offsets(entry.firstOffset(), entry.nextOffset()));
       if (page.size() > limit) {
         page.pollLastEntry();
       }
     }
-    if (++answerCount < partitionIds.size()) {
-      start();
-    } else if (page.size() == limit || prefixes.size() == 1) {
-      request.succeed(this::writePage);
+    isExact &= result.isExact();
+    confirmation.addTerm(scan.partitionId, result.unconfirmedTerm());
+    if (result.resumeName().length > 0) {
+      waitingScans.add(
+          new Scan(scan.partitionId, result.resumeName(), Math.min(limit, 4 * scan.limit)));
+    }
+    outstandingStreamCount -= scan.limit;
+    sendScans();
+  }
+
+  /** A later page cannot change its timestamp, and so may show later trims and deletes. */
+  private void finishPage() {
+    if (isExact || requestedTimestamp != 0) {
+      confirmation.confirmTerms(
+          request, timestamp, () -> request.succeed(this::writePage), this::start);
     } else {
-      prefixes.remove();
-      nextPartitionIndex = 0;
-      answerCount = 0;
+      services.context().counters().increment("gateway.listing_restarted");
       start();
     }
   }
@@ -107,7 +195,7 @@ final class ListRequest {
   }
 
   private void writePage(ByteBuf output) {
-    Wire.writeVarint(output, page.size());
+    Wire.writeVarint(output.writeLong(timestamp), page.size());
     page.forEach(
         (name, offsets) -> {
           Wire.writeBytes(output, name);

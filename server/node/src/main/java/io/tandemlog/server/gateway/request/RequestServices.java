@@ -7,6 +7,18 @@ import io.tandemlog.server.messages.UpstreamRequests;
 /** What the requests of one loop share, once the node belongs to a cluster. */
 public record RequestServices(
     LoopContext context, UpstreamRequests upstream, ExplainRequests explains) {
+  /** The timestamp of a snapshot of partitions whose clocks are still 0. */
+  static final long MIN_TIMESTAMP = 1;
+
+  /**
+   * A leader raises its clock to a snapshot's timestamp, so no client may name one above all
+   * clocks.
+   */
+  boolean isKnownTimestamp(long timestamp) {
+    return timestamp == MIN_TIMESTAMP
+        || (timestamp > 0 && timestamp <= upstream.getSeenTimestamp());
+  }
+
   int getPartition(StreamName name) {
     return name.getPartition(context.cluster().getPartitions());
   }

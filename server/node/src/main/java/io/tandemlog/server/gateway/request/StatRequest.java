@@ -10,26 +10,23 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.HistoryBranch;
-import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.PastState;
 import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the states of several streams, each linearizably or all as one snapshot.
+ * Collects the states of one stream linearizably, or of several as one snapshot.
  *
  * <p>A snapshot needs two phases. The first waits for each stream's unpublished transactions and
  * reads its partition's clock. The second has every partition pass the highest of those clocks, and
  * wait for the proposals at or below it. With either wait alone a read can see half a transaction.
- * A partition that has no disk space to log that timestamp confirms its leader in a third phase.
+ * A partition that has no disk space to log that timestamp confirms its leader in a third phase. A
+ * client with many streams runs the first two phases itself, as separate requests for each page.
  */
 final class StatRequest {
 
@@ -38,10 +35,10 @@ final class StatRequest {
 
   private final ClientRequest request;
   private final RequestServices services;
-  private final boolean isSnapshot;
+  private final boolean isRead;
+  private final Phases phases;
   private final EncodedNames names;
   private final byte[][] encodedStates;
-  private final Map<Integer, Long> unconfirmedTermsByPartition = new TreeMap<>();
   private final HistoryBranch[] branches;
 
   /** The streams of a partition share one instance. */
@@ -50,6 +47,7 @@ final class StatRequest {
   /** Sends the current phase's request for the stream with an index. */
   private IntConsumer phaseSender = _ -> {};
 
+  private TermConfirmation confirmation = new TermConfirmation();
   private int nextIndex;
   private long timestamp;
   private long resultBytes;
@@ -58,27 +56,49 @@ final class StatRequest {
   /** Whether a leader no longer has a stream's state at {@code timestamp}. */
   private boolean isTimestampTooOld;
 
+  private enum Phases {
+    /** The first phase, whose one state is the result. */
+    LINEARIZABLE,
+    BOTH,
+    /** The first phase, whose timestamp is the result. */
+    FIRST_ONLY,
+    SECOND_ONLY
+  }
+
   StatRequest(ClientRequest request, RequestServices services, ByteBuf body, Access access)
       throws InvalidRequestException {
     this.request = request;
     this.services = services;
-    isSnapshot = Wire.readBoolean(body);
+    isRead = Wire.readBoolean(body);
     int count = Wire.readLength(body);
     InvalidRequestException.checkLimit(
         "the request's stream count", count, Limits.MAX_STAT_STREAMS);
     names = new EncodedNames(body, count, access);
     request.setEndListener(names::release);
-    InvalidRequestException.readTaggedFields(body, Set.of());
+    ByteBuf timestampField = ConnectionRequests.readSnapshotField(body);
+    if (timestampField == null) {
+      phases = isRead || count > 1 ? Phases.BOTH : Phases.LINEARIZABLE;
+    } else if (isRead) {
+      throw new InvalidRequestException("a STAT for a read cannot have a snapshot timestamp");
+    } else {
+      timestamp = Wire.readLong(timestampField);
+      phases = timestamp == 0 ? Phases.FIRST_ONLY : Phases.SECOND_ONLY;
+    }
     encodedStates = new byte[count][];
-    branches = new HistoryBranch[isSnapshot ? count : 0];
+    branches = new HistoryBranch[phases == Phases.BOTH ? count : 0];
     request.setWeight(count);
     request.chargeBytes(names.getHeldBytes());
   }
 
   void start() {
-    startPhase(this::sendStat);
     if (encodedStates.length == 0) {
-      sendResult();
+      sendTimestamp(0);
+    } else if (phases != Phases.SECOND_ONLY) {
+      startPhase(this::sendStat);
+    } else if (services.isKnownTimestamp(timestamp)) {
+      startSecondPhase();
+    } else {
+      restartSnapshot();
     }
   }
 
@@ -88,74 +108,73 @@ final class StatRequest {
     request.sendPartitionRequest(
         partitionId,
         Stat.TYPE,
-        () -> new Stat(name, isSnapshot),
+        () -> new Stat(name, phases != Phases.LINEARIZABLE),
         result -> {
-          if (isSnapshot) {
+          if (phases == Phases.BOTH) {
             branches[index] = distinctBranches.addOrGet(result.branch());
           }
           timestamp = Math.max(timestamp, result.clockMicros());
-          collectState(
-              index, result.state(), isSnapshot ? this::startSecondPhase : this::sendResult);
+          collectState(index, result.state(), this::finishFirstPhase);
         });
+  }
+
+  private void finishFirstPhase() {
+    switch (phases) {
+      case LINEARIZABLE -> sendResult();
+      case FIRST_ONLY -> sendTimestamp(Math.max(timestamp, RequestServices.MIN_TIMESTAMP));
+      default -> startSecondPhase();
+    }
   }
 
   private void startSecondPhase() {
     isTimestampTooOld = false;
-    unconfirmedTermsByPartition.clear();
+    confirmation = new TermConfirmation();
     startPhase(this::sendStatAt);
   }
 
   private void sendStatAt(int index) {
     StreamName name = names.getName(index);
     long knownNextOffset =
-        StreamState.read(Unpooled.wrappedBuffer(encodedStates[index])).nextOffset();
+        encodedStates[index] == null
+            ? 0
+            : StreamState.read(Unpooled.wrappedBuffer(encodedStates[index])).nextOffset();
     int partitionId = services.getPartition(name);
     request.sendPartitionRequest(
         partitionId,
         StatAt.TYPE,
-        () -> new StatAt(name, timestamp, knownNextOffset, branches[index].timelineId()),
+        () ->
+            new StatAt(
+                name,
+                timestamp,
+                knownNextOffset,
+                phases == Phases.BOTH ? branches[index].timelineId() : StatAt.ANY_TIMELINE),
         result -> {
           isTimestampTooOld |= result.isEmpty();
-          result
-              .map(PastState::unconfirmedTerm)
-              .filter(term -> term != 0)
-              .ifPresent(term -> unconfirmedTermsByPartition.merge(partitionId, term, Math::min));
+          result.ifPresent(past -> confirmation.addTerm(partitionId, past.unconfirmedTerm()));
           collectState(index, result.map(PastState::state).orElse(null), this::confirmTerms);
         });
   }
 
   private void confirmTerms() {
-    remainingCount = unconfirmedTermsByPartition.size();
-    if (isTimestampTooOld || remainingCount == 0) {
-      finishSnapshot();
-      return;
+    if (isTimestampTooOld) {
+      restartSnapshot();
+    } else {
+      confirmation.confirmTerms(request, timestamp, this::sendResult, this::restartSnapshot);
     }
-    unconfirmedTermsByPartition.forEach(
-        (partitionId, term) ->
-            request.sendPartitionRequest(
-                partitionId,
-                ConfirmSnapshot.TYPE,
-                () -> new ConfirmSnapshot(timestamp, term),
-                isConfirmed -> {
-                  isTimestampTooOld |= !isConfirmed;
-                  if (--remainingCount == 0) {
-                    finishSnapshot();
-                  }
-                }));
   }
 
-  private void finishSnapshot() {
-    if (isTimestampTooOld) {
-      start();
+  private void restartSnapshot() {
+    if (phases == Phases.SECOND_ONLY) {
+      sendTimestamp(0);
     } else {
-      sendResult();
+      start();
     }
   }
 
   private void startPhase(IntConsumer sender) {
     phaseSender = sender;
     remainingCount = encodedStates.length;
-    resultBytes = (long) HistoryBranch.ESTIMATED_BYTES * branches.length;
+    resultBytes = isRead ? (long) HistoryBranch.ESTIMATED_BYTES * branches.length : 0;
     nextIndex = 0;
     while (nextIndex < Math.min(encodedStates.length, MAX_OUTSTANDING_STREAMS)) {
       sender.accept(nextIndex++);
@@ -184,13 +203,17 @@ final class StatRequest {
     }
   }
 
+  private void sendTimestamp(long resultTimestamp) {
+    request.succeed(output -> Wire.writeVarint(output.writeLong(resultTimestamp), 0));
+  }
+
   private void sendResult() {
     request.succeed(
         output -> {
           Wire.writeVarint(output.writeLong(timestamp), encodedStates.length);
           Wire.reserveBytes(output, (int) resultBytes);
           Arrays.stream(encodedStates).forEach(output::writeBytes);
-          Arrays.stream(branches)
+          Arrays.stream(branches, 0, isRead ? branches.length : 0)
               .forEach(branch -> Wire.writeBytes(output, branch.encodeForClient()));
         });
   }

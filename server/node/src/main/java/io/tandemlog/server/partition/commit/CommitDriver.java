@@ -214,6 +214,25 @@ public final class CommitDriver {
   }
 
   /**
+   * Makes this leader propose above {@code timestamp}, and by a ceiling every later leader. Runs
+   * {@code callback} once that ceiling and the trims and deletes so far are applied.
+   */
+  public void closeTimestamp(long timestamp, Runnable callback) {
+    overlay.clock.raiseTo(timestamp);
+    // An entry must not use the disk reserve, so the gateway then confirms the term instead.
+    if (overlay.state.getCeiling() >= timestamp || isAnyDiskFull()) {
+      entries.commitRemovals(callback);
+    } else {
+      entries.commitEntry(callback);
+    }
+  }
+
+  /** Returns this leader's term, or 0 if a committed ceiling covers {@code timestamp}. */
+  public long getUnconfirmedTerm(long timestamp) {
+    return overlay.state.getCeiling() >= timestamp ? 0 : overlay.replica.getTerm();
+  }
+
+  /**
    * Runs {@code callback} once the applied rows have every transaction that any partition may have
    * published so far.
    */

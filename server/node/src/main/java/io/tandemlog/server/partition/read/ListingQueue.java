@@ -6,14 +6,15 @@ import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.messages.ListMessages.ListRange;
+import io.tandemlog.server.messages.ListMessages.ListResult;
 import io.tandemlog.server.messages.RequestResponder;
-import io.tandemlog.server.messages.StreamMessages.ListEntry;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.state.ChangedStreamView;
-import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /** Runs a leader's listings, a few at a time, in slices between the loop's other work. */
 public final class ListingQueue {
@@ -22,7 +23,8 @@ public final class ListingQueue {
 
   private final LoopContext context;
   private final Replica replica;
-  private final StreamCache streams;
+  private final PartitionState state;
+  private final StreamHistory history;
   private final CommitDriver commits;
   private final BudgetQueue pages;
   private final ArrayDeque<Request> confirmedRequests = new ArrayDeque<>();
@@ -30,23 +32,30 @@ public final class ListingQueue {
   private int unansweredCount;
   private boolean isClosed;
 
-  private record Request(StreamListing listing, RequestResponder<List<ListEntry>> responder) {}
+  private record Request(ListRange range, RequestResponder<ListResult> responder) {}
 
   /** {@code pages} limits the heap of the running listings of all leaders on the loop. */
   public ListingQueue(
       LoopContext context,
       Replica replica,
-      StreamCache streams,
+      PartitionState state,
+      StreamHistory history,
       CommitDriver commits,
       BudgetQueue pages) {
     this.pages = pages;
     this.commits = commits;
     this.context = context;
     this.replica = replica;
-    this.streams = streams;
+    this.state = state;
+    this.history = history;
   }
 
-  public void submit(StreamListing listing, RequestResponder<List<ListEntry>> responder) {
+  public void onReadClock(RequestResponder<Long> responder) {
+    replica.confirmLeadership(
+        () -> responder.sendResult(Lane.DELIVERY, commits.getDurableTimestamp()));
+  }
+
+  public void onList(RequestResponder<ListResult> responder, ListRange range) {
     if (unansweredCount >= MAX_UNANSWERED_COUNT) {
       responder.sendError(
           ErrorCode.OVERLOADED, "the partition has " + unansweredCount + " unanswered listings");
@@ -55,11 +64,11 @@ public final class ListingQueue {
     unansweredCount++;
     Runnable start =
         () -> {
-          confirmedRequests.add(new Request(listing, responder));
+          confirmedRequests.add(new Request(range, responder));
           startListings();
         };
     // A stream whose first record is only in the overlay is neither stored nor listed as changed.
-    replica.confirmLeadership(() -> commits.whenPublicationsApplied(start));
+    commits.closeTimestamp(range.timestamp(), () -> commits.whenPublicationsApplied(start));
   }
 
   /** Drops the unanswered listings. Their gateways send them to the next leader. */
@@ -72,52 +81,79 @@ public final class ListingQueue {
     while (runningCount < MAX_RUNNING_COUNT && !confirmedRequests.isEmpty()) {
       runningCount++;
       Request request = confirmedRequests.remove();
+      StreamListing listing = new StreamListing(state, history, request.range);
       pages.submitJob(
-          request.listing.estimateHeapBytes(),
-          release -> {
-            ChangedStreamView changed = streams.createChangedView();
-            context.bulkWork().submit(() -> runStep(request, changed, release));
-          });
+          listing.estimateHeapBytes(),
+          release -> context.bulkWork().submit(new Job(request, listing, release)::runStep));
     }
   }
 
-  /** Returns whether steps remain. The last one passes the listing to a worker. */
-  private boolean runStep(Request request, ChangedStreamView changed, Runnable release) {
-    if (isClosed) {
-      release.run();
+  /** A running listing, with views of the changed and the stored streams from one moment. */
+  private final class Job {
+    private final Request request;
+    private final StreamListing listing;
+    private final Runnable release;
+    private final ChangedStreamView changed = state.getStreams().createChangedView();
+    private final KeyValueStore.Snapshot snapshot = context.store().openSnapshot();
+    private final boolean mayStoreLaterChanges;
+    private final boolean hasLaterDeletes;
+
+    Job(Request request, StreamListing listing, Runnable release) {
+      this.request = request;
+      this.listing = listing;
+      this.release = release;
+      mayStoreLaterChanges = state.mayStoreChangesAfter(request.range.timestamp());
+      hasLaterDeletes = history.hasAnyDeleteAfter(request.range.timestamp());
+    }
+
+    /** Returns whether steps remain. The last one passes the listing to a worker. */
+    boolean runStep() {
+      if (isClosed) {
+        snapshot.close();
+        release.run();
+        return false;
+      }
+      context.counters().increment("read.listing_step");
+      if (!changed.indexStreams(BulkWork.ITEMS_PER_STEP)
+          || !listing.addChanged(changed, BulkWork.ITEMS_PER_STEP)) {
+        return true;
+      }
+      context.loop().runBlocking(Priority.CATCH_UP, this::readStore, this::finishListing);
       return false;
     }
-    context.counters().increment("read.listing_step");
-    if (!changed.indexStreams(BulkWork.ITEMS_PER_STEP)
-        || !request.listing.addChanged(changed, BulkWork.ITEMS_PER_STEP)) {
-      return true;
+
+    private int readStore() {
+      try (snapshot) {
+        listing.addStored(snapshot, mayStoreLaterChanges, hasLaterDeletes);
+      }
+      // A checkpoint may have moved index entries from memory to the store since the snapshot.
+      return listing.searchStore(context.store());
     }
-    context
-        .loop()
-        .runBlocking(
-            Priority.CATCH_UP,
-            () -> request.listing.mergeStored(context.store()),
-            entries -> {
-              runningCount--;
-              unansweredCount--;
-              if (!isClosed) {
-                sendPage(request.responder, entries);
-                startListings();
-              }
-              release.run();
-            });
-    return false;
+
+    private void finishListing(int storeSearchCount) {
+      if (storeSearchCount > 0) {
+        context.counters().increment("read.listing_end_from_store");
+      }
+      runningCount--;
+      unansweredCount--;
+      if (!isClosed) {
+        long unconfirmedTerm = commits.getUnconfirmedTerm(request.range.timestamp());
+        sendPage(request.responder, listing.createResult(unconfirmedTerm));
+        startListings();
+      }
+      release.run();
+    }
   }
 
-  private void sendPage(RequestResponder<List<ListEntry>> responder, List<ListEntry> entries) {
-    int nameBytes = entries.stream().mapToInt(entry -> entry.name().length).sum();
+  private void sendPage(RequestResponder<ListResult> responder, ListResult result) {
+    int nameBytes = result.entries().stream().mapToInt(entry -> entry.name().length).sum();
     if (nameBytes
         > context
             .messenger()
             .getAvailableBytes(responder.nodeId(), Lane.BULK, pages.getLimitBytes())) {
       responder.sendError(ErrorCode.OVERLOADED, "the node's undelivered results exceed its budget");
     } else {
-      responder.sendLargeResult(Lane.BULK, entries);
+      responder.sendLargeResult(Lane.BULK, result);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.state.Stream;
 import java.util.ArrayList;
@@ -99,34 +100,52 @@ public final class StreamHistory {
     }
   }
 
+  /** Returns whether this history has every trim and delete above {@code timestamp}. */
+  boolean hasAllRemovalsAfter(long timestamp) {
+    return firstOffsets.hasAllChangesAfter(timestamp) && deletedFlags.hasAllChangesAfter(timestamp);
+  }
+
+  boolean hasAnyDeleteAfter(long timestamp) {
+    return deletedFlags.hasAnyChangeAfter(timestamp);
+  }
+
+  boolean isDeletedAfter(StreamName name, long timestamp) {
+    var deletion = deletedFlags.findNewestChange(name);
+    return deletion != null && deletion.timestamp > timestamp;
+  }
+
   /**
-   * Returns the state of {@code stream} with its first offset and cursors as of {@code timestamp},
-   * or null if this history does not reach back that far. The other fields are current.
+   * Returns {@code firstOffset} without the trims above {@code timestamp} that this history has.
+   */
+  long undoTrimsAfter(StreamName name, long firstOffset, long timestamp) {
+    long pastFirstOffset = firstOffset;
+    var trim = firstOffsets.findNewestChange(name);
+    for (; trim != null && trim.timestamp > timestamp; trim = trim.older) {
+      pastFirstOffset = trim.previousValue;
+    }
+    return pastFirstOffset;
+  }
+
+  /**
+   * Returns the state of {@code stream} as of {@code timestamp}, but with its current next offset,
+   * or null if this history does not reach back that far.
    */
   @Nullable StreamState undoChangesAfter(Stream stream, long timestamp) {
-    if (!firstOffsets.hasAllChangesAfter(timestamp)
-        || !deletedFlags.hasAllChangesAfter(timestamp)
-        || !cursors.hasAllChangesAfter(timestamp)) {
+    if (!hasAllRemovalsAfter(timestamp) || !cursors.hasAllChangesAfter(timestamp)) {
       return null;
     }
     StreamState current = stream.getState();
-    long firstOffset = current.firstOffset();
-    var trim = firstOffsets.findNewestChange(stream);
-    for (; trim != null && trim.timestamp > timestamp; trim = trim.older) {
-      firstOffset = trim.previousValue;
-    }
     var change = cursors.findNewestChange(stream);
     Map<String, Long> values =
         change == null ? current.cursors() : new TreeMap<>(current.cursors());
     for (; change != null && change.timestamp > timestamp; change = change.older) {
       change.previousValue.forEach(cursor -> values.compute(cursor.name, (_, _) -> cursor.value));
     }
-    var deletion = deletedFlags.findNewestChange(stream);
-    boolean isDeleted =
-        (deletion != null && deletion.timestamp > timestamp)
-            ? deletion.previousValue
-            : current.isDeleted();
-    return new StreamState(firstOffset, current.nextOffset(), isDeleted, values);
+    return new StreamState(
+        undoTrimsAfter(stream, current.firstOffset(), timestamp),
+        current.nextOffset(),
+        current.isDeleted() && !isDeletedAfter(stream, timestamp),
+        values);
   }
 
   /** Returns whether the trim that passed {@code trimmedOffset} is in this history. */

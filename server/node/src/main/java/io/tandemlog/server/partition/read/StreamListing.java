@@ -1,47 +1,63 @@
 package io.tandemlog.server.partition.read;
 
-import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.StreamValue;
-import io.tandemlog.server.messages.StreamMessages.ListEntry;
-import io.tandemlog.server.messages.StreamMessages.ListRange;
+import io.tandemlog.server.messages.ListMessages.ListEntry;
+import io.tandemlog.server.messages.ListMessages.ListRange;
+import io.tandemlog.server.messages.ListMessages.ListResult;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.state.ChangedStreamView;
+import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.storage.KeyValueReader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** One page of a partition's streams that have records and are not deleted. */
-public final class StreamListing {
-  /** A name of the greatest length, with its state, its tree entry and its result. */
-  private static final int ENTRY_HEAP_BYTES = 400;
+/**
+ * One page of a partition's streams that have records and are not deleted, as of a timestamp. It
+ * collects current states, from memory and then from the store, and undoes their later changes.
+ */
+final class StreamListing {
+  /** A name of the greatest length, with its candidate, its tree entry and its result. */
+  private static final int ENTRY_HEAP_BYTES = 480;
 
-  private final int partitionId;
-  private final byte[] startName;
-  private final int limit;
-  private final NavigableMap<byte[], StreamState> page = new TreeMap<>(Arrays::compareUnsigned);
+  /** The deleted or empty streams that a page may hold, if that is more than its limit. */
+  private static final int MIN_CANDIDATE_LIMIT = 256;
 
-  /** Exclusive. It is lowered once the changed streams alone fill the page. */
+  private final PartitionState state;
+  private final StreamHistory history;
+  private final ListRange range;
+  private final long timestamp;
+  private final NavigableMap<byte[], Candidate> candidates = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** Exclusive. It is lowered once the changed or the stored streams alone fill the page. */
   private byte[] endName;
 
   private byte[] nextChangedName;
-  private int listedChangedCount;
 
-  public StreamListing(int partitionId, ListRange range) {
-    this.partitionId = partitionId;
-    startName = range.startName();
+  // These count the candidates of the current source.
+  private int candidateCount;
+  private int activeCount;
+
+  private record Candidate(
+      StreamName name, long firstOffset, boolean isDeleted, EndOffsetSearch search) {}
+
+  StreamListing(PartitionState state, StreamHistory history, ListRange range) {
+    this.state = state;
+    this.history = history;
+    this.range = range;
+    timestamp = range.timestamp();
     endName = range.endName();
-    limit = range.limit();
-    nextChangedName = startName;
+    nextChangedName = range.startName();
   }
 
   long estimateHeapBytes() {
-    return (long) limit * ENTRY_HEAP_BYTES;
+    return (long) getCandidateLimit() * ENTRY_HEAP_BYTES;
   }
 
   /** Adds up to {@code maxCount} changed streams, and returns whether the page needs no more. */
@@ -51,49 +67,101 @@ public final class StreamListing {
       if (stream == null || Arrays.compareUnsigned(stream.getBytes(), endName) >= 0) {
         return true;
       }
-      StreamState state =
-          new StreamState(
-              stream.getFirstOffset(), stream.getNextOffset(), stream.isDeleted(), Map.of());
-      page.put(stream.getBytes(), state);
-      nextChangedName = StoreKeys.getSuccessor(stream.getBytes());
-      if (isListed(state) && ++listedChangedCount == limit) {
-        endName = nextChangedName;
+      var search = EndOffsetSearch.searchMemory(state, stream, timestamp, 0);
+      if (!addCandidate(
+          new Candidate(stream, stream.getFirstOffset(), stream.isDeleted(), search))) {
         return true;
       }
+      nextChangedName = StoreKeys.getSuccessor(stream.getBytes());
     }
     return false;
   }
 
-  /** Returns the page: the changed streams, over those in the store. Blocks. */
-  List<ListEntry> mergeStored(KeyValueReader store) {
-    int[] storedCount = {0};
-    store.scan(
-        PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, startName),
+  /**
+   * Adds the other streams of {@code snapshot}, which is as old as the view of the changed ones.
+   * Blocks.
+   *
+   * @param mayHaveLaterChanges whether {@code snapshot} may have a change above the timestamp
+   * @param mayHaveLaterDeletes whether such a change may be a delete
+   */
+  void addStored(
+      KeyValueReader snapshot, boolean mayHaveLaterChanges, boolean mayHaveLaterDeletes) {
+    int partitionId = state.getPartitionId();
+    candidateCount = 0;
+    activeCount = 0;
+    snapshot.scan(
+        PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, range.startName()),
         PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, endName),
         (key, value) -> {
-          StreamState state = decodeWithoutCursors(value);
-          if (isListed(state) && page.putIfAbsent(PartitionKeys.getSuffix(key), state) == null) {
-            storedCount[0]++;
+          StreamValue stored = StreamValueCodec.decode(value);
+          long nextOffset = stored.getNextOffset();
+          if (nextOffset == 0
+              || (stored.getIsDeleted() && !(mayHaveLaterChanges && mayHaveLaterDeletes))) {
+            return true;
           }
-          return storedCount[0] < limit;
+          StreamName name = new StreamName(PartitionKeys.getSuffix(key));
+          var search =
+              new EndOffsetSearch(
+                  name, timestamp, mayHaveLaterChanges ? 0 : nextOffset, nextOffset);
+          return candidates.containsKey(name.getBytes())
+              || addCandidate(
+                  new Candidate(name, stored.getFirstOffset(), stored.getIsDeleted(), search));
         });
-    return page.entrySet().stream()
-        .filter(entry -> isListed(entry.getValue()))
-        .limit(limit)
-        .map(
-            entry ->
-                new ListEntry(
-                    entry.getKey(), entry.getValue().firstOffset(), entry.getValue().nextOffset()))
-        .toList();
+    candidates.tailMap(endName).clear();
   }
 
-  private static StreamState decodeWithoutCursors(byte[] encoded) {
-    StreamValue value = StreamValueCodec.decode(encoded);
-    return new StreamState(
-        value.getFirstOffset(), value.getNextOffset(), value.getIsDeleted(), Map.of());
+  /** Completes the searches for end offsets, and returns how many needed {@code store}. Blocks. */
+  int searchStore(KeyValueReader store) {
+    int searchCount = 0;
+    for (Candidate candidate : candidates.values()) {
+      if (!candidate.search.isComplete()) {
+        candidate.search.searchStore(store, state.getPartitionId());
+        searchCount++;
+      }
+    }
+    return searchCount;
   }
 
-  private static boolean isListed(StreamState state) {
-    return state.nextOffset() > 0 && !state.isDeleted();
+  ListResult createResult(long unconfirmedTerm) {
+    List<ListEntry> entries = new ArrayList<>();
+    boolean isExact = history.hasAllRemovalsAfter(timestamp);
+    for (Candidate candidate : candidates.values()) {
+      if (entries.size() == range.limit()) {
+        endName = candidate.name.getBytes();
+        break;
+      } else if (candidate.isDeleted && !history.isDeletedAfter(candidate.name, timestamp)) {
+        continue;
+      }
+      long firstOffset = history.undoTrimsAfter(candidate.name, candidate.firstOffset, timestamp);
+      long nextOffset = candidate.search.getEndOffset();
+      if (!candidate.search.isExact(firstOffset)) {
+        // Without the index entries that it removed, the later trim or delete cannot be undone.
+        isExact = false;
+        if (!candidate.isDeleted) {
+          entries.add(new ListEntry(candidate.name.getBytes(), nextOffset, nextOffset));
+        }
+      } else if (nextOffset > 0) {
+        entries.add(
+            new ListEntry(
+                candidate.name.getBytes(), Math.min(firstOffset, nextOffset), nextOffset));
+      }
+    }
+    byte[] resumeName = Arrays.equals(endName, range.endName()) ? new byte[0] : endName;
+    return new ListResult(entries, resumeName, isExact, unconfirmedTerm);
+  }
+
+  /** Returns whether the current source may add another. */
+  private boolean addCandidate(Candidate candidate) {
+    candidates.put(candidate.name.getBytes(), candidate);
+    activeCount += !candidate.isDeleted && candidate.search.getEndOffset() > 0 ? 1 : 0;
+    if (++candidateCount < getCandidateLimit() && activeCount < range.limit()) {
+      return true;
+    }
+    endName = StoreKeys.getSuccessor(candidate.name.getBytes());
+    return false;
+  }
+
+  private int getCandidateLimit() {
+    return Math.max(range.limit(), MIN_CANDIDATE_LIMIT);
   }
 }

@@ -18,8 +18,6 @@ import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.commit.EntryWriter;
-import io.tandemlog.server.partition.index.IndexChunk;
-import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.Stream;
@@ -29,8 +27,6 @@ import java.util.function.Consumer;
 
 /** Serves a leader's linearizable requests on single streams: stat, snapshot, trim and delete. */
 public final class StreamRequests {
-  private static final long UNKNOWN_OFFSET = -1;
-
   private final LoopContext context;
   private final Replica replica;
   private final PartitionState state;
@@ -77,28 +73,23 @@ public final class StreamRequests {
 
   /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
   public void onStatAt(RequestResponder<Optional<PastState>> responder, StatAt request) {
-    if (request.timelineId() != state.getTimelines().id()) {
+    if (request.timelineId() != StatAt.ANY_TIMELINE
+        && request.timelineId() != state.getTimelines().id()) {
       requestNewSnapshot(responder);
       return;
     }
     StreamName name = request.name();
     long timestamp = request.timestamp();
     long knownNextOffset = request.knownNextOffset();
-    Runnable awaitEarlierProposals =
+    history.expectSnapshot();
+    commits.closeTimestamp(
+        timestamp,
         () ->
             barriers.awaitTimestamp(
                 name,
                 timestamp,
                 () -> refuseToWait(responder),
-                stream -> sendStateAt(responder, stream, timestamp, knownNextOffset));
-    // This leader then proposes above the timestamp, and by the ceiling so does every later one.
-    commits.getClock().raiseTo(timestamp);
-    // An entry must not use the disk reserve, so the gateway then confirms the term instead.
-    if (state.getCeiling() >= timestamp || commits.isAnyDiskFull()) {
-      entries.commitRemovals(awaitEarlierProposals);
-    } else {
-      entries.commitEntry(awaitEarlierProposals);
-    }
+                stream -> sendStateAt(responder, stream, timestamp, knownNextOffset)));
   }
 
   /**
@@ -214,17 +205,17 @@ public final class StreamRequests {
       Stream stream,
       long timestamp,
       long knownNextOffset) {
-    StreamState current = stream.getState();
     StreamState past = history.undoChangesAfter(stream, timestamp);
     if (past == null) {
       requestNewSnapshot(responder);
       return;
     }
-    long unconfirmedTerm = state.getCeiling() >= timestamp ? 0 : replica.getTerm();
-    IndexChunk recent = state.findRecent(stream, knownNextOffset, current.nextOffset());
-    long endOffset = findEndOffset(recent, timestamp);
-    if (endOffset > recent.getFirstOffset() || recent.getFirstOffset() <= knownNextOffset) {
-      sendPastState(responder, unconfirmedTerm, truncateState(current, past, endOffset));
+    long unconfirmedTerm = commits.getUnconfirmedTerm(timestamp);
+    var search =
+        EndOffsetSearch.searchMemory(
+            state, stream, timestamp, Math.max(knownNextOffset, past.firstOffset()));
+    if (search.isComplete()) {
+      sendPastState(responder, unconfirmedTerm, past, search);
       return;
     }
     context.counters().increment("read.snapshot_end_from_store");
@@ -232,15 +223,8 @@ public final class StreamRequests {
         .loop()
         .runBlocking(
             Priority.DELIVERY,
-            () -> findStoredEndOffset(stream, knownNextOffset, endOffset, timestamp),
-            storedEndOffset -> {
-              if (storedEndOffset == UNKNOWN_OFFSET) {
-                requestNewSnapshot(responder);
-              } else {
-                sendPastState(
-                    responder, unconfirmedTerm, truncateState(current, past, storedEndOffset));
-              }
-            });
+            () -> search.searchStore(context.store(), state.getPartitionId()),
+            completed -> sendPastState(responder, unconfirmedTerm, past, completed));
   }
 
   private void requestNewSnapshot(RequestResponder<Optional<PastState>> responder) {
@@ -248,58 +232,24 @@ public final class StreamRequests {
     responder.sendResult(Lane.DELIVERY, Optional.empty());
   }
 
-  /**
-   * Returns the stream's end at {@code timestamp}, which is from {@code minOffset} to {@code
-   * maxOffset}, or {@link #UNKNOWN_OFFSET} if the cleaner has dropped an index entry that decides
-   * it.
-   */
-  private long findStoredEndOffset(
-      StreamName name, long minOffset, long maxOffset, long timestamp) {
-    long[] lowerBound = {minOffset};
-    long[] upperBound = {maxOffset};
-    PartitionKeys.scanChunks(
-        context.store(),
-        state.getPartitionId(),
-        name,
-        minOffset,
-        chunk -> {
-          long endOffset = findEndOffset(chunk, timestamp);
-          if (endOffset > chunk.getFirstOffset()) {
-            lowerBound[0] = endOffset;
-          }
-          if (endOffset < chunk.getEndOffset()) {
-            upperBound[0] = Math.min(endOffset, maxOffset);
-          }
-          return endOffset == chunk.getEndOffset();
-        });
-    return lowerBound[0] == upperBound[0] ? lowerBound[0] : UNKNOWN_OFFSET;
-  }
-
-  private static long findEndOffset(IndexChunk chunk, long timestamp) {
-    long offset = chunk.getFirstOffset();
-    while (offset < chunk.getEndOffset() && chunk.getTimestamp(offset) <= timestamp) {
-      offset++;
-    }
-    return offset;
-  }
-
-  /**
-   * A deleted stream never changes, so one that differs from {@code current} was not deleted yet.
-   */
-  private static StreamState truncateState(StreamState current, StreamState past, long endOffset) {
-    boolean isDeleted =
-        current.isDeleted() && endOffset == current.nextOffset() && past.equals(current);
-    return new StreamState(past.firstOffset(), endOffset, isDeleted, past.cursors());
-  }
-
   private static void sendState(RequestResponder<StreamState> responder, Stream stream) {
     StreamState state = stream.getState();
     sendState(responder, state, state);
   }
 
-  private static void sendPastState(
-      RequestResponder<Optional<PastState>> responder, long unconfirmedTerm, StreamState past) {
-    sendState(responder, past, Optional.of(new PastState(unconfirmedTerm, past)));
+  private void sendPastState(
+      RequestResponder<Optional<PastState>> responder,
+      long unconfirmedTerm,
+      StreamState past,
+      EndOffsetSearch search) {
+    if (search.isExact(past.firstOffset())) {
+      var result =
+          new StreamState(
+              past.firstOffset(), search.getEndOffset(), past.isDeleted(), past.cursors());
+      sendState(responder, result, Optional.of(new PastState(unconfirmedTerm, result)));
+    } else {
+      requestNewSnapshot(responder);
+    }
   }
 
   private static <R> void sendState(RequestResponder<R> responder, StreamState state, R result) {

@@ -22,6 +22,8 @@ final class UndoLog<V> {
   /** Every change with a higher timestamp is in this log. */
   private long horizonTimestamp;
 
+  private long newestTimestamp;
+
   interface DiscardListener<V> {
     /** {@code nextValue} is the previous value of the stream's next change, if it has one. */
     void onDiscarded(StreamName name, V previousValue, @Nullable V nextValue);
@@ -64,6 +66,7 @@ final class UndoLog<V> {
   }
 
   void addChange(StreamName stream, long timestamp, V previousValue, int valueBytes) {
+    newestTimestamp = Math.max(newestTimestamp, timestamp);
     Change older = newestChanges.get(stream);
     // A Stream as the key would keep its cursors in memory after its eviction.
     StreamName name = older == null ? new StreamName(stream.getBytes()) : older.name;
@@ -83,6 +86,10 @@ final class UndoLog<V> {
 
   boolean hasAllChangesAfter(long timestamp) {
     return timestamp >= horizonTimestamp;
+  }
+
+  boolean hasAnyChangeAfter(long timestamp) {
+    return newestTimestamp > timestamp;
   }
 
   @Nullable Change findNewestChange(StreamName stream) {

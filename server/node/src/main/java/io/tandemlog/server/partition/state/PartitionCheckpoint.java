@@ -60,6 +60,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
             .startCheckpoint(keyPolicy)
             .andThen(state.clients.getArchive().startCheckpoint(archivePolicy));
     changes = state.streams.startCheckpoint();
+    state.storedClock = state.clock;
     retentionUpdater = state.retentionIndex.startCheckpoint(store);
   }
 

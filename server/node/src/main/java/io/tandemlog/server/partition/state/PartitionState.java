@@ -50,6 +50,9 @@ public final class PartitionState {
 
   boolean hasUnstoredTrims;
 
+  /** No change in the store or in the running checkpoint has a higher timestamp. Not stored. */
+  long storedClock = Long.MAX_VALUE;
+
   final UnappliedPublications publications = new UnappliedPublications();
 
   private PartitionObserver observer = PartitionObserver.NONE;
@@ -95,6 +98,11 @@ public final class PartitionState {
   /** Returns the committed ceiling. Every later leader proposes above it. */
   public long getCeiling() {
     return ceiling;
+  }
+
+  /** Returns whether the store may have a record, a trim or a delete above {@code timestamp}. */
+  public boolean mayStoreChangesAfter(long timestamp) {
+    return storedClock > timestamp;
   }
 
   public int getRecoveryNumber() {
@@ -194,6 +202,7 @@ public final class PartitionState {
   /** Starts or ends a leadership. */
   public void setObserver(PartitionObserver observer) {
     this.observer = observer;
+    storedClock = Math.min(storedClock, clock);
     publications.dropAll();
   }
 

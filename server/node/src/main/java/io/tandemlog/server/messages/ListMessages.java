@@ -1,0 +1,84 @@
+package io.tandemlog.server.messages;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageType;
+import java.util.List;
+
+/** The two requests of a listing, with their results. */
+@SuppressWarnings("ArrayRecordComponent")
+public final class ListMessages {
+  /** Reads a leader's clock linearizably. It covers everything that the partition has shown. */
+  public static final RequestType<MessageType.Empty, Long> READ_CLOCK =
+      RequestType.of(
+          MessageId.READ_CLOCK,
+          _ -> MessageType.Empty.BODY,
+          (_, _) -> {},
+          ByteBuf::readLong,
+          (clockMicros, output) -> output.writeLong(clockMicros));
+
+  private ListMessages() {}
+
+  /**
+   * Lists up to {@code limit} streams from {@code startName} and below {@code endName}, as of
+   * {@code timestamp}.
+   */
+  public record ListRange(byte[] startName, byte[] endName, int limit, long timestamp) {
+    public static final RequestType<ListRange, ListResult> TYPE =
+        RequestType.of(
+            MessageId.LIST, ListRange::read, ListRange::write, ListResult::read, ListResult::write);
+
+    private static ListRange read(ByteBuf input) {
+      return new ListRange(
+          Wire.readBytes(input),
+          Wire.readBytes(input),
+          Wire.readVarintAsInt(input),
+          input.readLong());
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeBytes(output, startName);
+      Wire.writeBytes(output, endName);
+      Wire.writeVarint(output, limit);
+      output.writeLong(timestamp);
+    }
+  }
+
+  /**
+   * The streams at the start of a {@link ListRange}.
+   *
+   * @param resumeName the start of the rest of the range, or empty if {@code entries} covers it all
+   * @param isExact false if a trim or a delete above the range's timestamp may show
+   * @param unconfirmedTerm as in {@link StreamMessages.PastState}
+   */
+  public record ListResult(
+      List<ListEntry> entries, byte[] resumeName, boolean isExact, long unconfirmedTerm) {
+    private static ListResult read(ByteBuf input) {
+      return new ListResult(
+          StreamMessages.readList(input, ListEntry::read),
+          Wire.readBytes(input),
+          input.readBoolean(),
+          Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      StreamMessages.writeList(output, entries, ListEntry::write);
+      Wire.writeBytes(output, resumeName);
+      Wire.writeVarint(output.writeBoolean(isExact), unconfirmedTerm);
+    }
+  }
+
+  /** One listed stream. */
+  public record ListEntry(byte[] name, long firstOffset, long nextOffset) {
+    private static ListEntry read(ByteBuf input) {
+      return new ListEntry(Wire.readBytes(input), Wire.readVarint(input), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeBytes(output, name);
+      Wire.writeVarint(output, firstOffset);
+      Wire.writeVarint(output, nextOffset);
+    }
+  }
+}

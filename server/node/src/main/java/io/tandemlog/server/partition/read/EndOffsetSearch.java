@@ -1,0 +1,100 @@
+package io.tandemlog.server.partition.read;
+
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.storage.KeyValueReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds a stream's next offset at a timestamp, from the timestamps in its index. It searches
+ * backward, because that offset is usually near the tail.
+ */
+final class EndOffsetSearch {
+  private final StreamName name;
+  private final long timestamp;
+
+  /**
+   * The records below this offset are at or below {@code timestamp}, unless {@code hasIndexGap}.
+   */
+  private long minOffset;
+
+  /** The records from this offset on are above {@code timestamp}. */
+  private long maxOffset;
+
+  /** Whether the cleaner has dropped the index entry before {@code minOffset}. */
+  private boolean hasIndexGap;
+
+  EndOffsetSearch(StreamName name, long timestamp, long minOffset, long maxOffset) {
+    this.name = name;
+    this.timestamp = timestamp;
+    this.minOffset = minOffset;
+    this.maxOffset = maxOffset;
+  }
+
+  /** Searches the entries that are in memory. The result is at least {@code minOffset}. */
+  static EndOffsetSearch searchMemory(
+      PartitionState state, Stream stream, long timestamp, long minOffset) {
+    var search = new EndOffsetSearch(stream, timestamp, minOffset, stream.getNextOffset());
+    for (long count = 1; !search.isComplete(); count *= 4) {
+      long fromOffset = Math.max(minOffset, search.maxOffset - count);
+      IndexChunk chunk = state.findRecent(stream, fromOffset, search.maxOffset);
+      search.narrowRange(chunk);
+      if (chunk.getFirstOffset() > fromOffset) {
+        break;
+      }
+    }
+    if (!state.mayStoreChangesAfter(timestamp)) {
+      search.minOffset = search.maxOffset;
+    }
+    return search;
+  }
+
+  boolean isComplete() {
+    return minOffset >= maxOffset;
+  }
+
+  /** Completes the search in the stored index. Blocks. */
+  EndOffsetSearch searchStore(KeyValueReader store, int partitionId) {
+    for (long offset = maxOffset - 1; !isComplete(); offset = (minOffset + maxOffset) >>> 1) {
+      List<IndexChunk> chunks = new ArrayList<>(1);
+      PartitionKeys.scanChunks(store, partitionId, name, offset, chunk -> !chunks.add(chunk));
+      if (chunks.isEmpty() || chunks.getFirst().getFirstOffset() > offset) {
+        minOffset = offset + 1;
+        hasIndexGap = true;
+      } else {
+        narrowRange(chunks.getFirst());
+      }
+    }
+    return this;
+  }
+
+  /**
+   * Returns the result, or if it is not exact, a higher offset below which all records are trimmed.
+   */
+  long getEndOffset() {
+    return maxOffset;
+  }
+
+  /** {@code pastFirstOffset} is the stream's first offset at the timestamp. */
+  boolean isExact(long pastFirstOffset) {
+    return !hasIndexGap || maxOffset <= pastFirstOffset;
+  }
+
+  private void narrowRange(IndexChunk chunk) {
+    long offset = chunk.getEndOffset();
+    while (offset > chunk.getFirstOffset() && chunk.getTimestamp(offset - 1) > timestamp) {
+      offset--;
+    }
+    if (offset < chunk.getEndOffset()) {
+      maxOffset = Math.min(maxOffset, offset);
+    }
+    if (offset > chunk.getFirstOffset()) {
+      minOffset = offset;
+      hasIndexGap = false;
+    }
+  }
+}
