@@ -9,6 +9,7 @@ import io.tandemlog.server.control.admin.MemberCommands;
 import io.tandemlog.server.control.admin.NodeResolver;
 import io.tandemlog.server.control.admin.RetentionCommand;
 import io.tandemlog.server.control.admin.TokenCommands;
+import io.tandemlog.server.control.admin.WindowsCommand;
 import io.tandemlog.server.control.balancing.GatewayBalancer;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.balancing.PartitionMetrics;
@@ -26,6 +27,7 @@ import io.tandemlog.server.control.controller.ControllerStorage;
 import io.tandemlog.server.control.controller.MetadataFreshness;
 import io.tandemlog.server.control.controller.MovePermit;
 import io.tandemlog.server.control.controller.RetentionService;
+import io.tandemlog.server.control.controller.WindowService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.DiskRollbackDetector;
 import io.tandemlog.server.control.disk.StoredMembership;
@@ -53,6 +55,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.StateMachine;
@@ -94,6 +97,7 @@ public final class ControlPlane {
   private final BacklogMonitor backlogs;
   private final ControllerService controller;
   private final RetentionService retention;
+  private final WindowService windows;
   private final LocalReplicas replicas;
   private final StatusCollector collector;
   private final MemberCommands commands;
@@ -110,6 +114,7 @@ public final class ControlPlane {
   public ControlPlane(
       NodeServices services,
       ControlSettings settings,
+      Windows windowSettings,
       SessionLayer sessions,
       StoredMembership membership) {
     this.services = services;
@@ -136,6 +141,7 @@ public final class ControlPlane {
                             membership.metadata(),
                             sessions.getClusterTime(),
                             services.authenticator().getTokenVersions(),
+                            windowSettings,
                             this::onMisrouted))
                 .toList());
     metadata =
@@ -173,6 +179,7 @@ public final class ControlPlane {
     probes.setRoundTripListener(delays::recordRoundTrip);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
+    windows = new WindowService(context, windowSettings, metadata, controller);
     services
         .authenticator()
         .setFreshnessCheck(new MetadataFreshness(context, routes, metadata, controller));
@@ -185,6 +192,7 @@ public final class ControlPlane {
             tokens,
             new DiskTrust(context, services.startId(), replicas, controller),
             new RetentionCommand(context, retention),
+            new WindowsCommand(windows, collector),
             new GroupRecovery(context, routes, replicas, controller),
             nodeId,
             new JoinCommands(
@@ -369,6 +377,7 @@ public final class ControlPlane {
     }
     updateOwnState();
     if (isServing) {
+      windows.onTick();
       controller.onTick();
     }
   }
@@ -484,7 +493,8 @@ public final class ControlPlane {
                         metadata.getMetadata().nodes().keySet(),
                         probes::isUp,
                         sessions::isRelayed,
-                        sessions.isRelayEnabled()))));
+                        sessions.isRelayEnabled()),
+                    windows.getSettings())));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

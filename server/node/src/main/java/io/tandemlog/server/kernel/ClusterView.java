@@ -22,6 +22,11 @@ public interface ClusterView {
     return RetentionPolicy.EMPTY;
   }
 
+  /** Returns this node's durable copy of the key and retry windows. */
+  default WindowPolicy getWindowPolicy() {
+    return WindowPolicy.UNDECIDED;
+  }
+
   /** Returns the number of members, whatever their state. */
   default int getNodeCount() {
     return 1;

@@ -66,11 +66,7 @@ public final class DataPlane implements PartitionMetrics {
    */
   public StateMachine.Factory start(LoopContext context) {
     UpstreamRequests upstream = new UpstreamRequests(context);
-    gateway.start(
-        context,
-        upstream,
-        followMemory,
-        new KeyParser(settings.keyWindow(), settings.getKeyGracePeriod()));
+    gateway.start(context, upstream, followMemory, new KeyParser(context.cluster()));
     partitions =
         new PartitionHost(
             context,

@@ -381,7 +381,9 @@ public final class Node {
             settings.sessions(),
             authenticator);
     sessions.getClusterTime().raiseTo(replication.getRecoveredClusterMicros());
-    ControlPlane control = new ControlPlane(services, settings.control(), sessions, membership);
+    ControlPlane control =
+        new ControlPlane(
+            services, settings.control(), settings.data().getWindows(), sessions, membership);
     controlPlane = control;
     sessionLayer = sessions;
     commands = control.getCommands();

@@ -49,6 +49,20 @@ public record NodeSettings(
         ScrubSettings.createDefault());
   }
 
+  public NodeSettings withData(DataSettings newData) {
+    return new NodeSettings(
+        advertisedAddress,
+        joinAddresses,
+        cluster,
+        zone,
+        authenticator,
+        sessions,
+        newData,
+        replication,
+        control,
+        scrub);
+  }
+
   public NodeSettings withCluster(ClusterIdentity newCluster) {
     return new NodeSettings(
         advertisedAddress,

@@ -1,12 +1,13 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.Windows;
 import java.time.Duration;
 
 /**
  * The settings of partitions and gateways. Budgets are for the whole node.
  *
- * @param retryWindow how long a transaction id can be sent again
- * @param keyWindow how long an idempotency key is remembered
+ * @param retryWindow with {@code keyWindow}, counts only when a cluster chooses its first {@link
+ *     Windows}
  * @param admissionBytes the budget for transactions that the node's gateway has in flight
  * @param clientBufferBytes the budget for each kind of buffer that clients make the node hold
  * @param followBytes the budget for the estimated memory of the follows of the node's clients
@@ -30,8 +31,8 @@ public record DataSettings(
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static DataSettings createDefault(long heapBytes) {
     return new DataSettings(
-        Duration.ofHours(1),
-        Duration.ofHours(24),
+        Windows.DEFAULT.getRetryWindow(),
+        Windows.DEFAULT.getKeyWindow(),
         Math.min(heapBytes / 16, 32 << 20),
         heapBytes / 8,
         Math.max(heapBytes / 8, (heapBytes - BASE_HEAP_BYTES) / 8 * 5),
@@ -40,12 +41,19 @@ public record DataSettings(
         Duration.ofSeconds(2));
   }
 
-  /**
-   * Returns how long after its commit call a keyed transaction can still commit. Keys are stored
-   * for that long beyond {@code keyWindow}. See {@code journal/decisions/key-grace-period.md}.
-   */
-  public Duration getKeyGracePeriod() {
-    Duration period = retryWindow.toHours() >= 1 ? retryWindow : Duration.ofHours(1);
-    return period.compareTo(keyWindow) < 0 ? period : keyWindow;
+  public DataSettings withWindows(Windows windows) {
+    return new DataSettings(
+        windows.getRetryWindow(),
+        windows.getKeyWindow(),
+        admissionBytes,
+        clientBufferBytes,
+        followBytes,
+        memory,
+        keyFilterBytes,
+        maintenanceInterval);
+  }
+
+  public Windows getWindows() {
+    return Windows.of(retryWindow, keyWindow);
   }
 }

@@ -9,6 +9,8 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.RestoreMark;
+import io.tandemlog.server.kernel.WindowPolicy;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.messages.FetchRefusal;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
@@ -53,7 +55,7 @@ public final class PartitionHost
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
 
-  private static final long MAX_FIRST_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
+  private static final long MAX_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   public final LoopContext context;
   final LeaderServices leaderServices;
@@ -88,9 +90,6 @@ public final class PartitionHost
     this.loopCount = loopCount;
     leaderSettings =
         new LeaderSettings(
-            TimeUnit.MICROSECONDS.convert(settings.retryWindow()),
-            TimeUnit.MICROSECONDS.convert(settings.keyWindow()),
-            TimeUnit.MICROSECONDS.convert(settings.getKeyGracePeriod()),
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
             settings.clientBufferBytes() / loopCount,
@@ -135,7 +134,7 @@ public final class PartitionHost
                     .toList(),
             settings.maintenanceInterval().toNanos())
         .start();
-    scheduleKeyExpiry(Math.min(getKeyExpiryNanos(), MAX_FIRST_KEY_EXPIRY_NANOS));
+    scheduleKeyExpiry();
   }
 
   public @Nullable PartitionMachine find(int partitionId) {
@@ -177,11 +176,12 @@ public final class PartitionHost
   }
 
   KeyPolicy getKeyPolicy(Replica replica) {
+    WindowPolicy policy = context.cluster().getWindowPolicy();
+    Windows retained = policy.retained();
     return new KeyPolicy(
         context.cluster().getClusterMicros(),
-        replica.getExpiredTimestamp(
-            leaderSettings.getKeyAgeLimitMicros(leaderSettings.keyGraceMicros())),
-        leaderSettings.keyWindowMicros(),
+        replica.getExpiredTimestamp(retained.keyMicros() + retained.getKeyGraceMicros()),
+        policy.target().keyMicros(),
         getShare(settings.keyFilterBytes()));
   }
 
@@ -190,7 +190,7 @@ public final class PartitionHost
     return new KeyPolicy(
         context.cluster().getClusterMicros(),
         Math.max(state.getClients().getHorizonMicros(), Long.MIN_VALUE + 1) - 1,
-        leaderSettings.retryWindowMicros(),
+        context.cluster().getWindowPolicy().target().retryMicros(),
         getShare(settings.keyFilterBytes()) / 8);
   }
 
@@ -252,23 +252,24 @@ public final class PartitionHost
   }
 
   /** Only a checkpoint deletes keys, and an idle partition has none unless it is requested. */
-  private void scheduleKeyExpiry(long delayNanos) {
+  private void scheduleKeyExpiry() {
     context
         .loop()
         .schedule(
-            delayNanos,
+            getKeyExpiryNanos(),
             () -> {
               for (PartitionMachine machine : machines.values()) {
                 if (machine.hasExpiredKeys()) {
                   machine.replica.requestCheckpoint();
                 }
               }
-              scheduleKeyExpiry(getKeyExpiryNanos());
+              scheduleKeyExpiry();
             });
   }
 
   private long getKeyExpiryNanos() {
-    return TimeUnit.MICROSECONDS.toNanos(leaderSettings.keyWindowMicros() / 8);
+    long windowMicros = context.cluster().getWindowPolicy().target().keyMicros();
+    return Math.min(TimeUnit.MICROSECONDS.toNanos(windowMicros / 8), MAX_KEY_EXPIRY_NANOS);
   }
 
   private long getShare(long nodeBudget) {

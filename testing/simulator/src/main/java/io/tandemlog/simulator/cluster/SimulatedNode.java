@@ -10,6 +10,7 @@ import io.tandemlog.server.control.disk.ClusterBinding;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.server.control.disk.DiskMismatchException;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
@@ -350,6 +351,11 @@ public final class SimulatedNode {
   public void setMaxFormatLevel(int level) {
     replaceSettings(
         getZone(), nodeSettings.sessions(), nodeSettings.control().withMaxFormatLevel(level));
+  }
+
+  /** Sets {@code retry-window} and {@code key-window} for the next start. */
+  public void setWindows(Windows windows) {
+    nodeSettings = nodeSettings.withData(nodeSettings.data().withWindows(windows));
   }
 
   public String getZone() {

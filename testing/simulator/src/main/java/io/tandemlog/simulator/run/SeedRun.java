@@ -7,6 +7,7 @@ import io.tandemlog.checker.history.HistoryChecker;
 import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.RandomPartitions;
 import io.tandemlog.simulator.cluster.ReplicaStatuses;
@@ -22,6 +23,7 @@ import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
 import io.tandemlog.simulator.workload.Workload;
 import io.tandemlog.simulator.workload.WorkloadSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -56,6 +58,12 @@ public final class SeedRun {
     cluster = new SimulatedCluster(scheduler, settings, random.nextInt(4) == 0 ? "" : "secret");
     if (random.nextBoolean()) {
       cluster.setPartitions(RandomPartitions.createMap(random, settings.partitionCount()));
+    }
+    if (random.nextInt(4) == 0) {
+      // The cluster takes the longest windows of its founders.
+      cluster
+          .getNode(random.nextInt(settings.nodeCount()))
+          .setWindows(Windows.of(Duration.ofSeconds(1), Duration.ofSeconds(1)));
     }
     administrator = new Administrator(cluster);
   }

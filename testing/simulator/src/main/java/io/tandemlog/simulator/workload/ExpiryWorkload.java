@@ -6,6 +6,7 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.RecoveryNumbers;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -76,9 +77,28 @@ public final class ExpiryWorkload {
     cluster.waitFor(client.admin("retention", "{\"prefix\":\"" + STREAM + "\"," + field + "}"));
   }
 
+  /**
+   * The windows never fall below the first ones, so the checks hold whether or not this succeeds.
+   */
+  private void changeWindows() {
+    DataSettings data = cluster.getSettings().data();
+    String arguments =
+        "{\"key_window_ms\":%d,\"retry_window_ms\":%d}"
+            .formatted(
+                data.keyWindow().toMillis() + random.nextInt(2000),
+                data.retryWindow().toMillis() + random.nextInt(2000));
+    var _ =
+        client
+            .admin("windows", arguments)
+            .thenRun(() -> counts.merge("workload.windows_changed", 1L, Long::sum));
+  }
+
   private void runRound() {
     checkHorizons();
     if (!isStopped) {
+      if (random.nextInt(20) == 0) {
+        changeWindows();
+      }
       commitRandomKey(this::checkFirstOffset);
     } else if (!commits.isEmpty() && firstOffset <= commits.getLast().offset) {
       checkFirstOffset();

@@ -225,8 +225,9 @@ class BootstrapTest {
     fixture.runFor(5 * SECOND);
 
     assertThat(duplicate.getNode().getNodeId()).isZero();
+    // The only change since the formation has chosen the windows.
     assertThat(fixture.runCommand(nodes.get(0), "status", "").path("metadata_version").asInt())
-        .isEqualTo(1);
+        .isEqualTo(2);
   }
 
   @Test

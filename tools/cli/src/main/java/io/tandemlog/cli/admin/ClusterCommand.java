@@ -20,12 +20,14 @@ import tools.jackson.databind.node.ObjectNode;
 /** The {@code cluster} commands. */
 @Command(
     name = "cluster",
-    description = "Initialize or upgrade a cluster, or start and stop one on this machine.",
+    description =
+        "Initialize, configure or upgrade a cluster, or start and stop one on this machine.",
     subcommands = {
       ClusterCommand.InitCommand.class,
       ClusterStartCommand.class,
       ClusterCommand.StopCommand.class,
-      UpgradeCommand.class
+      UpgradeCommand.class,
+      WindowsCommand.class
     })
 public final class ClusterCommand {
   private ClusterCommand() {}

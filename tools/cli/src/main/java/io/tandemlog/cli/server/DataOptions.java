@@ -21,14 +21,14 @@ final class DataOptions {
       names = "--retry-window",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "How long a transaction can be sent again. Default: 1h.")
+      description = "How long a transaction can be sent again, in a new cluster. Default: 1h.")
   @Nullable Duration retryWindow;
 
   @Option(
       names = "--key-window",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "How long an idempotency key is remembered. Default: 24h.")
+      description = "How long an idempotency key is remembered, in a new cluster. Default: 24h.")
   @Nullable Duration keyWindow;
 
   @Option(

@@ -34,6 +34,7 @@ public final class MemberCommands implements CommandHandler {
   private final TokenCommands tokens;
   private final DiskTrust diskTrust;
   private final RetentionCommand retention;
+  private final WindowsCommand windows;
   private final GroupRecovery recovery;
   private final int localNodeId;
   private final JoinCommands joinCommands;
@@ -51,6 +52,7 @@ public final class MemberCommands implements CommandHandler {
       TokenCommands tokens,
       DiskTrust diskTrust,
       RetentionCommand retention,
+      WindowsCommand windows,
       GroupRecovery recovery,
       int localNodeId,
       JoinCommands joinCommands,
@@ -63,6 +65,7 @@ public final class MemberCommands implements CommandHandler {
     this.tokens = tokens;
     this.diskTrust = diskTrust;
     this.retention = retention;
+    this.windows = windows;
     this.recovery = recovery;
     this.localNodeId = localNodeId;
     this.joinCommands = joinCommands;
@@ -96,6 +99,7 @@ public final class MemberCommands implements CommandHandler {
       case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.LIST ->
           tokens.executeCommand(command, arguments, reply);
       case RetentionCommand.NAME -> retention.executeCommand(command, arguments, reply);
+      case WindowsCommand.NAME -> windows.executeCommand(command, arguments, reply);
       case "remove" -> changeState(arguments, NodeState.REMOVING, reply);
       case "recover" -> {
         List<Integer> lostIds =
@@ -146,7 +150,7 @@ public final class MemberCommands implements CommandHandler {
               "unknown command \""
                   + command
                   + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
-                  + " retention or token.*");
+                  + " retention, windows or token.*");
     }
   }
 
@@ -154,7 +158,7 @@ public final class MemberCommands implements CommandHandler {
   private static boolean requiresMajority(String command, JsonObject arguments) {
     return switch (command) {
       case TokenCommands.CREATE, "drain" -> true;
-      case RetentionCommand.NAME -> !arguments.getNames().isEmpty();
+      case RetentionCommand.NAME, WindowsCommand.NAME -> !arguments.getNames().isEmpty();
       default -> false;
     };
   }

@@ -9,6 +9,7 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.placement.NodeHealth;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.server.replication.api.StateMachine;
@@ -116,6 +117,12 @@ public final class Controller implements StateMachine {
     addEdit(
         "retention " + replacement.version(),
         editor -> editor.replaceRetention(expected, replacement));
+  }
+
+  /** Replaces the window policy if it still equals {@code expected}. */
+  public void replaceWindows(WindowPolicy expected, WindowPolicy replacement) {
+    addEdit(
+        "windows " + replacement.version(), editor -> editor.replaceWindows(expected, replacement));
   }
 
   /** Retires nodes whose data is gone for good. */

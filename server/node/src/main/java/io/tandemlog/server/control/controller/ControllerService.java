@@ -212,11 +212,11 @@ public final class ControllerService implements Controller.Environment {
     }
   }
 
-  private <M> void sendRequest(MessageType<M> type, M request) {
+  <M> void sendRequest(MessageType<M> type, M request) {
     context.sendMessage(routes.getLeader(MessageTargets.CONTROLLER_GROUP), type, request);
   }
 
-  private <M> void registerRequest(MessageType<M> type, RequestHandler<M> handler) {
+  <M> void registerRequest(MessageType<M> type, RequestHandler<M> handler) {
     context
         .messenger()
         .register(
@@ -288,7 +288,7 @@ public final class ControllerService implements Controller.Environment {
         });
   }
 
-  private interface RequestHandler<M> {
+  interface RequestHandler<M> {
     void handleRequest(Controller leader, int sourceId, M request);
   }
 }

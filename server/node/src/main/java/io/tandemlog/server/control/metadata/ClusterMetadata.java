@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.schema.MetadataDeltaProto;
 import io.tandemlog.server.kernel.schema.NodeRecordProto;
 import io.tandemlog.server.kernel.schema.PlacementProto;
@@ -44,7 +45,8 @@ public record ClusterMetadata(
     List<Placement> placements,
     TokenTable tokens,
     int formatLevel,
-    RetentionPolicy retention) {
+    RetentionPolicy retention,
+    WindowPolicy windows) {
 
   /** The format level of a new cluster. */
   public static final int FIRST_FORMAT_LEVEL = 1;
@@ -61,7 +63,8 @@ public record ClusterMetadata(
           List.of(),
           TokenTable.EMPTY,
           0,
-          RetentionPolicy.UNMIGRATED);
+          RetentionPolicy.UNMIGRATED,
+          WindowPolicy.UNDECIDED);
 
   /** The first byte of an encoded delta. A {@link MetadataDeltaProto} follows it. */
   private static final byte ENCODING_VERSION = 3;
@@ -197,7 +200,8 @@ public record ClusterMetadata(
             .setMemberIds(ByteString.copyFrom(memberIds.toByteArray()))
             .setTokens(tokens.createDelta(baseVersion))
             .setFormatLevel(formatLevel)
-            .setRetention(retention.toProto());
+            .setRetention(retention.toProto())
+            .setWindows(windows.toProto());
     nodes.values().stream()
         .filter(node -> node.version() > baseVersion)
         .forEach(node -> delta.addChangedNodes(node.toProto()));
@@ -260,7 +264,8 @@ public record ClusterMetadata(
         newPlacements,
         tokens.applyDelta(delta.getTokens()),
         delta.getFormatLevel(),
-        RetentionPolicy.fromProto(delta.getRetention()));
+        RetentionPolicy.fromProto(delta.getRetention()),
+        WindowPolicy.fromProto(delta.getWindows()));
   }
 
   /** Decodes the result of {@code encodeDelta(0)}. */

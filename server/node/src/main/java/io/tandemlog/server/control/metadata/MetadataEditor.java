@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import io.tandemlog.server.kernel.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,6 +23,7 @@ public final class MetadataEditor {
   private final List<Placement> placements;
   private TokenTable tokens;
   private RetentionPolicy retention;
+  private WindowPolicy windows;
   private int nextNodeId;
   private int formatLevel;
   private boolean isChanged;
@@ -38,6 +40,7 @@ public final class MetadataEditor {
     nextNodeId = base.nextNodeId();
     tokens = base.tokens();
     retention = base.retention();
+    windows = base.windows();
     formatLevel = base.formatLevel();
   }
 
@@ -54,7 +57,8 @@ public final class MetadataEditor {
             placements,
             tokens,
             formatLevel,
-            retention)
+            retention,
+            windows)
         : base;
   }
 
@@ -124,6 +128,14 @@ public final class MetadataEditor {
   public void replaceRetention(RetentionPolicy expected, RetentionPolicy replacement) {
     if (retention.equals(expected)) {
       retention = replacement;
+      isChanged = true;
+    }
+  }
+
+  /** Replaces the window policy, unless it differs from {@code expected}. */
+  public void replaceWindows(WindowPolicy expected, WindowPolicy replacement) {
+    if (windows.equals(expected)) {
+      windows = replacement;
       isChanged = true;
     }
   }

@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
@@ -113,7 +114,8 @@ public final class InitialPlacement {
         List.of(placements),
         TokenTable.EMPTY,
         ClusterMetadata.FIRST_FORMAT_LEVEL,
-        RetentionPolicy.EMPTY);
+        RetentionPolicy.EMPTY,
+        WindowPolicy.UNDECIDED);
   }
 
   /** Orders the nodes so that each zone's members are evenly spaced. */

@@ -8,6 +8,8 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.WindowPolicy;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.kernel.security.TokenVersions;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -44,6 +46,7 @@ public final class LoopView implements ClusterView {
   private final NodeDelays delays;
   private final ClusterTime time;
   private final TokenVersions tokenVersions;
+  private final WindowPolicy undecidedWindows;
   private ClusterMetadata metadata;
 
   private NodeAddresses nodeAddresses = NodeAddresses.NONE;
@@ -64,6 +67,7 @@ public final class LoopView implements ClusterView {
       ClusterMetadata metadata,
       ClusterTime time,
       TokenVersions tokenVersions,
+      Windows windowSettings,
       IntConsumer misrouteHandler) {
     this.loop = loop;
     this.cluster = cluster;
@@ -71,6 +75,7 @@ public final class LoopView implements ClusterView {
     this.metadata = metadata;
     this.time = time;
     this.tokenVersions = tokenVersions;
+    undecidedWindows = WindowPolicy.createUndecided(windowSettings);
     this.misrouteHandler = misrouteHandler;
     delays = new NodeDelays(localNodeId);
     leaders.defaultReturnValue(NO_NODE);
@@ -97,6 +102,11 @@ public final class LoopView implements ClusterView {
   @Override
   public RetentionPolicy getRetentionPolicy() {
     return metadata.retention();
+  }
+
+  @Override
+  public WindowPolicy getWindowPolicy() {
+    return metadata.windows().isDecided() ? metadata.windows() : undecidedWindows;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.kernel.Windows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -48,6 +49,7 @@ final class HealthCheck {
 
   void addProblems(ProblemList problems) {
     ZoneWarnings.findWarnings(metadata).forEach(problems::addWarning);
+    addWindowWarning(problems);
     boolean areGroupsHealthy = true;
     // A move cannot finish while the controller has no leader, so that cause comes first.
     List<Placement> placements = new ArrayList<>(metadata.placements());
@@ -182,6 +184,22 @@ final class HealthCheck {
       return Problem.ofDegraded("a replica that is catching up", "wait for it to catch up");
     }
     return null;
+  }
+
+  private void addWindowWarning(ProblemList problems) {
+    Windows windows = metadata.windows().target();
+    List<Integer> nodeIds =
+        metadata.nodes().keySet().stream()
+            .filter(
+                id ->
+                    status.hasReport(
+                        id, report -> windows.overridesSettings(report.windowSettings())))
+            .toList();
+    if (metadata.windows().isDecided() && !nodeIds.isEmpty()) {
+      problems.addWarning(
+          "the cluster's %s override the settings of %s; remove those, or run \"tandem cluster windows\""
+              .formatted(windows, ProblemList.formatIds("node", nodeIds)));
+    }
   }
 
   private void addNetworkProblems(ProblemList problems) {

@@ -6,6 +6,7 @@ import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.disk.DiskReport;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,8 @@ public record NodeReport(
     DiskReport continuity,
     ClockReport clock,
     ScrubStatus scrub,
-    LinkReport links) {
+    LinkReport links,
+    Windows windowSettings) {
 
   public static final String DISK_STALLED = "stalled";
   public static final String DISK_NEARLY_FULL = "nearly_full";
@@ -95,7 +97,8 @@ public record NodeReport(
         DiskReport.read(input),
         ClockReport.read(input),
         ScrubStatus.read(input),
-        LinkReport.read(input));
+        LinkReport.read(input),
+        new Windows(Wire.readVarint(input), Wire.readVarint(input)));
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -130,5 +133,7 @@ public record NodeReport(
     clock.write(output);
     scrub.write(output);
     links.write(output);
+    Wire.writeVarint(output, windowSettings.retryMicros());
+    Wire.writeVarint(output, windowSettings.keyMicros());
   }
 }

@@ -6,29 +6,27 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.KeyLayout;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /** Builds the idempotency key of a COMMIT frame, and refuses one that may have been forgotten. */
 public final class KeyParser {
-  private final long keyWindowMillis;
-  private final long graceMillis;
+  private final ClusterView cluster;
 
   /** The stream {@code index} of a frame, and its range in the frame. */
   @SuppressWarnings("ArrayRecordComponent")
   record StreamRange(int index, byte[] name, int recordCount, int startIndex, int endIndex) {}
 
-  public KeyParser(Duration keyWindow, Duration gracePeriod) {
-    keyWindowMillis = TimeUnit.MILLISECONDS.convert(keyWindow);
-    graceMillis = TimeUnit.MILLISECONDS.convert(gracePeriod);
+  public KeyParser(ClusterView cluster) {
+    this.cluster = cluster;
   }
 
   /** Reads the key's fields after the streams. The content starts at {@code contentIndex}. */
@@ -39,8 +37,9 @@ public final class KeyParser {
       List<StreamRange> streams,
       boolean hasCursors)
       throws InvalidRequestException {
-    long pendingMillis = readAge(body, graceMillis, "has been pending for");
-    readAge(body, keyWindowMillis, "was committed again after");
+    Windows accepted = cluster.getWindowPolicy().accepted();
+    long pendingMillis = readAge(body, accepted.getKeyGraceMicros() / 1000, "has been pending for");
+    readAge(body, accepted.keyMicros() / 1000, "was committed again after");
     long[] appendStreams = readAppendStreams(body);
     long frameDigest = computeDigest(body, contentIndex, streams, streams);
     if (!hasCursors && streams.stream().allMatch(stream -> stream.recordCount == 1)) {

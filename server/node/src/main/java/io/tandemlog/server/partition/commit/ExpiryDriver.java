@@ -16,7 +16,6 @@ final class ExpiryDriver {
 
   private final LoopContext context;
   private final ClientTable clients;
-  private final long horizonIntervalNanos;
 
   private final Timer horizonTimer;
 
@@ -30,10 +29,6 @@ final class ExpiryDriver {
     context = overlay.context;
     horizonTimer = overlay.timers.createTimer(this::advanceHorizon);
     clients = overlay.state.getClients();
-    horizonIntervalNanos =
-        Math.min(
-            TimeUnit.MICROSECONDS.toNanos(overlay.settings.retryWindowMicros() / 4),
-            MAX_HORIZON_INTERVAL_NANOS);
   }
 
   void start() {
@@ -45,7 +40,12 @@ final class ExpiryDriver {
     context.cluster().raiseClusterTime(Math.max(clockMicros, clients.getHorizonMicros()));
     overlay.replica.startAgeMarks(
         overlay.settings.maintenanceIntervalNanos(), this::getCompleteTimestamp);
-    horizonTimer.scheduleWithin(horizonIntervalNanos);
+    horizonTimer.scheduleWithin(getHorizonIntervalNanos());
+  }
+
+  private long getHorizonIntervalNanos() {
+    long windowMicros = context.cluster().getWindowPolicy().target().retryMicros();
+    return Math.min(TimeUnit.MICROSECONDS.toNanos(windowMicros / 4), MAX_HORIZON_INTERVAL_NANOS);
   }
 
   /** The logged clock is the limit, so that an election alone causes no age mark. */
@@ -58,7 +58,9 @@ final class ExpiryDriver {
 
   private void advanceHorizon() {
     Overlay overlay = requireNonNull(openOverlay);
-    long horizonMicros = overlay.replica.getExpiredTimestamp(overlay.settings.retryWindowMicros());
+    long horizonMicros =
+        overlay.replica.getExpiredTimestamp(
+            context.cluster().getWindowPolicy().retained().retryMicros());
     if (clients.hasStateBefore(horizonMicros)) {
       overlay.countEvent("commit.horizon_advanced");
       Rows.writeHorizon(overlay.entries.addRow(), horizonMicros);
@@ -69,6 +71,6 @@ final class ExpiryDriver {
       overlay.clock.raiseToClusterTime();
       overlay.entries.commitEntry(() -> {});
     }
-    horizonTimer.scheduleWithin(horizonIntervalNanos);
+    horizonTimer.scheduleWithin(getHorizonIntervalNanos());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
@@ -113,9 +114,10 @@ final class KeyChecker {
     long transitMicros =
         Math.max(0, overlay.context.cluster().getClusterMicros() - Math.max(0, submitMicros));
     long callAgeMicros = 1000 * lookup.key.pendingMillis() + 2 * transitMicros;
-    long graceMicros = overlay.settings.keyGraceMicros();
+    WindowPolicy policy = overlay.context.cluster().getWindowPolicy();
+    long graceMicros = policy.accepted().getKeyGraceMicros();
     // The window applies to the moment of the application's call, however late that arrives here.
-    long windowMicros = overlay.settings.getKeyAgeLimitMicros(Math.min(callAgeMicros, graceMicros));
+    long windowMicros = policy.retained().keyMicros() + Math.min(callAgeMicros, graceMicros);
     KeyResult original = lookup.result;
     Attempt holder = claims.get(lookup.hash);
     if (holder != null) {
