@@ -260,7 +260,9 @@ public record ClusterMetadata(
         delta.getReplicationFactor(),
         delta.getNextNodeId(),
         newNodes,
-        version == 0 ? Placement.decodePartitions(delta.getChangedPlacementsList()) : partitions,
+        version == 0 && !newPlacements.isEmpty()
+            ? Placement.decodePartitions(delta.getChangedPlacementsList())
+            : partitions,
         newPlacements,
         tokens.applyDelta(delta.getTokens()),
         delta.getFormatLevel(),
