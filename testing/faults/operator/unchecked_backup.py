@@ -2,7 +2,8 @@
 
 A copy of five nodes from different times must not serve a record of an incomplete transaction.
   partial     Only the three latest copies start at first.
-  old-format  The checkout of 8fe76806 in OLD_RELEASE has written the data.
+  old-format  The checkout of 8fe76806 in OLD_RELEASE has written the data. It cannot be verified,
+              so the copy must not start until `disk set-cluster` has accepted the loss.
 --control copies all directories while the whole cluster is stopped.
 """
 
@@ -45,9 +46,34 @@ def read_available_streams(servers):
         return [data for records in reads if records for data in records.values()]
 
 
+def confirm_old_format(servers):
+    """Prepares the copy, and returns the problem if that needs no confirmation."""
+
+    def set_cluster(node, cluster_id, *options):
+        directory = str(servers.get_data_directory(node))
+        arguments = ["--data-dir", directory, "--cluster-id", cluster_id, *options]
+        return servers.run_command([node], "disk", "set-cluster", *arguments)
+
+    refusals = [set_cluster(COPY_NODES[0], "new")]
+    servers.start_nodes(COPY_NODES, join=COPY_NODES[:3])
+    if not wait_until(lambda: not any(map(servers.is_running, COPY_NODES)), 60):
+        return "an unconfirmed copy runs"
+    refusals += [set_cluster(node, "new") for node in COPY_NODES]
+    if any(each.returncode != 2 or "--accept-data-loss" not in each.stderr for each in refusals):
+        return "disk set-cluster does not ask for --accept-data-loss"
+    cluster_id = "new"
+    for node in COPY_NODES:
+        cluster_id = set_cluster(node, cluster_id, "--accept-data-loss").stdout.strip()
+    return None
+
+
 def check_copy():
     servers = Servers()
     create_backup(servers)
+    if "old-format" not in sys.argv:
+        servers.set_cluster(COPY_NODES)
+    elif problem := confirm_old_format(servers):
+        return True, problem
     late_count = 2 if "partial" in sys.argv else 0
     servers.start_nodes(COPY_NODES[late_count:], join=COPY_NODES[:3])
     assert wait_until(lambda: servers.get_status(COPY_NODES[-1]), 60)
@@ -61,7 +87,12 @@ def check_copy():
     assert records, "the copy serves no read"
     record_counts = Counter(data.split("/")[0] for data in records.values())
     half_count = sum(record_counts[data.split("/")[0]] != 2 for data in served)
-    return half_count, f"{half_count} of {len(served)} served records lack their counterpart"
+    is_loss_accepted = "old-format" in sys.argv and not IS_CONTROL
+    return (
+        half_count and not is_loss_accepted,
+        f"{half_count} of {len(served)} served records lack their counterpart; "
+        f"the loss was accepted first: {is_loss_accepted}",
+    )
 
 
 run_scenario(check_copy)

@@ -22,7 +22,8 @@ final class DataArchives {
   /** Confirms that the nodes under {@code directory} start at new addresses. */
   static void confirmMove(Path directory, int nodeCount) throws IOException {
     for (int index = 0; index < nodeCount; index++) {
-      OfflineDisk.setCluster(directory.resolve("node-" + index), stored -> stored);
+      OfflineDisk.setCluster(
+          directory.resolve("node-" + index), stored -> stored, /* acceptsDataLoss= */ true);
     }
   }
 

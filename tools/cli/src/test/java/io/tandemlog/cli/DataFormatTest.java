@@ -12,9 +12,11 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.node.runtime.OfflineDisk;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.storage.DataFormat;
+import io.tandemlog.storage.disk.DataDirectory;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,20 @@ class DataFormatTest {
             .containsExactlyInAnyOrder("first", "first", "second", "second");
       }
     }
+  }
+
+  @Test
+  void copyOfAFormatWithoutDependenciesNeedsAConfirmation() throws IOException {
+    extractFixture("release-0.1.0-three-nodes.zip");
+    Path node = fixture.resolve("node-0");
+    ThrowingCallable command = () -> OfflineDisk.setCluster(node, stored -> stored, false);
+
+    assertThatThrownBy(command).hasMessageContaining("--accept-data-loss");
+    assertThat(DataDirectory.readFormatVersion(node)).isEqualTo(2);
+
+    DataArchives.confirmMove(fixture, 1);
+    assertThat(DataDirectory.readFormatVersion(node)).isGreaterThan(5);
+    assertThatThrownBy(command).hasMessageContaining("--accept-data-loss");
   }
 
   @Test

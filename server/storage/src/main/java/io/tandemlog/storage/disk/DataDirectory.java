@@ -289,7 +289,8 @@ public final class DataDirectory implements NodeStorage {
     return new StoreRepair(path.resolve(CURRENT).resolve(STORE), settings.storeMemoryBytes());
   }
 
-  private static int readFormatVersion(Path directory) throws IOException {
+  /** Returns the stored format of the data in {@code directory}, or 0. Changes nothing. */
+  public static int readFormatVersion(Path directory) throws IOException {
     try {
       return FormatFile.readVersion(directory.resolve(CURRENT));
     } catch (IOException e) {

@@ -663,9 +663,8 @@ class RestoreTest {
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
     nodes.forEach(SimulatedNode::powerOff);
     for (int index = 0; index < nodes.size(); index++) {
-      MemoryStorage storage = nodes.get(index).getDisk().getStorage();
-      storage.restore(backup.get(index));
-      RestoreMark.setAll(storage.getStore());
+      nodes.get(index).getDisk().getStorage().restore(backup.get(index));
+      nodes.get(index).setCluster(scenario.cluster.getIdentity());
     }
     return nodes;
   }

@@ -44,6 +44,12 @@ public final class DiskCommand {
             "For a move or a restore, the cluster's id. For a copy, \"new\" for the first directory, and the printed id for the others.")
     private String clusterId = "";
 
+    @Option(
+        names = "--accept-data-loss",
+        description =
+            "Confirm a directory from before data format 5. Its transactions are whole only if all nodes were stopped during the copy.")
+    private boolean acceptsDataLoss;
+
     SetClusterCommand(Console console) {
       this.console = console;
     }
@@ -51,7 +57,8 @@ public final class DiskCommand {
     @Override
     public Integer call() throws IOException {
       try {
-        console.printResult(OfflineDisk.setCluster(dataDirectory, createSelector()).toString());
+        console.printResult(
+            OfflineDisk.setCluster(dataDirectory, createSelector(), acceptsDataLoss).toString());
       } catch (DiskMismatchException e) {
         throw new BadInputException(String.valueOf(e.getMessage()));
       }

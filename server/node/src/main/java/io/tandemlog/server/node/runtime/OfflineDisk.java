@@ -21,18 +21,28 @@ import org.jspecify.annotations.Nullable;
 public final class OfflineDisk {
   private static final long MEMORY_BYTES = 64 << 20;
 
+  /** Earlier formats log no dependencies between partitions, which a restore is verified by. */
+  private static final int FIRST_VERIFIABLE_FORMAT = 5;
+
   private OfflineDisk() {}
 
   /**
    * Runs {@link ClusterBinding#setCluster}, and returns the directory's identity afterwards.
    *
    * @param selector maps the stored identity to the one to set
+   * @param acceptsDataLoss whether data that cannot be verified may be confirmed
    * @throws DiskMismatchException if the arguments do not fit the directory
    * @throws IOException if the directory is in use or unreadable
    */
   public static ClusterIdentity setCluster(
-      Path dataDirectory, UnaryOperator<ClusterIdentity> selector) throws IOException {
+      Path dataDirectory, UnaryOperator<ClusterIdentity> selector, boolean acceptsDataLoss)
+      throws IOException {
     checkOwner(dataDirectory);
+    // Opening the directory raises its format, so this refusal comes first.
+    int formatVersion = DataDirectory.readFormatVersion(dataDirectory);
+    if (!acceptsDataLoss && formatVersion > 0 && formatVersion < FIRST_VERIFIABLE_FORMAT) {
+      throw createUnverifiableError(dataDirectory);
+    }
     // The failure handler is unused, because nothing is appended to the log.
     try (DataDirectory storage =
         DataDirectory.open(dataDirectory, StorageSettings.forMemory(MEMORY_BYTES), _ -> {})) {
@@ -40,6 +50,9 @@ public final class OfflineDisk {
       ClusterBinding binding = readBinding(storage);
       if (binding == null) {
         throw createEmptyDiskError(dataDirectory);
+      } else if (!acceptsDataLoss && binding.incarnation().joinAddresses() == null) {
+        // A refused start has raised the format, but has stored no settings.
+        throw createUnverifiableError(dataDirectory);
       }
       ClusterIdentity cluster = selector.apply(binding.getCluster());
       binding.setCluster(storage, cluster);
@@ -74,6 +87,13 @@ public final class OfflineDisk {
           "%s belongs to the user %s; run this command as that user"
               .formatted(contents, owner.getName()));
     }
+  }
+
+  private static DiskMismatchException createUnverifiableError(Path dataDirectory) {
+    return new DiskMismatchException(
+        ("--data-dir %s was written before data format %d, so the cluster cannot verify that all its directories are from the same moment."
+                + " If they were copied while any node ran, transactions may be incomplete. Confirm with --accept-data-loss")
+            .formatted(dataDirectory, FIRST_VERIFIABLE_FORMAT));
   }
 
   private static DiskMismatchException createEmptyDiskError(Path dataDirectory) {
