@@ -75,7 +75,7 @@ def create_history() -> History:
     ]
     history.listings = [
         Stat(0, 0.5, None, []),
-        Stat(20.5, 20.6, None, [StreamState("a", 0, 3, 0), StreamState("b", 0, 2, 0)]),
+        Stat(20.5, 20.6, None, [StreamState("a", 0, 3, 0), StreamState("b", 0, 3, 0)]),
         Stat(70, 71, None, [StreamState("a", 0, 4, 0), StreamState("b", 2, 4, 0)]),
     ]
     history.revoked_token_uses = [RevokedTokenUse("revoked", "node", session_count=1)]
@@ -172,7 +172,7 @@ PLANTED_FAULTS: list[tuple[str, Callable[[History], object]]] = [
     ("P2.incomplete_read", lambda history: set_fields(history.reads[1], error="")),
     ("P2.failed_read", lambda history: history.reads[1].offsets["b"].clear()),
     ("P2.failed_read", lambda history: set_fields(history.reads[1], error="UNKNOWN")),
-    ("P2.listing", lambda history: set_fields(history.listings[1], start_time=21.5, end_time=22)),
+    ("P2.listing", lambda history: set_fields(history.listings[1], start_time=31.5, end_time=32)),
     ("P2.listing", lambda history: set_fields(history.listings[1].states[0], next_offset=4)),
     ("P2.listing", lambda history: set_fields(history.listings[2].states[1], first_offset=0)),
     ("P2.listing", lambda history: history.listings[2].states.pop()),
