@@ -1,5 +1,7 @@
 # Copies of a cluster or a node, and changed addresses
 
+Superseded by [stated-identity.md](stated-identity.md).
+
 ## The problem
 
 In 0.1.0 a node knew its peers by cluster id, node id and stored address, and a copy of its directory has all three.

@@ -1,5 +1,7 @@
 # A new node joined an unrelated cluster
 
+Superseded by [stated-identity.md](../../decisions/stated-identity.md).
+
 **Found by** an independent tester (a model). An old entry of the join list led to another cluster, and the node's own controller had no leader for some seconds. The node joined
 the other cluster, and acknowledged 20 records there.
 

@@ -24,7 +24,10 @@ def start_cluster(directory, uses_tls):
     cluster.start_nodes(0)
     assert wait_until(
         lambda: (
-            cluster.run_command("cluster", "init", "--partitions", "2", *ca_options).returncode == 0
+            cluster.run_command(
+                "cluster", "init", "--partitions=2", "--replicas=1", *ca_options
+            ).returncode
+            == 0
         ),
         60,
     )

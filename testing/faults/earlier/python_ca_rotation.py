@@ -39,7 +39,8 @@ async def rotate(cluster):
     )
     node = cluster.spawn(*server)[0]
     blackbox.require(
-        cluster.run("cluster", "init", "--tls-ca", str(ca)).returncode == 0, "init failed"
+        cluster.run("cluster", "init", "--replicas=1", "--tls-ca", str(ca)).returncode == 0,
+        "init failed",
     )
     async with tandemlog.connect(cluster.servers, tls=str(ca)) as client:
         await client.commit(tandemlog.Transaction().append("s", "before"))

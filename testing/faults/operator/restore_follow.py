@@ -76,6 +76,8 @@ def check_follows():
                 assert len(continuity_contents) == len(NODES), list(continuity_contents)
                 for path, content in continuity_contents.items():
                     path.write_bytes(content)
+        if nodes == BACKUP_NODES:
+            servers.set_cluster(nodes, servers.cluster_id)
         servers.start_nodes(nodes, join=nodes)
         assert servers.wait_healthy(nodes[0])
         log_step(

@@ -280,13 +280,15 @@ public abstract class StorageContract {
   }
 
   @Test
-  void quarantineLeavesEmptyStorage() {
+  void quarantineLeavesEmptyStorageWithItsLabel() {
     for (int round = 0; round < 2; round++) {
       appendSynced(100);
       putKeys(1);
       storage.getStore().flush();
       storage.writeMetadata(toBytes(7));
+      storage.writeLabel("label " + round);
       storage.quarantine();
+      assertThat(storage.readLabel()).isEqualTo("label " + round);
       log = storage.getLog();
       assertThat(TestRecords.recover(log, 0)).isEmpty();
       assertThat(storage.getStore().get(toBytes(1))).isNull();

@@ -37,6 +37,20 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void runningClusterOfOneGrowsAlsoIfAnEarlierReleaseStoredNoId() throws IOException {
+    startCluster(1, "--base-port=" + basePort, "--partitions=2").assertExitCode(0);
+    Files.writeString(directory.resolve("initialized"), "");
+
+    startCluster(2).assertExitCode(0);
+
+    assertThat(
+            CommandResult.runCommand("status", "--json", "--servers", nodes.getAddress(1))
+                .parseJson()
+                .path("nodes"))
+        .hasSize(2);
+  }
+
+  @Test
   void clusterIsStartedRepairedGrownShrunkAndStopped() throws Exception {
     String secretFile =
         Files.writeString(directory.resolve("secret"), "0123456789abcdef0123\n").toString();

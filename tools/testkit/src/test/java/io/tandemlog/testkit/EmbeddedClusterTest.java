@@ -7,6 +7,7 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.storage.disk.ContinuityFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -39,6 +40,23 @@ class EmbeddedClusterTest {
           .hasSize(nodeCount)
           .map(StreamRecord::getText)
           .containsOnly("y");
+    }
+  }
+
+  @Test
+  void nodeRejoinsWithAnEmptyDirectory() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3)) {
+      cluster.killNode(2);
+      ContinuityFile.deleteFilesOfTree(directory.resolve("node-2"));
+      Files.move(directory.resolve("node-2"), directory.resolve("lost"));
+
+      cluster.startNode(2);
+
+      cluster.waitUntilHealthy();
+      assertThat(directory.resolve("node-2/tandem/label"))
+          .hasSameTextualContentAs(directory.resolve("lost/tandem/label"));
+    } finally {
+      ContinuityFile.deleteFilesOfTree(directory);
     }
   }
 

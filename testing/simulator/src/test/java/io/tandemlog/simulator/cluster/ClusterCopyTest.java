@@ -113,6 +113,27 @@ class ClusterCopyTest {
   }
 
   @Test
+  void confirmedRestoreIsNoEvidenceOfAnOldDisk() {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    List<MemoryStorage> backups =
+        nodes.stream().map(node -> node.getDisk().getStorage().copy()).toList();
+    fixture.commitRecords();
+    fixture.forgetLastCommit();
+    for (SimulatedNode node : nodes) {
+      node.kill();
+      node.getDisk().getStorage().restore(backups.get(nodes.indexOf(node)));
+    }
+
+    fixture.cluster.setIdentity(fixture.cluster.getIdentity());
+    nodes.forEach(SimulatedNode::start);
+
+    assertHealthyAtOwnAddresses(fixture);
+    fixture.assertAllRecordsRemain();
+    assertThat(fixture.getCount("cluster.old_disk_detected")).isZero();
+  }
+
+  @Test
   void memberRefusesTheSettingOfAnotherCluster() {
     SimulatedCluster cluster = startCluster(1, 3, 3).cluster;
     ClusterIdentity other = cluster.createCopyIdentity();

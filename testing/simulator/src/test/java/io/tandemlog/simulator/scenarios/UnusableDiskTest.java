@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 class UnusableDiskTest {
@@ -28,6 +29,28 @@ class UnusableDiskTest {
     scenario.cluster.waitUntil("the quarantine", () -> damagedNode.getDiskGeneration() > 0);
     scenario.cluster.waitUntilReplicated();
     assertThat(scenario.readTexts("stream")).containsExactly("text");
+  }
+
+  @Test
+  void copyOfTheClusterCannotReleaseTheData() {
+    Scenario scenario = Scenario.startCluster(3, 3);
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    // A copy takes over all addresses, and then one disk of the original returns.
+    SimulatedNode damagedNode = scenario.cluster.getNode(2);
+    MemoryStorage originalDisk = damagedNode.getDisk().getStorage().copy();
+    scenario.cluster.setIdentity(scenario.cluster.createCopyIdentity());
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.cluster.waitUntilReplicated();
+    scenario.runFor(5 * SECOND);
+    damagedNode.kill();
+    damagedNode.getDisk().getStorage().restore(originalDisk);
+    damagedNode.getDisk().getStorage().deleteLogManifest();
+    damagedNode.allowQuarantine();
+
+    damagedNode.start();
+    scenario.runFor(20 * SECOND);
+
+    assertThat(damagedNode.getDiskGeneration()).isZero();
   }
 
   @Test

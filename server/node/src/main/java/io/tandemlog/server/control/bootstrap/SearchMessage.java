@@ -1,10 +1,9 @@
 package io.tandemlog.server.control.bootstrap;
 
-import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.schema.MemberSearchProto;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -15,25 +14,25 @@ import java.util.TreeMap;
  */
 record SearchMessage(Map<Integer, String> addresses) {
   static final MessageType<SearchMessage> TYPE =
-      MessageType.of(
-          MessageId.MEMBER_SEARCH, Lane.CONTROL, SearchMessage::read, SearchMessage::write);
+      MessageType.ofProto(
+          MessageId.MEMBER_SEARCH,
+          Lane.CONTROL,
+          MemberSearchProto.parser(),
+          SearchMessage::fromProto,
+          SearchMessage::toProto);
 
   static final SearchMessage REQUEST = new SearchMessage(Map.of());
 
-  private static SearchMessage read(ByteBuf input) {
+  private static SearchMessage fromProto(MemberSearchProto proto) {
     Map<Integer, String> addresses = new TreeMap<>();
-    for (int count = Wire.readLength(input); count > 0; count--) {
-      addresses.put(Wire.readVarintAsInt(input), Wire.readString(input));
-    }
+    proto.getMovedPeersList().forEach(peer -> addresses.put(peer.getNodeId(), peer.getAddress()));
     return new SearchMessage(addresses);
   }
 
-  private void write(ByteBuf output) {
-    Wire.writeVarint(output, addresses.size());
+  private MemberSearchProto toProto() {
+    MemberSearchProto.Builder proto = MemberSearchProto.newBuilder();
     addresses.forEach(
-        (nodeId, address) -> {
-          Wire.writeVarint(output, nodeId);
-          Wire.writeString(output, address);
-        });
+        (nodeId, address) -> proto.addMovedPeersBuilder().setNodeId(nodeId).setAddress(address));
+    return proto.build();
   }
 }
