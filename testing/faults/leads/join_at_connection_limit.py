@@ -29,9 +29,10 @@ async def run_join(cluster):
 
 
 def run_cluster():
-    cluster = rig.Cluster(2, server_options=["--max-connections", "12"])
-    cluster.start_node(0)
-    cluster.cluster_id = rig.initialize_cluster(cluster.run_command, 1, "--partitions", "6")
+    cluster = rig.Cluster(1, server_options=["--max-connections", "12"])
+    cluster.initialize("--partitions", "6").stop_node(0)
+    cluster.start_node(0, join=cluster.get_address(1))
+    assert cluster.wait_until_healthy(), "the node is not healthy with its join list"
     return asyncio.run(run_join(cluster))
 
 

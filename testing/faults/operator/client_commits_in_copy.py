@@ -33,7 +33,9 @@ async def commit_after_restart(servers):
     clients = [tandemlog.Client(servers.get_addresses(NODES)) for _ in range(CLIENT_COUNT)]
     await asyncio.gather(*(client.wait_connected() for client in clients))
     await asyncio.to_thread(start_copy_and_restart_members, servers)
-    await asyncio.gather(*(client.append("inbox", "record") for client in clients))
+    await asyncio.gather(
+        *(client.commit(tandemlog.Transaction().append("inbox", "record")) for client in clients)
+    )
     await asyncio.gather(*(client.close() for client in clients))
 
 

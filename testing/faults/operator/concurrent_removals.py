@@ -30,7 +30,8 @@ async def send_commands(servers: Servers) -> list[object]:
 
 def check_commands() -> tuple[bool, str]:
     servers = Servers()
-    servers.form_cluster(NODES, "--partitions", "8")
+    servers.start_nodes(NODES, join=NODES[:3])
+    servers.initialize(NODES, "--partitions", "8", "--replicas", "3")
     expected = servers.commit_exchanges(0, "before", 100, STREAMS)
     results = asyncio.run(send_commands(servers))
     log_step(results)

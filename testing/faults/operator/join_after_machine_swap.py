@@ -28,7 +28,8 @@ def check_join():
     def is_ready(node):
         return servers.call_http(node, "GET", "/ready")[0] == 200
 
-    servers.form_cluster(OTHER_LIST, "--partitions", "4")
+    servers.start_nodes(OTHER_LIST, join=OTHER_LIST)
+    servers.initialize(OTHER_LIST, "--partitions", "4", "--replicas", "3")
     remove_node(servers, OTHER_MEMBER, OTHER_REMOVED_NODE)
     servers.form_cluster(range(4), "--partitions", "4")
     remove_node(servers, MEMBER, REMOVED_NODE)

@@ -19,6 +19,7 @@ def check_upgrade():
     current_launcher, rig.TANDEM = rig.TANDEM, os.environ["OLD_RELEASE"] + "/bin/tandem"
     servers = Servers()
     servers.form_cluster(NODES, "--partitions", "5")
+    servers.cluster_ids = dict.fromkeys(NODES)  # The move changes the id, and no node needs it.
     servers.stop_nodes(NODES)
     servers.ports = {node: BASE_PORT + 20 + node for node in NODES}
     servers.start_nodes(NODES, join=JOIN_NODES)

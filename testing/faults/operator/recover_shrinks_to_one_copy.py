@@ -17,7 +17,8 @@ STREAMS = [f"agent-{index}" for index in range(40)]
 
 def check_recovery():
     servers = Servers()
-    servers.form_cluster(NODES, "--partitions", "4", "--replicas", str(REPLICA_COUNT))
+    servers.start_nodes(NODES, join=NODES[:3])
+    servers.initialize(NODES, "--partitions", "4", "--replicas", str(REPLICA_COUNT))
     assert len(servers.commit_exchanges(0, "before", 40, STREAMS)) == 80
     *lost_nodes, survivor = NODES
     servers.kill_nodes(lost_nodes)

@@ -93,17 +93,30 @@ class TlsClusterTest {
   void foreignNodeJoinsOnlyAfterItHasReloadedACertificateOfTheCluster() throws Exception {
     TlsFiles own = createCertificate("own", HOST);
     String address = startNode(own);
-    runCommand(address, own, "cluster init --replicas 1 --partitions 1").assertExitCode(0);
+    String clusterId =
+        runCommand(address, own, "cluster init --replicas 1 --partitions 1 --json")
+            .assertExitCode(0)
+            .parseJson()
+            .path("cluster_id")
+            .asString();
+    String foreignAddress = LoopbackAddresses.findFreeAddress();
+    servers.removeLast().close();
+    startNodeAt(address, own, List.of("--join=" + foreignAddress));
 
     // The foreign node trusts the cluster, so only the cluster's check stands in its way.
     TlsFiles foreign = createCertificate("foreign", HOST);
     appendFile(own.caFile(), foreign.caFile());
-    String foreignAddress = startNode(foreign, address);
-    assertThat(
-            runCommand(foreignAddress, foreign, "cluster init --timeout 3")
-                .assertExitCode(1)
-                .error())
-        .containsPattern("TLS failed|only a node may run the join commands");
+    startNodeAt(foreignAddress, foreign, List.of("--join=" + address, "--cluster-id=" + clusterId));
+    String summary;
+    do {
+      Thread.sleep(100);
+      summary =
+          runCommand(foreignAddress, foreign, "status --json")
+              .parseJson()
+              .path("summary")
+              .asString();
+    } while (!summary.contains(address));
+    assertThat(summary).containsPattern("TLS failed|only a node may run the join commands");
     try (RawConnection peer =
         new RawConnection(address, foreign, Hello.ofPeer(0, "", new byte[32]))) {
       assertThat(peer.takeFrame().body().toString(UTF_8))
@@ -247,7 +260,14 @@ class TlsClusterTest {
   }
 
   private String startNode(@Nullable TlsFiles files, String... joinAddresses) throws IOException {
-    String address = LoopbackAddresses.findFreeAddress();
+    return startNodeAt(
+        LoopbackAddresses.findFreeAddress(),
+        files,
+        Arrays.stream(joinAddresses).map(join -> "--join=" + join).toList());
+  }
+
+  private String startNodeAt(String address, @Nullable TlsFiles files, List<String> options)
+      throws IOException {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -255,7 +275,7 @@ class TlsClusterTest {
                 "--listen=" + address,
                 "--loops=2",
                 "--handshake-timeout=500ms"));
-    Arrays.stream(joinAddresses).forEach(join -> arguments.add("--join=" + join));
+    arguments.addAll(options);
     if (files != null) {
       arguments.addAll(
           List.of(

@@ -81,6 +81,8 @@ public final class DisposableCluster implements AutoCloseable {
             : Files.createTempDirectory(Files.createDirectories(parent), "tandem-bench-");
     LocalClusterOptions options =
         new LocalClusterOptions(directory, settings.nodeCount())
+            // Some faults wait for a healthy cluster, which has a node for each replica.
+            .replicaCount(Math.min(3, settings.nodeCount()))
             .cpus(settings.cpus())
             .processorCount(settings.processorCount())
             .tls(settings.usesTls() ? new LocalCertificateIssuer() : null)

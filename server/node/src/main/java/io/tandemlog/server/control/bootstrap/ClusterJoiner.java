@@ -101,7 +101,7 @@ public final class ClusterJoiner implements CommandHandler {
           JoinProtocol.REGISTER,
           describeSelf(),
           answer -> onAnswer(address, answer),
-          error -> finishCall(address, error.message()));
+          error -> finishCall(address, "the call to " + address + " failed: " + error.message()));
     }
     loop.schedule(
         loop.getRandom().nextLong(CALL_INTERVAL_NANOS * 3 / 4, CALL_INTERVAL_NANOS),
