@@ -40,3 +40,5 @@ timed out could wait as long as an outage lasts. The wait depends only on the ev
 
 The checker takes an object's position from its first accepted call, unless a final error or a discard lies between. It used to take the last call, which accepted
 every one of these bugs.
+With the rule removed, 8 of 40 seeds fail that check. It also found a bug in the first version, at seed 500110 of 189355fa: Java's `discardFailed` took effect
+at once, ahead of two earlier retries that were queued for a paused loop, and those then committed in the wrong order. The discard now travels through the same queue.

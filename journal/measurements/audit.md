@@ -40,7 +40,7 @@ crash and reconnect at random. The cluster must be healthy within 90 s after eac
 | P2: once anyone has seen a record, a read of any of its streams includes it | `P2.stale_read`, `P2.cursor_read`: acknowledgements, deliveries and earlier reads bound each `STAT` |
 | P2: a read of several streams is one snapshot | `P2.snapshot`: each end is the stream's end at the snapshot's timestamp. For the Python client and HTTP, that of the newest record read. |
 | P3: one timestamp; streams sorted by (timestamp, id) | `P3.timestamp`, `P3.sorted` |
-| P3: a sender's order, pipelined; an abort aborts its chain | `P3.sender_order`, `P3.chain` |
+| P3: a sender's order, pipelined; a retryable abort aborts its chain | `P3.sender_order`, `P3.chain` |
 | P3: after what the client had seen, and after earlier acknowledgements | `P3.causal`, `P3.real_time` |
 | P4: no gap or duplicate, across reconnects | `P4.contiguous`; `P4.start` for offset, earliest, tail and last |
 | A follow from a cursor; the caught-up event, also after a resume | `P4.start`, `P4.caught_up` |

@@ -97,5 +97,5 @@ async def test_retries_in_any_order_keep_the_order_of_the_first_calls(cluster, c
             except TandemError:
                 await asyncio.sleep(generator.random() * 0.002)
 
-    await asyncio.gather(*map(commit_until_stored, texts))
+    await asyncio.wait_for(asyncio.gather(*map(commit_until_stored, texts)), 120)
     assert coordinator.logs["sender"] == texts

@@ -12,6 +12,7 @@ from .history import (
     FAILED,
     KEY_MISMATCH,
     OVERLAPPING_PAUSE,
+    UNKNOWN,
     ConnectionSample,
     History,
     Submission,
@@ -105,8 +106,18 @@ def check_stream_order(history: History, model: LogModel) -> Iterator[Violation]
                 yield "P3.sorted", f"records are not adjacent: {transaction}"
 
 
+def may_fail_finally(submission: Submission) -> bool:
+    """Returns whether `submission` can have ended in a way that aborts no successor."""
+    if submission.status == UNKNOWN:
+        conditions = (submission.expected_offset, submission.expected_cursor)
+        return bool(submission.key) or conditions != (None, None)
+    is_key_used = submission.status in (DUPLICATE, KEY_MISMATCH)
+    return is_key_used or submission.error in ("CONDITION_FAILED", "STREAM_DELETED")
+
+
 def check_client_order(history: History, model: LogModel) -> Iterator[Violation]:
     last_by_sender: dict[tuple[str, str], Transaction] = {}
+    final_failures = {each.transaction_id for each in history.submissions if may_fail_finally(each)}
     transactions = sorted(model.transactions.values(), key=lambda each: each.submission.submit_time)
     for transaction in transactions:
         submission = transaction.submission
@@ -119,7 +130,8 @@ def check_client_order(history: History, model: LogModel) -> Iterator[Violation]
             yield "P3.http_order" if is_http else "P3.causal", f"{transaction}"
         predecessors = {predecessor for _, _, predecessor in submission.transmissions}
         if predecessors and not any(
-            each == "" or each in model.transactions for each in predecessors
+            each == "" or each in model.transactions or each in final_failures
+            for each in predecessors
         ):
             yield "P3.chain", f"committed without its predecessor: {transaction}"
 

@@ -320,6 +320,16 @@ def test_describes_what_a_minority_answered() -> None:
     ]
 
 
+@pytest.mark.parametrize(("error", "violation_count"), [("CONDITION_FAILED", 0), ("CONFLICT", 1)])
+def test_successor_survives_only_a_final_failure(error: str, violation_count: int) -> None:
+    history = create_history()
+    predecessor = Submission("", "failed", "a", ["a"], [1])
+    set_fields(predecessor, transaction_id="x", status=FAILED, error=error)
+    set_fields(history.submissions[1], transmissions=[(9, "", "x")])
+    history.submissions.append(predecessor)
+    assert [rule for rule, _ in check_history(history)].count("P3.chain") == violation_count
+
+
 def test_reads_written_history(tmp_path: Path) -> None:
     create_history().write(tmp_path / "history.json")
     history = History.read(tmp_path / "history.json")

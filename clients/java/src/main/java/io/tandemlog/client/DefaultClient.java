@@ -107,7 +107,7 @@ final class DefaultClient implements TandemClient {
 
   @Override
   public void discardFailed(String sender) {
-    core.commits.stoppedSenders.discardGap(sender);
+    core.commits.stoppedSenders.discardGap(sender, context::post);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tandemlog.protocol.ErrorDetail;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class StoppedSenders {
 
     /** How many of them no call has committed again. */
     private final AtomicLong missingCount = new AtomicLong();
+
+    /** Whether its removal has been posted to the loop. */
+    private volatile boolean isDiscarded;
   }
 
   /** The position of a dropped transaction in its sender's order. */
@@ -52,6 +56,7 @@ final class StoppedSenders {
   boolean refusesCall(EncodedTransaction content, @Nullable GapPosition position) {
     Gap gap = findGap(content);
     return gap != null
+        && !gap.isDiscarded
         && gap.missingCount.get() > 0
         && (position == null || !position.gap.equals(gap));
   }
@@ -88,9 +93,16 @@ final class StoppedSenders {
     }
   }
 
-  /** May be called from any thread. */
-  void discardGap(String sender) {
-    gaps.remove(sender);
+  /**
+   * May be called from any thread. Earlier calls that have not reached the loop keep their order,
+   * so {@code loopQueue} must be the queue that carries them.
+   */
+  void discardGap(String sender, Consumer<Runnable> loopQueue) {
+    Gap gap = gaps.get(sender);
+    if (gap != null) {
+      loopQueue.accept(() -> gaps.remove(sender, gap));
+      gap.isDiscarded = true;
+    }
   }
 
   private @Nullable Gap findGap(EncodedTransaction content) {

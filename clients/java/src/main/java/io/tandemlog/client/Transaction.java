@@ -69,7 +69,12 @@ public final class Transaction {
     }
 
     public Builder append(String stream, byte[] data, Map<String, String> headers) {
-      encoder.addRecord(stream, data.clone(), headers);
+      return appendWithoutCopy(stream, data.clone(), headers);
+    }
+
+    /** Like {@code append}, but the caller must not change {@code data} before {@link #build}. */
+    public Builder appendWithoutCopy(String stream, byte[] data, Map<String, String> headers) {
+      encoder.addRecord(stream, data, headers);
       return this;
     }
 

@@ -198,7 +198,7 @@ public final class TransactionParser {
     } else if (expectedOffset != null && expectedOffset < 0) {
       throw rejectValue("expected_offset", "is " + expectedOffset + "; expected at least 0");
     }
-    builder.append(stream, data, headers);
+    builder.appendWithoutCopy(stream, data, headers);
     if (expectedOffset != null) {
       builder.expectOffset(expectedOffset);
     }

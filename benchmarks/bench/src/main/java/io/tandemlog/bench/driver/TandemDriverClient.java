@@ -15,6 +15,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -97,7 +98,7 @@ public final class TandemDriverClient implements DriverClient {
     long appendBytes = 0;
     for (Append append : appends) {
       appendBytes += append.stream().length() + append.data().length;
-      builder.append(append.stream(), append.data());
+      builder.appendWithoutCopy(append.stream(), append.data(), Map.of());
     }
     if (idempotencyKey != null) {
       builder.idempotencyKey(idempotencyKey);

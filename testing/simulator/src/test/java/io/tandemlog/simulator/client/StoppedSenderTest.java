@@ -66,6 +66,17 @@ class StoppedSenderTest extends ScriptedClientFixture {
   }
 
   @Test
+  void discardDoesNotOvertakeEarlierCalls() {
+    dropFirstAndSecond();
+    var outOfOrder = client.commit(second);
+    client.commit(first);
+    client.discardFailed("s");
+    client.commit(third);
+    expectCommits("a:1<0", "c:2<1");
+    assertStopped(outOfOrder);
+  }
+
+  @Test
   void stopsTheSendersSeriesButNoUnorderedTransactionOrOtherSender() {
     dropFirstAndSecond();
     assertStopped(

@@ -191,6 +191,7 @@ class DiskLifeCycleTest {
 
     cluster.getNodes().forEach(scenario::restartNode);
     cluster.waitFor(client.trim("full", recordCount - 5));
+    client.discardFailed("full");
     appendRecords("full", recordCount, recordCount + 100);
     assertRecords("full", recordCount - 5, recordCount + 100);
   }

@@ -50,6 +50,7 @@ class DiskReserveTest extends TwoPartitionFixture {
     participant.getDisk().setNearlyFull(true);
     assertRepetitionsLogNothing(
         () -> {
+          client.discardFailed(sender);
           Transaction transaction =
               appendToAll("", sender, receiver).expectCursor(sender, "position", 1).build();
           assertThat(

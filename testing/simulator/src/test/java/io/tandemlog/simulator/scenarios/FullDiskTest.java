@@ -38,6 +38,7 @@ class FullDiskTest {
           Transaction.builder().sender("kept").setCursor("kept", "position", value).build();
       assertThat(scenario.awaitError(client.commit(transaction, Duration.ofSeconds(2))))
           .hasMessageContaining("disk is nearly full");
+      client.discardFailed("kept");
     }
 
     assertThat(scenario.getCount("commit.refused_by_leader.DISK_FULL")).isEqualTo(1);

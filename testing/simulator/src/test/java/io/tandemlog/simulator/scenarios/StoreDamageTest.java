@@ -208,6 +208,7 @@ class StoreDamageTest {
       var _ = writer.commit(appendToAll("uncommitted", streams[0]).build());
       scenario.runFor(SECOND / 10);
       nodes.forEach(isPowerLost ? SimulatedNode::powerOff : SimulatedNode::kill);
+      writer.abort();
     }
     scenario.network.heal();
     damageTable(leader, 0, PartitionKeys.STATE_TABLE);
