@@ -44,6 +44,20 @@ The argument stands.
 
 The argument stands. Two faulty disks of three are outside P1.
 
+## Detection of lost nodes
+
+The metadata keeps the address of each node that was declared lost, because its record is deleted after the rebuild. The controller's hosts call those addresses in each round of the member search.
+The call only names the caller and its metadata version. A receiver of the same cluster then fetches the metadata, and retires itself by the existing rule. The caller logs a warning.
+
+| Option | Verdict |
+|---|---|
+| Every member calls | 1,000 connection attempts per lost node and round |
+| Only the controller's leader calls | No call while there is no leader, as when the members restart |
+| Stop after some days | A machine can return from repair at any time |
+| **Stop when a member takes the address, or at `node remove`** | Chosen. A call presents the cluster's secret, so the operator must be able to end it. |
+
+A lost node that returns at another address is not found. Neither is one that an earlier release declared lost.
+
 ## Detection of a fork that is too old to compare
 
 The [hash chain](log-forks.md) misses a fork if the leader has had 64 terms since, or if both sides used one term and the leader has released the entry. A snapshot then replaced the holder silently.
@@ -55,7 +69,7 @@ The [hash chain](log-forks.md) misses a fork if the leader has had 64 terms sinc
 | Keep every 1,024th hash | It misses a fork that is shorter, which is the usual one. |
 | **Compare the old replica with the staged snapshot** | Chosen. |
 
-Both are in the store just before the switch. The snapshot must have the last record of each old stream, with the same timestamp, or have trimmed it. Otherwise the replica saves its entries, and
+Both are in the store just before the switch. The snapshot must have the last record of each old stream, with the same timestamp and checksum, or have trimmed it. Otherwise the replica saves its entries, and
 then installs the snapshot. That costs one lookup and two index reads per stream, in pages on the store worker, and nothing for an empty replica. The partition does not stop: the
 other side has served for long by then. The comparison also reports the snapshot of an [inconsistent leader](halted-replicas.md).
 
@@ -65,7 +79,7 @@ A line in the node's log was the only report of saved entries. `status` now warn
 
 ## Tests
 
-`LogForkTest` has the old fork and a snapshot without one. `machine_snapshot.py --same-inode` and `vanished_tail.py --reboot` assert the detection.
+`LogForkTest` has the old fork and a snapshot without one, and `LostNodeReturnTest` the calls. `lost_nodes_keep_serving.py --old-join-list`, `machine_snapshot.py --same-inode` and `vanished_tail.py --reboot` assert the detection.
 
 Two more scripts had expected more than is true. `two_old_disks.py` now asserts the wait, and then every record. `trust_disk_expires_commits.py` asserts that each outcome is true, and that a retry stores no duplicate.
 With `--damage`, the first served in 2 of 3 runs. Idle partitions log an age mark every 10 s, and one after the damage rightly ends the suspicion, so the script now starts just after a mark.

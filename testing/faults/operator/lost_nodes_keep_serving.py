@@ -7,18 +7,60 @@ then replaced, or with --move its address changes. The lost nodes return with th
 --members-stopped keeps the survivor's disk, and stops all members while the lost nodes run.
 --move-before-recovery keeps that disk too, and changes the survivor's address before `recover`.
 --old-join-list starts the lost nodes with the join list that they had before the loss.
+
+With the last option and one of the two before it, the lost nodes can reach no member, and so may
+serve. They must stop within 5 s of the time from which a member can reach them, stay stopped after
+a restart, and keep what they have acknowledged on their disks. The cluster must be unchanged.
 """
 
 import sys
 import time
+from pathlib import Path
 
 from rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario, wait_until
 
+DETECTION_SECONDS = 5
 LOST_NODES = [1, 2]
 CURRENT_NODES = [0, 3, 4]
 STREAMS = [f"agent-{index}" for index in range(20)]
 STOPPED_MEMBERS = CURRENT_NODES if "--members-stopped" in sys.argv and not IS_CONTROL else []
 MOVES_BEFORE_RECOVERY = "--move-before-recovery" in sys.argv and not IS_CONTROL
+
+
+def commit_on_lost_nodes(servers, tag, seconds):
+    acknowledged, deadline = {}, time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        acknowledged |= servers.commit_exchanges(1, f"{tag}-{len(acknowledged)}", 1, STREAMS, 2)
+        time.sleep(0.05)
+    return acknowledged
+
+
+def check_detection(servers, expected_records, start_lost_nodes):
+    assert wait_until(lambda: all(map(servers.get_status, LOST_NODES)), 40), "no lost node runs"
+    acknowledged = commit_on_lost_nodes(servers, "returned", DETECTION_SECONDS)
+    if STOPPED_MEMBERS:
+        servers.start_nodes(STOPPED_MEMBERS, join=CURRENT_NODES)
+        assert wait_until(lambda: servers.get_status(0), 40), "the survivor has no status"
+        acknowledged |= commit_on_lost_nodes(servers, "reachable", DETECTION_SECONDS)
+    late_count = len(commit_on_lost_nodes(servers, "late", 4))
+    assert servers.wait_healthy(0), "the cluster is not healthy"
+    is_unchanged = servers.read_records(0, STREAMS) == expected_records
+
+    servers.kill_nodes(CURRENT_NODES + LOST_NODES)
+    start_lost_nodes()
+    are_removed = wait_until(
+        lambda: all("was removed" in str(servers.get_status(node)) for node in LOST_NODES), 40
+    )
+    late_count += len(commit_on_lost_nodes(servers, "restarted", 4))
+    segments = Path(servers.get_data_directory(1)).glob("tandem/log/*.segment")
+    log_bytes = b"".join(segment.read_bytes() for segment in sorted(segments))
+    erased_count = sum(data.encode() not in log_bytes for data in acknowledged.values())
+    return (
+        late_count or erased_count or not are_removed or not is_unchanged,
+        f"the lost nodes acknowledged {len(acknowledged)} records before the detection, of which "
+        f"{erased_count} are erased, and {late_count} after it; they report their removal: "
+        f"{are_removed}; the cluster is unchanged: {is_unchanged}",
+    )
 
 
 def check_return():
@@ -30,7 +72,8 @@ def check_return():
     if MOVES_BEFORE_RECOVERY:
         servers.stop_nodes([0])
         servers.ports[0] = BASE_PORT + 20
-        servers.start_nodes([0], join=[0])
+        servers.set_cluster([0], servers.cluster_id)
+        servers.start_nodes([0], join=CURRENT_NODES)
         assert wait_until(lambda: servers.get_status(0), 40), "the moved survivor has no status"
     arguments = ["--lost", servers.get_addresses(LOST_NODES), "--accept-data-loss"]
     assert wait_until(
@@ -48,15 +91,18 @@ def check_return():
     servers.start_nodes([0], join=CURRENT_NODES)
     assert servers.wait_healthy(0), "the cluster is not healthy after the survivor's restart"
 
+    def start_lost_nodes():
+        if "--old-join-list" in sys.argv:
+            servers.start_nodes(LOST_NODES, join=(), options=["--join", old_join_list])
+        else:
+            servers.start_nodes(LOST_NODES, join=CURRENT_NODES)
+
+    expected_records = servers.read_records(0, STREAMS)
     servers.stop_nodes(STOPPED_MEMBERS)
-    if "--old-join-list" in sys.argv:
-        servers.start_nodes(LOST_NODES, join=(), options=["--join", old_join_list])
-    else:
-        servers.start_nodes(LOST_NODES, join=CURRENT_NODES)
-    acknowledged, deadline = {}, time.monotonic() + 15
-    while time.monotonic() < deadline:
-        acknowledged |= servers.commit_exchanges(1, f"returned-{len(acknowledged)}", 1, STREAMS, 2)
-        time.sleep(0.05)
+    start_lost_nodes()
+    if "--old-join-list" in sys.argv and (STOPPED_MEMBERS or MOVES_BEFORE_RECOVERY):
+        return check_detection(servers, expected_records, start_lost_nodes)
+    acknowledged = commit_on_lost_nodes(servers, "returned", 15)
     for node in (0, 1):
         log_step(f"node {node}:", servers.get_status(node).get("summary"))
     log_step("/ready of a lost node:", servers.call_http(1, "GET", "/ready")[0])

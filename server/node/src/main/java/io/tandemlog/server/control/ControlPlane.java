@@ -200,6 +200,7 @@ public final class ControlPlane {
                 metadata,
                 controller,
                 barrier,
+                admission,
                 new InitReplies(context, services.cluster(), metadata, probes, collector)),
             new NodeResolver(metadata, admission, probes),
             metadata,

@@ -4,6 +4,7 @@ import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.protocol.ClusterIdentity;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -91,6 +92,54 @@ class LostNodeReturnTest {
     setLostJoinNodes(List.of(usesNewNode ? added : survivor));
 
     assertLostNodesStop();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersStopLostNodesThatKnowNoneOfTheirAddresses(boolean isRemovedByOperator) {
+    stopSurvivor();
+    lostNodes.forEach(SimulatedNode::kill);
+    SimulatedNode moved = recoverAtNewAddress(fixture.cluster.getIdentity());
+    // The replacements take over the replicas, which deletes the lost nodes' records.
+    for (SimulatedNode added : Stream.generate(fixture.cluster::addNode).limit(2).toList()) {
+      added.setJoinNodes(List.of(moved));
+      added.start();
+    }
+    fixture.pollCommand(moved, "status", "{}", "healthy");
+    assertThat(getStatus(moved).path("nodes")).hasSize(3);
+    for (SimulatedNode node : isRemovedByOperator ? lostNodes : List.<SimulatedNode>of()) {
+      var client =
+          fixture.cluster.addClient(builder -> builder.servers(moved.getAddress())).client();
+      fixture.cluster.waitFor(client.admin("remove", "{\"node\":\"" + node.getAddress() + "\"}"));
+    }
+
+    lostNodes.forEach(SimulatedNode::start);
+    fixture.runFor(3 * SECOND);
+
+    assertThat(lostNodes)
+        .allMatch(node -> ControlFixture.getView(node).isAcceptingWrites() == isRemovedByOperator);
+    assertThat(fixture.getCount("cluster.lost_node_found") == 0).isEqualTo(isRemovedByOperator);
+  }
+
+  @Test
+  void recoveredCopyDoesNotStopItsOriginal() {
+    stopSurvivor();
+    recoverAtNewAddress(fixture.cluster.createCopyIdentity());
+    fixture.runFor(10 * SECOND);
+
+    assertThat(lostNodes).allMatch(node -> ControlFixture.getView(node).isAcceptingWrites());
+    assertThat(fixture.getCount("cluster.lost_node_found")).isZero();
+  }
+
+  private SimulatedNode recoverAtNewAddress(ClusterIdentity identity) {
+    SimulatedNode moved = fixture.cluster.addNode();
+    moved.getDisk().getStorage().restore(survivor.getDisk().getStorage());
+    moved.setCluster(identity);
+    moved.setClusterSetting(identity);
+    moved.setJoinNodes(List.of(moved, survivor));
+    moved.start();
+    fixture.pollCommand(moved, "recover", RECOVER, "done");
+    return moved;
   }
 
   private void assertLostNodesStop() {

@@ -2,6 +2,7 @@ package io.tandemlog.server.control.admin;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.bootstrap.JoinProtocol;
+import io.tandemlog.server.control.bootstrap.PeerAdmission;
 import io.tandemlog.server.control.bootstrap.StartBarrier;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
@@ -20,6 +21,7 @@ public record JoinCommands(
     MetadataService metadata,
     ControllerService controller,
     StartBarrier barrier,
+    PeerAdmission admission,
     InitReplies initReplies)
     implements CommandHandler {
 
@@ -36,6 +38,11 @@ public record JoinCommands(
       case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
 
       case JoinProtocol.GET_METADATA -> reply.succeed(describeCluster().toString());
+      case JoinProtocol.NOTIFY_LOST ->
+          reply.succeed(
+              new JsonObject()
+                  .put(JoinProtocol.WAS_RUNNING, admission.onLostNotice(arguments))
+                  .toString());
       default -> throw CommandException.ofInvalid("unknown command \"" + command + "\"");
     }
   }

@@ -217,6 +217,8 @@ public final class MemberCommands implements CommandHandler {
     if (current.isRetired(nodeId)) {
       if (state != NodeState.REMOVING) {
         throw CommandException.ofInvalid("node " + nodeId + " is no longer a member");
+      } else if (current.lostAddresses().containsKey(nodeId)) {
+        return removeLostNode(nodeId, arguments);
       }
       return Action.ofResult(describeProgress(status, nodeId, state));
     }
@@ -278,6 +280,18 @@ public final class MemberCommands implements CommandHandler {
         controller.requestFormatLevel(requestedLevel, current.nextNodeId());
       }
       answer.run(reply);
+    };
+  }
+
+  private Action removeLostNode(int nodeId, JsonObject arguments) {
+    // After the removal only the id names the node.
+    if (!String.valueOf(arguments.get("node")).equals(Integer.toString(nodeId))) {
+      String repeatedArguments = arguments.put("node", nodeId).toString();
+      return reply -> reply.requestRepeat(repeatedArguments);
+    }
+    return _ -> {
+      controller.requestLostNodeRemoval(nodeId);
+      throw CommandException.ofUnavailable("the controller has not recorded the removal yet");
     };
   }
 

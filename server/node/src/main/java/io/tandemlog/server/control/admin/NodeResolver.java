@@ -8,6 +8,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the member that a command names by its id or its advertised address. */
 public record NodeResolver(MetadataService metadata, PeerAdmission admission, ProbeService probes) {
@@ -41,6 +42,11 @@ public record NodeResolver(MetadataService metadata, PeerAdmission admission, Pr
               .formatted(name, ProblemList.formatIds("node", nodeIds)));
     } else if (nodeIds.size() == 1) {
       return nodeIds.getFirst();
+    }
+    for (Map.Entry<Integer, String> lost : current.lostAddresses().entrySet()) {
+      if (lost.getValue().equals(name)) {
+        return lost.getKey();
+      }
     }
     int nodeId = name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : 0;
     if (nodeId == 0 || nodeId >= current.nextNodeId()) {

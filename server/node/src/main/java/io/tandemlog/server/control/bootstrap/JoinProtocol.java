@@ -28,6 +28,12 @@ public final class JoinProtocol {
   /** Fetches the metadata without a session. */
   public static final String GET_METADATA = "join.metadata";
 
+  /** A member gives its address and its metadata version to a node that was declared lost. */
+  public static final String NOTIFY_LOST = "join.notify-lost";
+
+  /** In the answer to {@link #NOTIFY_LOST}: whether the node still took itself for a member. */
+  public static final String WAS_RUNNING = "was_running";
+
   public static final String START_ID = "start_id";
   public static final String CLUSTER_ID = "cluster_id";
   public static final String METADATA_VERSION = "metadata_version";

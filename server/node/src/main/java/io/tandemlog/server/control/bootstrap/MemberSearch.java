@@ -30,6 +30,7 @@ public final class MemberSearch implements LinkListener {
   private final MetadataService metadata;
   private final PeerAdmission admission;
   private final JoinListPoller poller;
+  private final LostNodeNotifier lostNodeNotifier;
 
   /** By node id, why the last dial was refused, if only an operator can change that. */
   private final Map<Integer, Problem> dialProblems = new TreeMap<>();
@@ -45,6 +46,7 @@ public final class MemberSearch implements LinkListener {
     this.metadata = metadata;
     this.admission = admission;
     poller = new JoinListPoller(services, metadata, admission, this::onMemberFound);
+    lostNodeNotifier = new LostNodeNotifier(context, services);
     sessions.addLinkListener(this);
     context
         .messenger()
@@ -145,6 +147,7 @@ public final class MemberSearch implements LinkListener {
       return;
     }
     poller.pollAddresses();
+    lostNodeNotifier.notifyLostNodes(metadata.getMetadata());
     if (!admission.hasMajority()
         || metadata.getMetadata().nodes().values().stream().anyMatch(this::hasMoved)) {
       List<NodeRecord> peers = listPeers();

@@ -145,6 +145,18 @@ public final class PeerAdmission implements LinkListener {
         && answer.getLong(JoinProtocol.METADATA_VERSION) > metadata.getLatestVersion();
   }
 
+  /** Handles {@link JoinProtocol#NOTIFY_LOST}, and returns whether this node had not left yet. */
+  public boolean onLostNotice(JsonObject notice) {
+    boolean isOutdated =
+        hasNewerMetadata(notice)
+            && exclusion == null
+            && !metadata.getLatestMetadata().isRetired(context.nodeId());
+    if (isOutdated) {
+      fetchMetadata(JoinProtocol.decodeNode(notice).address());
+    }
+    return isOutdated;
+  }
+
   boolean isFetchingMetadata() {
     return !fetchedAddresses.isEmpty();
   }

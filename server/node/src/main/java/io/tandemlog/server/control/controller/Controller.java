@@ -104,6 +104,9 @@ public final class Controller implements StateMachine {
               && editor.getResult().findCapacityError(current, state) == null) {
             editor.setNodeState(nodeId, state);
           }
+          if (state == NodeState.REMOVING && recordVersion == 0) {
+            editor.forgetLostAddress(nodeId);
+          }
         });
   }
 

@@ -98,6 +98,11 @@ public final class ControllerService implements Controller.Environment {
     sendRequest(SetNodeState.TYPE, new SetNodeState(node.id(), node.version(), state));
   }
 
+  /** Ends the calls to a lost node. No record has version 0, so the request changes no member. */
+  public void requestLostNodeRemoval(int nodeId) {
+    sendRequest(SetNodeState.TYPE, new SetNodeState(nodeId, 0, NodeState.REMOVING));
+  }
+
   public void requestDeclareLost(List<Integer> nodeIds) {
     sendRequest(ControllerRequests.DECLARE_LOST, nodeIds);
   }

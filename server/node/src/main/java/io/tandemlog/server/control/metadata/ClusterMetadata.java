@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
+import io.tandemlog.server.kernel.schema.LostNodeProto;
 import io.tandemlog.server.kernel.schema.MetadataDeltaProto;
 import io.tandemlog.server.kernel.schema.NodeRecordProto;
 import io.tandemlog.server.kernel.schema.PlacementProto;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
  * @param formatLevel the newest formats that nodes may write; a node that lacks them must not run
  * @param nextNodeId above every id that was ever assigned
+ * @param lostAddresses by node id, the last address of each node that was declared lost, until
+ *     another node takes that address or an operator removes the entry
  * @param placements in ascending order of group id, so the controller's is last
  */
 public record ClusterMetadata(
@@ -41,6 +44,7 @@ public record ClusterMetadata(
     int replicationFactor,
     int nextNodeId,
     SortedMap<Integer, NodeRecord> nodes,
+    SortedMap<Integer, String> lostAddresses,
     PartitionMap partitions,
     List<Placement> placements,
     TokenTable tokens,
@@ -58,6 +62,7 @@ public record ClusterMetadata(
           0,
           0,
           1,
+          Collections.emptySortedMap(),
           Collections.emptySortedMap(),
           PartitionMap.createUniform(1),
           List.of(),
@@ -208,6 +213,9 @@ public record ClusterMetadata(
     placements.stream()
         .filter(placement -> placement.version() > baseVersion)
         .forEach(placement -> delta.addChangedPlacements(placement.toProto(partitions)));
+    lostAddresses.forEach(
+        (id, address) ->
+            delta.addLostNodes(LostNodeProto.newBuilder().setId(id).setAddress(address)));
     return Protos.encodeWithPrefix(new byte[] {ENCODING_VERSION}, delta.build());
   }
 
@@ -254,12 +262,15 @@ public record ClusterMetadata(
         newPlacements.set(getGroupIndex(placement.groupId()), placement);
       }
     }
+    SortedMap<Integer, String> newLostAddresses = new TreeMap<>();
+    delta.getLostNodesList().forEach(node -> newLostAddresses.put(node.getId(), node.getAddress()));
     return new ClusterMetadata(
         delta.getClusterId(),
         delta.getVersion(),
         delta.getReplicationFactor(),
         delta.getNextNodeId(),
         newNodes,
+        newLostAddresses,
         version == 0 && !newPlacements.isEmpty()
             ? Placement.decodePartitions(delta.getChangedPlacementsList())
             : partitions,

@@ -20,6 +20,7 @@ public final class MetadataEditor {
   private final ClusterMetadata base;
   private final long version;
   private final TreeMap<Integer, NodeRecord> nodes;
+  private final TreeMap<Integer, String> lostAddresses;
   private final List<Placement> placements;
   private TokenTable tokens;
   private RetentionPolicy retention;
@@ -36,6 +37,7 @@ public final class MetadataEditor {
     this.base = base;
     this.version = version;
     nodes = new TreeMap<>(base.nodes());
+    lostAddresses = new TreeMap<>(base.lostAddresses());
     placements = new ArrayList<>(base.placements());
     nextNodeId = base.nextNodeId();
     tokens = base.tokens();
@@ -53,6 +55,7 @@ public final class MetadataEditor {
             base.replicationFactor(),
             nextNodeId,
             nodes,
+            lostAddresses,
             base.partitions(),
             placements,
             tokens,
@@ -106,7 +109,19 @@ public final class MetadataEditor {
   }
 
   public void retireNodes(List<Integer> nodeIds) {
-    nodeIds.forEach(nodeId -> setNodeState(nodeId, NodeState.RETIRED));
+    for (int nodeId : nodeIds) {
+      NodeRecord node = nodes.get(nodeId);
+      if (node != null && node.state() != NodeState.RETIRED) {
+        setNodeState(nodeId, NodeState.RETIRED);
+        if (getResult().findNodeAt(node.getAddress()) == null) {
+          lostAddresses.put(nodeId, node.getAddress());
+        }
+      }
+    }
+  }
+
+  public void forgetLostAddress(int nodeId) {
+    isChanged |= lostAddresses.remove(nodeId) != null;
   }
 
   public void raiseFormatLevel(int newLevel) {
@@ -211,7 +226,11 @@ public final class MetadataEditor {
 
   private void putNode(
       int nodeId, NodeState state, Presence presence, NodeDescription description) {
-    nodes.put(nodeId, new NodeRecord(nodeId, version, state, presence, description));
+    NodeRecord node = new NodeRecord(nodeId, version, state, presence, description);
+    nodes.put(nodeId, node);
+    if (!node.state().isDiskLost()) {
+      lostAddresses.values().removeIf(node.getAddress()::equals);
+    }
     isChanged = true;
   }
 

@@ -110,6 +110,7 @@ public final class InitialPlacement {
         replicationFactor,
         ring.length + 1,
         nodes,
+        Collections.emptySortedMap(),
         partitions,
         List.of(placements),
         TokenTable.EMPTY,

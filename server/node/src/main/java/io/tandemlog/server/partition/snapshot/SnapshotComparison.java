@@ -2,11 +2,16 @@ package io.tandemlog.server.partition.snapshot;
 
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.StreamValue;
+import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.replication.api.StateMachine.Comparison;
 import io.tandemlog.storage.KeyValueReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a snapshot has the last record of each stream of the replica that it replaces, or has
@@ -52,23 +57,40 @@ final class SnapshotComparison {
     long offset = own.getNextOffset() - 1;
     return offset >= Math.max(own.getFirstOffset(), staged.getFirstOffset())
         && (offset >= staged.getNextOffset()
-            || readTimestamp(store, partitionId, name, offset)
-                != readTimestamp(store, stagedId, name, offset));
+            || !isSameRecord(
+                readChunk(store, partitionId, name, offset),
+                readChunk(store, stagedId, name, offset),
+                offset));
   }
 
-  /** Returns 0 if the index has no entry for {@code offset}. */
-  private static long readTimestamp(
+  /** Two leaders that inherit the same ceiling can propose the same timestamp. */
+  private static boolean isSameRecord(
+      @Nullable IndexChunk own, @Nullable IndexChunk staged, long offset) {
+    if (own == null || staged == null || own.getTimestamp(offset) != staged.getTimestamp(offset)) {
+      return false;
+    }
+    int ownChecksum = own.getLocation(offset).checksum();
+    int stagedChecksum = staged.getLocation(offset).checksum();
+    return ownChecksum == stagedChecksum
+        || ownChecksum == StoredRecord.UNKNOWN_CHECKSUM
+        || stagedChecksum == StoredRecord.UNKNOWN_CHECKSUM;
+  }
+
+  /** Returns the chunk that contains {@code offset}, or null. */
+  private static @Nullable IndexChunk readChunk(
       KeyValueReader store, int groupId, StreamName name, long offset) {
-    long[] timestamp = {0};
+    List<IndexChunk> chunks = new ArrayList<>();
     PartitionKeys.scanChunks(
         store,
         groupId,
         name,
         offset,
         chunk -> {
-          timestamp[0] = offset < chunk.getFirstOffset() ? 0 : chunk.getTimestamp(offset);
+          chunks.add(chunk);
           return false;
         });
-    return timestamp[0];
+    return chunks.isEmpty() || offset < chunks.getFirst().getFirstOffset()
+        ? null
+        : chunks.getFirst();
   }
 }
