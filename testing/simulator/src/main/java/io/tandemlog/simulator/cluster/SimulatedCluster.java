@@ -135,6 +135,17 @@ public final class SimulatedCluster {
     return nodes.getLast();
   }
 
+  /** Adds a stopped node to a cluster of one, whose node restarts with both in its join list. */
+  public SimulatedNode addSecondNode() {
+    SimulatedNode first = getNode(0);
+    SimulatedNode second = addNode();
+    first.kill();
+    first.setJoinNodes(nodes);
+    first.start();
+    waitUntilReplicated();
+    return second;
+  }
+
   /** Returns an {@link #createUnpreparedCopy} whose disks have a new identity. */
   public SimulatedCluster createCopy(String newPrefix) {
     SimulatedCluster copy = createUnpreparedCopy(newPrefix);

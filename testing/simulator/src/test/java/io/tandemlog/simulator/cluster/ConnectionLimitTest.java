@@ -40,7 +40,7 @@ class ConnectionLimitTest {
 
   @Test
   void nodeJoinsAMemberThatIsAtItsLimit() {
-    SimulatedNode newNode = fixture.addSecondNode();
+    SimulatedNode newNode = fixture.cluster.addSecondNode();
     connectClients(10);
 
     newNode.start();

@@ -9,7 +9,6 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,17 +37,6 @@ final class ControlFixture {
     ControlFixture fixture = new ControlFixture(SimulatedCluster.start(seed, settings));
     fixture.waitUntilHealthy();
     return fixture;
-  }
-
-  /** Adds a stopped node to a cluster of one, whose node restarts with both in its join list. */
-  SimulatedNode addSecondNode() {
-    SimulatedNode first = cluster.getNode(0);
-    SimulatedNode second = cluster.addNode();
-    first.kill();
-    first.setJoinNodes(cluster.getNodes());
-    first.start();
-    runFor(5 * Scheduler.SECOND);
-    return second;
   }
 
   /**

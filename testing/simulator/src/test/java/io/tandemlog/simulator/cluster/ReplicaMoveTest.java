@@ -126,7 +126,7 @@ class ReplicaMoveTest {
                 new Scheduler(1), ClusterSettings.createDefault(1, 4).withReplicaCount(3)));
     SimulatedNode firstNode = fixture.cluster.getNode(0);
     fixture.cluster.initialize();
-    SimulatedNode secondNode = fixture.addSecondNode();
+    SimulatedNode secondNode = fixture.cluster.addSecondNode();
     secondNode.start();
     fixture.cluster.waitUntil("a second voter", () -> hasVoterInPartition(firstNode, 2));
     fixture.commitRecords();

@@ -60,8 +60,9 @@ class GatewayDiscoveryTest {
   void clientLearnsOfNodesThatJoinLater() {
     Scenario scenario = new Scenario(1, ClusterSettings.createDefault(1, 3));
     SimulatedCluster cluster = scenario.cluster;
+    SimulatedNode second = cluster.addSecondNode();
     List<TandemClient> clients = connectClients(scenario, cluster.getNode(0));
-    cluster.addNode().start();
+    second.start();
     cluster.addNode().start();
     scenario.runFor(30 * SECOND);
 

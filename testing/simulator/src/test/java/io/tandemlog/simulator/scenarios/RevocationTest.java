@@ -276,7 +276,7 @@ class RevocationTest {
     cluster = scenario.cluster;
     operator = scenario.connectClient();
     token = createToken("team");
-    staleNode = cluster.addNode();
+    staleNode = cluster.addSecondNode();
     staleNode.start();
     scenario.runFor(30 * SECOND);
     cluster.getNode(0).kill();
