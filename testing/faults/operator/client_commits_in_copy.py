@@ -2,10 +2,12 @@
 
 30 Python clients and a Java follow are connected to three nodes. Node 1 stops, a copy of the
 cluster starts with one node at its address, and the other members restart. --control starts the
-copy on unused addresses.
+copy on unused addresses. The follow may end with WRONG_CLUSTER, because for a while only the copy
+answers.
 """
 
 import asyncio
+import re
 import subprocess
 
 from rig import BASE_PORT, IS_CONTROL, TANDEM, Servers, run_scenario, wait_until
@@ -53,18 +55,18 @@ def check_clients():
     path = servers.root / "follow-output"
     with path.open("w") as output:
         command = [TANDEM, "follow", "events", "--servers", servers.get_addresses(NODES)]
-        follow = subprocess.Popen(command, stdout=output)
+        follow = subprocess.Popen(command, stdout=output, stderr=output)
     try:
         assert wait_until(lambda: "common" in path.read_text(), 30), "the follow did not start"
         asyncio.run(commit_after_restart(servers))
-        has_followed_original = wait_until(lambda: "original" in path.read_text(), 20)
+        outcome = wait_until(lambda: re.findall("original-0|WRONG_CLUSTER", path.read_text()), 20)
     finally:
         follow.kill()
-    has_followed_copy = "copy" in path.read_text()
+    has_followed_copy = "copy-0" in path.read_text()
     record_count = len(servers.read_records(1, ["inbox"]))
-    return record_count != CLIENT_COUNT or has_followed_copy or not has_followed_original, (
+    return record_count != CLIENT_COUNT or has_followed_copy or not outcome, (
         f"the original has {record_count} of {CLIENT_COUNT} acknowledged records; the follow got "
-        f"the record of the original: {has_followed_original}, and of the copy: {has_followed_copy}"
+        f"{outcome}, and the record of the copy: {has_followed_copy}"
     )
 
 

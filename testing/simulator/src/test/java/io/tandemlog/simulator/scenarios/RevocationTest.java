@@ -15,6 +15,7 @@ import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.time.Duration;
@@ -326,7 +327,7 @@ class RevocationTest {
   @Test
   void tokenCreatedAfterTheConnectDuplicatesNoCommit() {
     startClusterWithOpenNode();
-    TandemClient holder = scenario.connectClient(staleNode, "tdm_late");
+    TandemClient holder = connectBesideOperator("tdm_late");
     runCommand("token.create", formatCreation("late", "tdm_late"));
 
     assertReconnectUnderAnotherIdDuplicatesNoCommit(holder);
@@ -339,7 +340,7 @@ class RevocationTest {
     runCommand("token.create", formatCreation("own", "unprefixed"));
     // A cut-off node sends GOAWAY once, to the clients that it has by then.
     scenario.runFor(5 * SECOND);
-    TandemClient holder = scenario.connectClient(staleNode, "unprefixed");
+    TandemClient holder = connectBesideOperator("unprefixed");
     endFault();
 
     assertReconnectUnderAnotherIdDuplicatesNoCommit(holder);
@@ -348,7 +349,7 @@ class RevocationTest {
   @Test
   void prunedTokenDuplicatesNoCommit() {
     startClusterWithOpenNode();
-    TandemClient holder = scenario.connectClient(staleNode, token);
+    TandemClient holder = connectBesideOperator(token);
     runCommand("token.revoke", REVOKE);
     // The table is pruned to 1,024 revoked tokens when it has more than 2,048.
     for (int start = 0; start < 2048; start += 16) {
@@ -373,6 +374,26 @@ class RevocationTest {
 
     assertThat(holder.getClientId()).isNotEqualTo(firstClientId);
     assertThat(scenario.readTexts("a")).containsExactly("first", "second");
+  }
+
+  /**
+   * Clients that share a transaction object are in one process, and so have one monotonic clock.
+   */
+  private TandemClient connectBesideOperator(String credential) {
+    SimulatedClient holder =
+        cluster.addClient(
+            builder -> builder.servers(staleNode.getAddress()).pinGateway(true).token(credential));
+    operator =
+        cluster
+            .addClient(
+                builder ->
+                    builder
+                        .servers(currentNode.getAddress())
+                        .pinGateway(true)
+                        .eventLoop(holder.process().getLoop(0)))
+            .client();
+    cluster.waitFor(holder.client().whenConnected());
+    return holder.client();
   }
 
   private void assertReconnectUnderAnotherIdDuplicatesNoCommit(TandemClient client) {
