@@ -68,6 +68,7 @@ def stage_choice():
     assert wait_until(lambda: "forked" in cluster.get_status(C).get("summary", ""), 30), "no fork"
     time.sleep(3)
     cluster.require_command(C, "node", "trust-disk", cluster.get_addresses(B), "--accept-data-loss")
+    cluster.require_command(B, "token", "confirm", "--all")
     assert cluster.wait_until_healthy(B), "the cluster is not healthy after the choice"
     time.sleep(5)
     cluster.show_command(B, "token", "list")

@@ -26,6 +26,7 @@ import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.controller.ControllerStorage;
 import io.tandemlog.server.control.controller.MetadataFreshness;
 import io.tandemlog.server.control.controller.MovePermit;
+import io.tandemlog.server.control.controller.RestoredTokenVerifier;
 import io.tandemlog.server.control.controller.RetentionService;
 import io.tandemlog.server.control.controller.WindowService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
@@ -98,6 +99,7 @@ public final class ControlPlane {
   private final ControllerService controller;
   private final RetentionService retention;
   private final WindowService windows;
+  private final RestoredTokenVerifier tokenVerifier;
   private final LocalReplicas replicas;
   private final StatusCollector collector;
   private final MemberCommands commands;
@@ -180,9 +182,9 @@ public final class ControlPlane {
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
     windows = new WindowService(context, windowSettings, metadata, controller);
-    services
-        .authenticator()
-        .setFreshnessCheck(new MetadataFreshness(context, routes, metadata, controller));
+    MetadataFreshness freshness = new MetadataFreshness(context, routes, metadata, controller);
+    services.authenticator().setFreshnessCheck(freshness);
+    tokenVerifier = new RestoredTokenVerifier(context, services, metadata, controller, freshness);
     replicas = new LocalReplicas(services, probes, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
     TokenCommands tokens =
@@ -379,6 +381,7 @@ public final class ControlPlane {
     updateOwnState();
     if (isServing) {
       windows.onTick();
+      tokenVerifier.onTick(sessions::isConnected);
       controller.onTick();
     }
   }
@@ -495,7 +498,8 @@ public final class ControlPlane {
                         probes::isUp,
                         sessions::isRelayed,
                         sessions.isRelayEnabled()),
-                    windows.getSettings())));
+                    windows.getSettings(),
+                    services.authenticator().getTokenVersions().isUnverified())));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

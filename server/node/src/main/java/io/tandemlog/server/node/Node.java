@@ -25,6 +25,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
@@ -356,6 +357,10 @@ public final class Node {
               disk.openMembership(storage, continuityMemory, services.startId(), binding, address);
           // The proofs are withdrawn first, because the next start sees no new address.
           binding.storeSettings(storage, address, settings.joinAddresses());
+          services
+              .authenticator()
+              .getTokenVersions()
+              .setUnverified(RestoreMark.TOKENS.isSet(storage.getStore()));
           return membership;
         },
         membership -> {

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,7 @@ final class ClusterCopy {
 
   /** Returns the counters of the paths that only the copy takes. */
   static Map<String, Long> runCopy(SimulatedCluster original, RandomGenerator random) {
+    boolean hasToken = new TokenOperator(original).hasToken();
     appendText(original, "common");
     boolean isCold = random.nextInt(4) > 0;
     original.getScheduler().trace(() -> "FAULT " + (isCold ? "cold" : "hot") + " cluster copy");
@@ -45,9 +47,14 @@ final class ClusterCopy {
     SimulatedCluster copy = createCopy(original, "copy", original.createCopyIdentity(), random);
     List<SimulatedNode> nodes = new ArrayList<>(original.getNodes());
     nodes.addAll(copy.getNodes());
+    TokenOperator tokens = new TokenOperator(copy);
+    CompletableFuture<?> tokenRead = hasToken ? tokens.startRead() : null;
     startInRandomOrder(original, nodes, random);
     appendText(copy, "copy");
     appendText(original, "original");
+    if (tokenRead != null) {
+      tokens.checkSuspension(tokenRead);
+    }
     if (random.nextBoolean()) {
       copy.waitUntilReplicated();
       copy.getNodes().forEach(SimulatedNode::kill);

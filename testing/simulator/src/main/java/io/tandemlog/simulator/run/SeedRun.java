@@ -112,6 +112,12 @@ public final class SeedRun {
     cluster.waitUntilReplicated();
     new DiskTrustOperator(cluster).watchGroups();
     new RecoveryOperator(cluster).watchGroups();
+    TokenOperator tokens =
+        cluster.getSecret().isEmpty() || random.nextBoolean() ? null : new TokenOperator(cluster);
+    if (tokens != null) {
+      tokens.createToken();
+      tokens.watchSuspensions();
+    }
     ExpiryWorkload expiry =
         random.nextBoolean() ? ExpiryWorkload.startWorkload(cluster, counts) : null;
     Workload workload = new Workload(cluster, workloadSettings);
@@ -183,6 +189,9 @@ public final class SeedRun {
     // Retention would trim the records that these faults are checked with.
     if (!workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION)) {
       injector.runFinalFaults();
+    }
+    if (tokens != null) {
+      cluster.waitFor(tokens.startRead());
     }
     if (random.nextInt(8) == 0) {
       cluster.waitUntilNoProblem(this::findActivity);

@@ -24,11 +24,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** The {@code token} commands. */
 @Command(
     name = "token",
-    description = "Create, list and revoke the tokens of clients.",
+    description = "Create, list, revoke and confirm the tokens of clients.",
     subcommands = {
       TokenCommand.CreateCommand.class,
       TokenCommand.ListCommand.class,
-      TokenCommand.RevokeCommand.class
+      TokenCommand.RevokeCommand.class,
+      TokenCommand.ConfirmCommand.class
     })
 public final class TokenCommand {
   private TokenCommand() {}
@@ -126,7 +127,9 @@ public final class TokenCommand {
       for (JsonNode token : result.path("tokens")) {
         table.addRow(
             token.path("name").asString(),
-            token.path("revoked").asBoolean() ? "revoked" : "active",
+            token.path("revoked").asBoolean()
+                ? "revoked"
+                : token.path("suspended").asBoolean(false) ? "suspended" : "active",
             token
                 .path("grants")
                 .valueStream()
@@ -136,6 +139,41 @@ public final class TokenCommand {
       try (ResultWriter writer = new ResultWriter(console)) {
         table.writeTo(writer);
       }
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "confirm",
+      description = {
+        "End the suspension of tokens after a restore, or a recovery of the controller.",
+        "The cluster may have lost revocations, so first revoke those tokens again."
+      })
+  static final class ConfirmCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Parameters(paramLabel = "NAME", description = "The names of the tokens.")
+    private List<String> names = List.of();
+
+    @Option(names = "--all", description = "Confirm every suspended token.")
+    private boolean confirmsAll;
+
+    @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+    ConfirmCommand(Console console) {
+      this.console = console;
+    }
+
+    @Override
+    public Integer call() {
+      if (names.isEmpty() != confirmsAll) {
+        throw new BadInputException("expected either NAME or --all");
+      }
+      ObjectNode arguments = AdminClient.createArguments().put("all", confirmsAll);
+      names.forEach(arguments.putArray("names")::add);
+      int count =
+          AdminClient.executeOnce(clientOptions, "token.confirm", arguments).path("active").size();
+      console.printResult(count + (count == 1 ? " token is" : " tokens are") + " confirmed.");
       return ExitCode.OK;
     }
   }

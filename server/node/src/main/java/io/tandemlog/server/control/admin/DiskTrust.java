@@ -69,6 +69,12 @@ public final class DiskTrust {
       output.writeInt(groupId).writeByte(TYPES.indexOf(type)).writeLong(term);
     }
 
+    /** Excludes the choice of a fork's side, whose own metadata version suspends the tokens. */
+    boolean mayLoseControllerEntries() {
+      return groupId == MessageTargets.CONTROLLER_GROUP
+          && (type == StepType.GRANT_PROOF || type == StepType.ACCEPT_LOSS);
+    }
+
     void applyTo(ReplicationHost host) {
       switch (type) {
         case GRANT_PROOF -> host.trustDisk(groupId);
@@ -135,7 +141,14 @@ public final class DiskTrust {
       }
     }
     if (!requests.isEmpty()) {
-      return reply -> sendRequests(requests, starts, arguments, reply);
+      Action action = reply -> sendRequests(requests, starts, arguments, reply);
+      boolean mayLoseRevocations =
+          requests.values().stream()
+              .flatMap(request -> request.steps.stream())
+              .anyMatch(Step::mayLoseControllerEntries);
+      return mayLoseRevocations
+          ? new TokenSuspension(controller).suspendBefore(status, action)
+          : action;
     } else if (status.getMetadata().placements().stream()
         .anyMatch(placement -> status.isReplayingLog(placement.groupId()))) {
       throw CommandException.ofUnavailable("a replica is still being rebuilt from its own log");

@@ -220,14 +220,23 @@ public final class GroupRecovery {
         hasControllerReplica
             ? planNextStep(status, lostIds, survivors, isLost)
             : planControllerReplica(metadata, lostIds, isLost);
-    return reply -> {
-      // Metadata that arrived during the evaluation invalidates the step.
-      if (controller.getKnownMetadata().version() != metadata.version()) {
-        throw CommandException.ofUnavailable("this node is fetching newer metadata");
-      }
-      nextStep.run();
-      answer.run(reply);
-    };
+    Action step =
+        reply -> {
+          // Metadata that arrived during the evaluation invalidates the step.
+          if (controller.getKnownMetadata().version() != metadata.version()) {
+            throw CommandException.ofUnavailable("this node is fetching newer metadata");
+          }
+          nextStep.run();
+          answer.run(reply);
+        };
+    return !hasControllerReplica || includesController(survivors)
+        ? new TokenSuspension(controller).suspendBefore(status, step)
+        : step;
+  }
+
+  private static boolean includesController(List<Survivor> survivors) {
+    return survivors.stream()
+        .anyMatch(survivor -> survivor.getGroupId() == MessageTargets.CONTROLLER_GROUP);
   }
 
   /** Every node has the metadata, so the controller can restart from an empty replica. */
@@ -253,9 +262,7 @@ public final class GroupRecovery {
   private Runnable planNextStep(
       ClusterStatus status, List<Integer> lostIds, List<Survivor> survivors, IntPredicate isLost) {
     ClusterMetadata metadata = status.getMetadata();
-    boolean isControllerLost =
-        survivors.stream()
-            .anyMatch(survivor -> survivor.getGroupId() == MessageTargets.CONTROLLER_GROUP);
+
     if (lostIds.stream().allMatch(metadata::isRetired)) {
       // A survivor that still accepts the lost nodes could elect a leader with them.
       List<Survivor> readySurvivors =
@@ -270,7 +277,7 @@ public final class GroupRecovery {
       return () ->
           readySurvivors.forEach(
               survivor -> requestRestart(status, survivor, isLost, reportedEpoch));
-    } else if (isControllerLost) {
+    } else if (includesController(survivors)) {
       // Every other node has answered, and none has a newer version.
       ClusterMetadata recovered = metadata.startEpochWithout(lostIds);
       return () -> controller.publishRecovery(recovered);

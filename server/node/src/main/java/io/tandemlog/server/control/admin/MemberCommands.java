@@ -96,7 +96,7 @@ public final class MemberCommands implements CommandHandler {
             arguments.getBoolean("leaders_only") ? NodeState.DRAINING_LEADERS : NodeState.DRAINING;
         changeState(arguments, arguments.getBoolean("cancel") ? NodeState.ACTIVE : state, reply);
       }
-      case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.LIST ->
+      case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.CONFIRM, TokenCommands.LIST ->
           tokens.executeCommand(command, arguments, reply);
       case RetentionCommand.NAME -> retention.executeCommand(command, arguments, reply);
       case WindowsCommand.NAME -> windows.executeCommand(command, arguments, reply);
@@ -157,7 +157,7 @@ public final class MemberCommands implements CommandHandler {
   /** A minority may still revoke a token, and remove or recover the members that it has lost. */
   private static boolean requiresMajority(String command, JsonObject arguments) {
     return switch (command) {
-      case TokenCommands.CREATE, "drain" -> true;
+      case TokenCommands.CREATE, TokenCommands.CONFIRM, "drain" -> true;
       case RetentionCommand.NAME, WindowsCommand.NAME -> !arguments.getNames().isEmpty();
       default -> false;
     };

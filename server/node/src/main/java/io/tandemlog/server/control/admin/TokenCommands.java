@@ -28,12 +28,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The administrative commands {@code token.create}, {@code token.revoke} and {@code token.list}.
- * The caller generates a token and sends only its hash, so creating one is idempotent.
+ * The administrative commands {@code token.create}, {@code token.revoke}, {@code token.confirm} and
+ * {@code token.list}. The caller generates a token and sends only its hash, so creating one is
+ * idempotent.
  */
 public final class TokenCommands implements CommandHandler {
   static final String CREATE = "token.create";
   static final String REVOKE = "token.revoke";
+  static final String CONFIRM = "token.confirm";
   static final String LIST = "token.list";
 
   private static final Pattern NAME_PATTERN = Pattern.compile("[\\w.@/-]{1,64}");
@@ -75,6 +77,10 @@ public final class TokenCommands implements CommandHandler {
         String name = arguments.getString("name");
         new Change(table -> findToken(table, name).toRevoked(), arguments, reply).poll();
       }
+      case CONFIRM ->
+          collector.collectStatus(
+              reply,
+              status -> new TokenSuspension(controller).advanceConfirmation(status, arguments));
       default -> {
         List<JsonObject> tokens =
             metadata.getLatestMetadata().tokens().listNamedRecords().stream()
@@ -111,7 +117,8 @@ public final class TokenCommands implements CommandHandler {
           0,
           hash,
           TokenRecord.createSalt(context.loop().getRandom()),
-          false,
+          /* isRevoked= */ false,
+          /* isSuspended= */ false,
           grants.stream().map(Grant::parse).toList(),
           arguments.getInt("max_connections", 0, 1, Integer.MAX_VALUE),
           arguments.getInt("max_follows", Limits.MAX_FOLLOWS_PER_CONNECTION, 1, MAX_FOLLOW_COUNT));
@@ -133,7 +140,8 @@ public final class TokenCommands implements CommandHandler {
     JsonObject json = new JsonObject().put("name", token.name()).put("revoked", token.isRevoked());
     return token.isRevoked()
         ? json
-        : json.put("grants", token.grants())
+        : json.put("suspended", token.isSuspended())
+            .put("grants", token.grants())
             .put(
                 "max_connections",
                 token.maxConnectionCount() == 0 ? null : token.maxConnectionCount())
@@ -174,6 +182,8 @@ public final class TokenCommands implements CommandHandler {
           String conflict = current.tokens().findConflict(change);
           if (conflict != null) {
             throw CommandException.ofInvalid(conflict);
+          } else if (!change.isRevoked()) {
+            TokenSuspension.checkTokensVerified(status);
           }
           return _ -> {
             if (checkBaseVersion(current.tokens(), change)) {

@@ -16,6 +16,7 @@ import io.tandemlog.server.replication.api.StateMachine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,18 @@ public final class Controller implements StateMachine {
   /** Creates or revokes a token, unless the change conflicts with the table. */
   public void changeToken(TokenRecord change) {
     addEdit("token " + change.hash(), editor -> editor.changeToken(change));
+  }
+
+  /** Suspends all tokens, if the metadata still has {@code baseVersion}. */
+  public void suspendTokens(long baseVersion) {
+    if (metadata.version() == baseVersion) {
+      addEdit("suspend", editor -> editor.suspendTokensOf(baseVersion));
+    }
+  }
+
+  /** See {@link MetadataEditor#confirmTokens}. */
+  public void confirmTokens(Set<String> names, long plannedVersion) {
+    addEdit("confirm tokens " + names, editor -> editor.confirmTokens(names, plannedVersion));
   }
 
   /** Replaces the retention policy if it still equals {@code expected}. */

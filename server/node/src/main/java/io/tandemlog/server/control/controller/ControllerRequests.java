@@ -9,9 +9,12 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.schema.NodeDescriptionProto;
+import io.tandemlog.server.kernel.schema.TokenConfirmationProto;
 import io.tandemlog.server.kernel.schema.TokenRecordProto;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The messages that ask the controller's leader to change the metadata. */
 final class ControllerRequests {
@@ -43,7 +46,26 @@ final class ControllerRequests {
           TokenRecord::fromProto,
           TokenRecord::toProto);
 
+  /** The body is the metadata version whose tokens may lack revocations. */
+  static final MessageType<Long> SUSPEND_TOKENS =
+      MessageType.ofLong(MessageId.SUSPEND_TOKENS, Lane.CONTROL);
+
   private ControllerRequests() {}
+
+  record ConfirmTokens(Set<String> names, long plannedVersion) {
+    static final MessageType<ConfirmTokens> TYPE =
+        MessageType.ofProto(
+            MessageId.CONFIRM_TOKENS,
+            Lane.CONTROL,
+            TokenConfirmationProto.parser(),
+            proto ->
+                new ConfirmTokens(new TreeSet<>(proto.getNamesList()), proto.getPlannedVersion()),
+            request ->
+                TokenConfirmationProto.newBuilder()
+                    .addAllNames(request.names)
+                    .setPlannedVersion(request.plannedVersion)
+                    .build());
+  }
 
   record SetNodeState(int nodeId, long nodeVersion, NodeState state) {
     static final MessageType<SetNodeState> TYPE =

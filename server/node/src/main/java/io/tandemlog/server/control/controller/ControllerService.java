@@ -7,6 +7,7 @@ import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
+import io.tandemlog.server.control.controller.ControllerRequests.ConfirmTokens;
 import io.tandemlog.server.control.controller.ControllerRequests.MoveProgress;
 import io.tandemlog.server.control.controller.ControllerRequests.RaiseFormatLevel;
 import io.tandemlog.server.control.controller.ControllerRequests.SetNodeState;
@@ -82,6 +83,11 @@ public final class ControllerService implements Controller.Environment {
         (leader, _, change) -> leader.raiseFormatLevel(change.formatLevel(), change.nextNodeId()));
     registerRequest(
         ControllerRequests.CHANGE_TOKEN, (leader, _, token) -> leader.changeToken(token));
+    registerRequest(
+        ControllerRequests.SUSPEND_TOKENS, (leader, _, version) -> leader.suspendTokens(version));
+    registerRequest(
+        ConfirmTokens.TYPE,
+        (leader, _, request) -> leader.confirmTokens(request.names(), request.plannedVersion()));
     metadata.addListener(this::trackJoiningNodes);
   }
 
@@ -123,6 +129,8 @@ public final class ControllerService implements Controller.Environment {
     ClusterMetadata selected = controller == null ? known : controller.getMetadata();
     editor.resolveRetentionFork(selected.retention());
     editor.resolveTokenFork(selected.tokens());
+    // This node may never have received the other side's revocations.
+    editor.suspendTokens();
     publishRecovery(editor.getResult());
   }
 
@@ -132,6 +140,11 @@ public final class ControllerService implements Controller.Environment {
 
   public void requestTokenChange(TokenRecord change) {
     sendRequest(ControllerRequests.CHANGE_TOKEN, change);
+  }
+
+  /** An empty {@code names} stands for all suspended tokens. */
+  public void requestTokenConfirmation(Set<String> names, long plannedVersion) {
+    sendRequest(ConfirmTokens.TYPE, new ConfirmTokens(names, plannedVersion));
   }
 
   public void reportMove(MovePermit permit, boolean isFinished) {

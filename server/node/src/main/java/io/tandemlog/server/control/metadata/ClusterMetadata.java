@@ -182,8 +182,11 @@ public record ClusterMetadata(
 
   /** Returns an editor for the first version of the next epoch, which nodes receive whole. */
   public MetadataEditor editNextEpoch() {
-    return new MetadataEditor(
-        this, RecoveryNumbers.getFirstTerm(RecoveryNumbers.getNumber(version) + 1));
+    return new MetadataEditor(this, getNextEpochVersion());
+  }
+
+  long getNextEpochVersion() {
+    return RecoveryNumbers.getFirstTerm(RecoveryNumbers.getNumber(version) + 1);
   }
 
   /** Returns the delta that brings {@code knownVersion}, or any later version, up to this one. */

@@ -13,18 +13,20 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Builds the next version of the metadata. */
 public final class MetadataEditor {
   private final ClusterMetadata base;
-  private final long version;
+
   private final TreeMap<Integer, NodeRecord> nodes;
   private final TreeMap<Integer, String> lostAddresses;
   private final List<Placement> placements;
   private TokenTable tokens;
   private RetentionPolicy retention;
   private WindowPolicy windows;
+  private long version;
   private int nextNodeId;
   private int formatLevel;
   private boolean isChanged;
@@ -137,6 +139,34 @@ public final class MetadataEditor {
     TokenTable changed = tokens.applyChange(change, version);
     isChanged |= !changed.equals(tokens);
     tokens = changed;
+  }
+
+  /**
+   * Suspends all tokens in a new epoch, so that no copy of the metadata with a higher version of
+   * this epoch can undo that.
+   */
+  public void suspendTokens() {
+    version = base.getNextEpochVersion();
+    tokens = tokens.suspendAll(version);
+    isChanged = true;
+  }
+
+  /**
+   * Suspends all tokens if the base has {@code baseVersion}, so a repeated request has no effect.
+   */
+  public void suspendTokensOf(long baseVersion) {
+    if (base.version() == baseVersion) {
+      suspendTokens();
+    }
+  }
+
+  /** Ignores a confirmation whose {@code plannedVersion} predates a suspension or a revocation. */
+  public void confirmTokens(Set<String> names, long plannedVersion) {
+    if (plannedVersion >= tokens.findRevocationVersion()) {
+      TokenTable confirmed = tokens.confirmTokens(names, version);
+      isChanged |= !confirmed.equals(tokens);
+      tokens = confirmed;
+    }
   }
 
   /** Replaces the retention policy, unless it differs from {@code expected}. */

@@ -42,6 +42,10 @@ public final class ClusterStatus {
         .allMatch(report -> report.metadataVersion() <= metadata.version());
   }
 
+  public List<Integer> findNodesWithUnverifiedTokens() {
+    return findNodes(NodeReport::areTokensUnverified);
+  }
+
   public @Nullable NodeReport getReport(int nodeId) {
     return reports.get(nodeId);
   }

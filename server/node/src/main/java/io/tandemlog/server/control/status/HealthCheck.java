@@ -80,6 +80,27 @@ final class HealthCheck {
       }
     }
     addReplicaShortage(problems);
+    addTokenProblems(problems);
+  }
+
+  private void addTokenProblems(ProblemList problems) {
+    int count = metadata.tokens().listSuspendedTokens().size();
+    if (count > 0) {
+      problems.add(
+          Problem.ofUnavailable(
+              "%d suspended token%s, because a restore or a recovery may have lost revocations"
+                  .formatted(count, count == 1 ? "" : "s"),
+              "check \"tandem token list\", revoke again what was revoked, and run \"tandem token confirm --all\""));
+    }
+    if (metadata.tokens().hasActiveTokens()) {
+      for (int nodeId : status.findNodesWithUnverifiedTokens()) {
+        problems.addForNode(
+            nodeId,
+            Problem.ofUnavailable(
+                "a restored disk that accepts no token yet",
+                "start all members of the controller"));
+      }
+    }
   }
 
   private void addReplicaShortage(ProblemList problems) {
@@ -189,12 +210,7 @@ final class HealthCheck {
   private void addWindowWarning(ProblemList problems) {
     Windows windows = metadata.windows().target();
     List<Integer> nodeIds =
-        metadata.nodes().keySet().stream()
-            .filter(
-                id ->
-                    status.hasReport(
-                        id, report -> windows.overridesSettings(report.windowSettings())))
-            .toList();
+        status.findNodes(report -> windows.overridesSettings(report.windowSettings()));
     if (metadata.windows().isDecided() && !nodeIds.isEmpty()) {
       problems.addWarning(
           "the cluster's %s override the settings of %s; remove those, or run \"tandem cluster windows\""

@@ -35,7 +35,8 @@ public record NodeReport(
     ClockReport clock,
     ScrubStatus scrub,
     LinkReport links,
-    Windows windowSettings) {
+    Windows windowSettings,
+    boolean areTokensUnverified) {
 
   public static final String DISK_STALLED = "stalled";
   public static final String DISK_NEARLY_FULL = "nearly_full";
@@ -98,7 +99,8 @@ public record NodeReport(
         ClockReport.read(input),
         ScrubStatus.read(input),
         LinkReport.read(input),
-        new Windows(Wire.readVarint(input), Wire.readVarint(input)));
+        new Windows(Wire.readVarint(input), Wire.readVarint(input)),
+        input.readBoolean());
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -135,5 +137,6 @@ public record NodeReport(
     links.write(output);
     Wire.writeVarint(output, windowSettings.retryMicros());
     Wire.writeVarint(output, windowSettings.keyMicros());
+    output.writeBoolean(areTokensUnverified);
   }
 }

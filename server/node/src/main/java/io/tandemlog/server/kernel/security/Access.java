@@ -40,6 +40,19 @@ public final class Access {
           "this node is cut off from most of its cluster, so it cannot tell whether the token is"
               + " revoked; use --secret-file");
 
+  /** Retryable, so that running clients continue after the confirmation. */
+  private static final ErrorDetail SUSPENDED =
+      ErrorDetail.of(
+          ErrorCode.UNAVAILABLE,
+          "the token is suspended, because a restore or a recovery may have lost revocations;"
+              + " an administrator must run \"tandem token confirm\" with --secret-file");
+
+  private static final ErrorDetail TOKENS_UNVERIFIED =
+      ErrorDetail.of(
+          ErrorCode.UNAVAILABLE,
+          "this node was restored, and accepts no token until the controller's members have"
+              + " answered; start them, and see \"tandem status\" with --secret-file");
+
   private static final String NODE_COMMAND_PREFIX = "join.";
 
   private final boolean isNode;
@@ -54,6 +67,7 @@ public final class Access {
   private final AtomicInteger followCount = new AtomicInteger();
   private final AtomicInteger replacedConnectionCount = new AtomicInteger();
   private volatile boolean isRevoked;
+  private volatile boolean isSuspended;
 
   private Access(boolean isNode, byte[] clientIdSalt) {
     this.clientIdSalt = clientIdSalt;
@@ -69,6 +83,7 @@ public final class Access {
     this.token = token;
     clientIdSalt = token.decodeSalt();
     isRevoked = token.isRevoked();
+    isSuspended = token.isSuspended();
     indexGrants(token.grants());
   }
 
@@ -100,9 +115,9 @@ public final class Access {
     if (versions == null) {
       return TokenVersions.IRREVOCABLE;
     }
-    // Read before isRevoked, which an update sets first.
+    // Read before isRevoked and isSuspended, which an update sets first.
     long loadedVersion = versions.getLoadedVersion();
-    return isRevoked ? TokenVersions.REVOKED : loadedVersion;
+    return isRevoked || isSuspended ? TokenVersions.REVOKED : loadedVersion;
   }
 
   /** Returns whether the token is revoked, or this node has not loaded a known revocation yet. */
@@ -115,6 +130,13 @@ public final class Access {
   public @Nullable ErrorDetail findConnectionError() {
     if (isRevoked) {
       return REVOKED;
+    }
+    // Read before isSuspended, which is set before the verification ends.
+    boolean isUnverified = versions != null && versions.isUnverified();
+    if (isSuspended) {
+      return SUSPENDED;
+    } else if (isUnverified) {
+      return TOKENS_UNVERIFIED;
     }
     return versions != null && versions.isFrozen() ? TOKENS_FROZEN : null;
   }
@@ -257,6 +279,10 @@ public final class Access {
     if (token != null) {
       connectionCount.decrementAndGet();
     }
+  }
+
+  void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
   }
 
   void revoke() {

@@ -120,8 +120,9 @@ public final class TokenAuthenticator implements Authenticator {
     Map<String, Access> current = new HashMap<>();
     for (TokenRecord record : newTable.records().values()) {
       Access kept = record.isRevoked() ? null : obsolete.remove(record.hash());
-      current.put(
-          record.hash(), kept != null && !kept.isRevoked() ? kept : new Access(record, versions));
+      Access access = kept != null && !kept.isRevoked() ? kept : new Access(record, versions);
+      access.setSuspended(record.isSuspended());
+      current.put(record.hash(), access);
     }
     obsolete.values().forEach(Access::revoke);
     accessByHash = current;

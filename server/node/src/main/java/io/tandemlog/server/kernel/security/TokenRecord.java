@@ -16,6 +16,8 @@ import java.util.random.RandomGenerator;
  * @param hash the result of {@link Tokens#hashToken}
  * @param clientIdSalt hexadecimal random bytes that go into its clients' ids, and that only nodes
  *     know; empty for a token from before data format 5
+ * @param isSuspended whether the cluster may have lost its revocation, so that it is refused until
+ *     an administrator confirms it
  * @param maxConnectionCount the limit on its connections to one node, or 0 for the node's own
  * @param maxFollowCount the limit on its follows on one node
  */
@@ -25,6 +27,7 @@ public record TokenRecord(
     String hash,
     String clientIdSalt,
     boolean isRevoked,
+    boolean isSuspended,
     List<Grant> grants,
     int maxConnectionCount,
     int maxFollowCount) {
@@ -43,6 +46,7 @@ public record TokenRecord(
         proto.getHash(),
         HexFormat.of().formatHex(proto.getClientIdSalt().toByteArray()),
         proto.getIsRevoked(),
+        proto.getIsSuspended(),
         proto.getGrantsList().stream().map(Grant::parse).toList(),
         proto.getMaxConnectionCount(),
         proto.getMaxFollowCount());
@@ -55,6 +59,7 @@ public record TokenRecord(
         .setHash(hash)
         .setClientIdSalt(ByteString.copyFrom(decodeSalt()))
         .setIsRevoked(isRevoked)
+        .setIsSuspended(isSuspended)
         .addAllGrants(grants.stream().map(Grant::toString).toList())
         .setMaxConnectionCount(maxConnectionCount)
         .setMaxFollowCount(maxFollowCount)
@@ -63,7 +68,24 @@ public record TokenRecord(
 
   /** Returns the record that replaces this one when the token is revoked. */
   public TokenRecord toRevoked() {
-    return new TokenRecord(name, version, hash, clientIdSalt, true, List.of(), 0, 0);
+    return new TokenRecord(name, version, hash, clientIdSalt, true, false, List.of(), 0, 0);
+  }
+
+  TokenRecord withSuspension(boolean isNowSuspended, long newVersion) {
+    return new TokenRecord(
+        name,
+        newVersion,
+        hash,
+        clientIdSalt,
+        isRevoked,
+        isNowSuspended,
+        grants,
+        maxConnectionCount,
+        maxFollowCount);
+  }
+
+  boolean isActive() {
+    return !isRevoked && !isSuspended;
   }
 
   /** Returns whether the records differ at most in their versions and salts. */
@@ -77,7 +99,15 @@ public record TokenRecord(
 
   private TokenRecord withVersionAndSalt(long newVersion, String newSalt) {
     return new TokenRecord(
-        name, newVersion, hash, newSalt, isRevoked, grants, maxConnectionCount, maxFollowCount);
+        name,
+        newVersion,
+        hash,
+        newSalt,
+        isRevoked,
+        isSuspended,
+        grants,
+        maxConnectionCount,
+        maxFollowCount);
   }
 
   byte[] decodeSalt() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,10 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
   /** With the hash, names a revoked record whose name was used again. No token's name has it. */
   private static final String REPLACED_PREFIX = "#";
 
-  /** Returns the metadata version of the latest revocation, or 0. */
+  /** Returns the metadata version of the latest revocation or current suspension, or 0. */
   public long findRevocationVersion() {
     return records.values().stream()
-        .filter(TokenRecord::isRevoked)
+        .filter(record -> !record.isActive())
         .mapToLong(TokenRecord::version)
         .max()
         .orElse(0);
@@ -50,6 +51,35 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
     return records.values().stream()
         .filter(record -> !record.name().startsWith(REPLACED_PREFIX))
         .toList();
+  }
+
+  public boolean hasActiveTokens() {
+    return records.values().stream().anyMatch(TokenRecord::isActive);
+  }
+
+  public List<TokenRecord> listSuspendedTokens() {
+    return records.values().stream().filter(TokenRecord::isSuspended).toList();
+  }
+
+  /** Suspends every token that is not revoked. The new version voids earlier confirmations. */
+  public TokenTable suspendAll(long version) {
+    return setSuspension(record -> !record.isRevoked(), true, version);
+  }
+
+  /** Ends the suspension of the tokens with {@code names}, or of all if that is empty. */
+  public TokenTable confirmTokens(Set<String> names, long version) {
+    return setSuspension(
+        record -> record.isSuspended() && (names.isEmpty() || names.contains(record.name())),
+        false,
+        version);
+  }
+
+  private TokenTable setSuspension(
+      Predicate<TokenRecord> filter, boolean isSuspended, long version) {
+    SortedMap<String, TokenRecord> newRecords = new TreeMap<>(records);
+    newRecords.replaceAll(
+        (_, record) -> filter.test(record) ? record.withSuspension(isSuspended, version) : record);
+    return new TokenTable(prunedVersion, newRecords);
   }
 
   /** Returns why {@code change}, a new or a revoked token, cannot be applied, or null. */
@@ -126,7 +156,7 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
     records.put(
         name,
         new TokenRecord(
-            name, version, replaced.hash(), replaced.clientIdSalt(), true, List.of(), 0, 0));
+            name, version, replaced.hash(), replaced.clientIdSalt(), true, false, List.of(), 0, 0));
   }
 
   /** Returns what brings the table of {@code baseVersion}, or of a later one, up to this one. */

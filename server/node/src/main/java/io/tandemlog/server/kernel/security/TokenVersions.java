@@ -18,6 +18,7 @@ public final class TokenVersions {
   private volatile long loadedVersion;
   private volatile boolean isFrozen;
   private volatile boolean isCutOff;
+  private volatile boolean isUnverified;
 
   public long getRevocationVersion() {
     return revocationVersion.get();
@@ -27,9 +28,20 @@ public final class TokenVersions {
     revocationVersion.accumulateAndGet(version, Math::max);
   }
 
-  /** Returns whether the tokens of {@code tokenVersion} lack a known revocation. */
+  /**
+   * Returns whether the tokens of {@code tokenVersion} lack a known revocation, or are unverified.
+   */
   public boolean isOutdated(long tokenVersion) {
-    return tokenVersion != IRREVOCABLE && tokenVersion < revocationVersion.get();
+    return tokenVersion != IRREVOCABLE && (tokenVersion < revocationVersion.get() || isUnverified);
+  }
+
+  /** Notes whether this node's disk was restored, and so may lack revocations of any version. */
+  public void setUnverified(boolean isUnverified) {
+    this.isUnverified = isUnverified;
+  }
+
+  public boolean isUnverified() {
+    return isUnverified;
   }
 
   /** Notes that this node has left its cluster, and so will hear of no further revocation. */

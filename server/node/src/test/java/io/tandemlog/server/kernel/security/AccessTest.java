@@ -18,7 +18,8 @@ class AccessTest {
         grants.add(Grant.parse((random.nextBoolean() ? "read:" : "append:") + createName(random)));
       }
       Access access =
-          new Access(new TokenRecord("a", 1, "", "", false, grants, 0, 1), new TokenVersions());
+          new Access(
+              new TokenRecord("a", 1, "", "", false, false, grants, 0, 1), new TokenVersions());
       for (int i = 0; i < 20; i++) {
         String name = createName(random);
         boolean isExpected =

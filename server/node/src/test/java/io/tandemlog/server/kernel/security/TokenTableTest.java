@@ -31,7 +31,8 @@ class TokenTableTest {
   @Test
   void nodeWithoutASecretDerivesTheSameClientIds() {
     TokenRecord token =
-        new TokenRecord("a", 0, Tokens.hashToken("a"), "5a".repeat(16), false, List.of(), 0, 1);
+        new TokenRecord(
+            "a", 0, Tokens.hashToken("a"), "5a".repeat(16), false, false, List.of(), 0, 1);
     byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
 
     for (String secret : List.of("", "secret")) {
@@ -53,7 +54,7 @@ class TokenTableTest {
   @Test
   void delayedRevocationSparesTheSuccessor() {
     TokenRecord first = createRecord("a");
-    TokenRecord second = new TokenRecord("a", 0, "other", "", false, first.grants(), 0, 1);
+    TokenRecord second = new TokenRecord("a", 0, "other", "", false, false, first.grants(), 0, 1);
     TokenTable table =
         TokenTable.EMPTY
             .applyChange(first, 1)
@@ -84,6 +85,6 @@ class TokenTableTest {
 
   private static TokenRecord createRecord(String name) {
     return new TokenRecord(
-        name, 0, Tokens.hashToken(name), "", false, List.of(Grant.parse("read:")), 0, 1);
+        name, 0, Tokens.hashToken(name), "", false, false, List.of(Grant.parse("read:")), 0, 1);
   }
 }
