@@ -129,7 +129,9 @@ class FakeCluster:
 
     def get_history(self, end_offset: int) -> History:
         index, preceding_count = divmod(end_offset - 1, self.records_per_timestamp)
-        return History(self.cluster_id, self.branch, end_offset, 2000 + index, preceding_count + 1)
+        return History(
+            self.cluster_id, self.branch, end_offset, 2000 + index, preceding_count + 1, -end_offset
+        )
 
     def get_state(self, stream: str) -> StreamState:
         return StreamState(
@@ -197,6 +199,7 @@ class FakeGateway(asyncio.Protocol):
             self.cluster.get_history(follow.offset + 1).timestamp, 1
         )
         body += b"\x01" + encode_string("sender") + b"\x00" + encode_bytes(records[follow.offset])
+        body += wire.INT32.pack(self.cluster.get_history(follow.offset + 1).checksum)
         self.send_frame(wire.RECORD, body)
         follow.offset += 1
         follow.record_credit -= 1
@@ -281,5 +284,6 @@ class FakeGateway(asyncio.Protocol):
             if offset > state.next_offset:
                 history = History(history.cluster_id, history.branch)
             body = encode_varints(follow_id, offset) + INT64.pack(history.timestamp)
-            body += encode_varints(history.ordinal) + history.encode()
+            body += encode_varints(history.ordinal) + wire.INT32.pack(history.checksum)
+            body += history.encode()
             self.send_frame(wire.FOLLOW_OPENED, body)

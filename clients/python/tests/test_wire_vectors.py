@@ -115,7 +115,7 @@ def test_splits_frames_at_any_chunk_boundary(chunk_bytes):
 @parametrize_vectors("histories")
 def test_history(vector):
     history = parse_history(vector["text"])
-    assert history[2:] == (vector["end_offset"], vector["timestamp"], vector["ordinal"])
+    assert history[2:] == tuple(vector[field] for field in History._fields[2:])
     assert history.encode().hex() == vector.get("hex", vector["text"])
 
 

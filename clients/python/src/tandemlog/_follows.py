@@ -27,7 +27,7 @@ _REOPENS_PER_SUCCESS = 2
 _OPENS_PER_ITERATION = 512
 # The memory that a decoded record takes beyond its frame body.
 _RECORD_OVERHEAD_BYTES = 384
-# Credit counts frame bytes. The smallest frame has 23, and takes this multiple once decoded.
+# Credit counts frame bytes. The smallest frame has 27, and takes under this multiple once decoded.
 _MAX_EXPANSION = 18
 
 
@@ -215,7 +215,9 @@ class FollowTable:
         elif offset != subscription.receive_offset:
             self._on_wrong_offset(subscription, offset)
             return
-        subscription.on_opened(reader.read_int64(), reader.read_varint(), read_history(reader))
+        subscription.on_opened(
+            reader.read_int64(), reader.read_varint(), reader.read_int32(), read_history(reader)
+        )
 
     def _on_record(self, subscription: Subscription, reader: Reader) -> None:
         consumer = subscription.consumer

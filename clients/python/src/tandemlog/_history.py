@@ -4,7 +4,15 @@ import re
 from typing import NamedTuple
 
 from ._limits import MAX_INT64
-from ._wire import DECODE_ERRORS, INT64, MalformedFrameError, Reader, encode_bytes, encode_varint
+from ._wire import (
+    DECODE_ERRORS,
+    INT32,
+    INT64,
+    MalformedFrameError,
+    Reader,
+    encode_bytes,
+    encode_varint,
+)
 
 _HEXADECIMAL_BYTES = re.compile("([0-9a-fA-F]{2})+")
 # The encodings of release 0.2.0 have a cluster id, and then only a branch of these lengths.
@@ -26,6 +34,7 @@ class History(NamedTuple):
     end_offset: int = 0
     timestamp: int = UNKNOWN_TIMESTAMP
     ordinal: int = 0
+    checksum: int = 0
 
     def encode(self) -> bytes:
         return (
@@ -34,6 +43,7 @@ class History(NamedTuple):
             + encode_varint(self.end_offset)
             + INT64.pack(self.timestamp)
             + encode_varint(self.ordinal)
+            + INT32.pack(self.checksum)
         )
 
 
@@ -44,8 +54,9 @@ def read_history(reader: Reader) -> History:
         reader.read_varint(),
         reader.read_int64(),
         reader.read_varint(),
+        reader.read_int32(),
     )
-    is_stamp_unknown = history.timestamp == UNKNOWN_TIMESTAMP and history.ordinal == 0
+    is_stamp_unknown = history[-3:] == (UNKNOWN_TIMESTAMP, 0, 0)
     if (
         len(history.branch) > _MAX_BRANCH_BYTES
         or not 0 <= history.end_offset <= MAX_INT64

@@ -55,6 +55,7 @@ class Subscription:
         "records",
         "starvation_count",
         "stream",
+        "taken_checksum",
         "taken_ordinal",
         "taken_timestamp",
         "window",
@@ -71,7 +72,7 @@ class Subscription:
         # That of the latest FOLLOW_OPENED.
         self.opened_history: History | None = None
         # The stamp of the record before `next_offset`.
-        self.taken_timestamp = self.taken_ordinal = 0
+        self.taken_timestamp = self.taken_ordinal = self.taken_checksum = 0
         # The consumer's next record, and the gateway's.
         self.next_offset = self.receive_offset = UNRESOLVED_OFFSET
         # Each record, with the length of its frame's body.
@@ -106,6 +107,7 @@ class Subscription:
                 end_offset=self.next_offset,
                 timestamp=self.taken_timestamp,
                 ordinal=self.taken_ordinal,
+                checksum=self.taken_checksum,
             )
         return Position(StartKind.OFFSET, self.next_offset, history=history)
 
@@ -149,10 +151,11 @@ class Subscription:
             return Position(StartKind.OFFSET, position.value, history=self._start.history)
         return position or self._start
 
-    def on_opened(self, timestamp: int, ordinal: int, history: History) -> None:
+    def on_opened(self, timestamp: int, ordinal: int, checksum: int, history: History) -> None:
         """Takes the fields of FOLLOW_OPENED that follow its offset."""
         if self.opened_history is None or (ordinal and not self.records):
             self.taken_timestamp, self.taken_ordinal = timestamp, ordinal
+            self.taken_checksum = checksum
         self.opened_history = history
 
     def needs_credit(self, byte_window: int) -> bool:
@@ -197,6 +200,7 @@ class Subscription:
             self.next_offset += 1
             self.taken_timestamp = record.timestamp
             self.taken_ordinal = record._ordinal
+            self.taken_checksum = record._checksum
             self.starvation_count = 0
             self.queued_bytes -= frame_bytes
             self.consumer.table.on_record_taken(self, frame_bytes)

@@ -42,6 +42,7 @@ SNAPSHOT_TIMESTAMP_TAG = 1
 RESPONSE = 54
 
 FRAME_HEADER = struct.Struct(">IB")
+INT32 = struct.Struct(">i")
 INT64 = struct.Struct(">q")
 INT64_PAIR = struct.Struct(">qq")
 
@@ -109,6 +110,11 @@ class Reader:
     def read_byte(self) -> int:
         self.index += 1
         return self.data[self.index - 1]
+
+    def read_int32(self) -> int:
+        value: int = INT32.unpack_from(self.data, self.index)[0]
+        self.index += 4
+        return value
 
     def read_int64(self) -> int:
         value: int = INT64.unpack_from(self.data, self.index)[0]

@@ -103,6 +103,7 @@ class Record:
     """A committed record. With headers only, `data` is empty and `data_length` is its real size."""
 
     __slots__ = (
+        "_checksum",
         "_client_id",
         "_headers",
         "_history",
@@ -142,6 +143,7 @@ class Record:
         self._headers = reader.read_bytes()
         self.data = b"" if is_headers_only else reader.read_bytes()
         self.data_length = reader.read_varint() if is_headers_only else len(self.data)
+        self._checksum = reader.read_int32()
 
     @property
     def next_position(self) -> Position:
@@ -151,7 +153,9 @@ class Record:
         """
         offset = self.offset + 1
         opened = self._history
-        history = History(opened.cluster_id, opened.branch, offset, self.timestamp, self._ordinal)
+        history = History(
+            opened.cluster_id, opened.branch, offset, self.timestamp, self._ordinal, self._checksum
+        )
         return Position(StartKind.OFFSET, offset, history=history)
 
     @property

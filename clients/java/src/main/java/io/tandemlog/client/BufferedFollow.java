@@ -83,6 +83,7 @@ abstract class BufferedFollow implements Follow {
   // The RecordStamp at nextOffset.
   private long takenTimestamp;
   private int takenOrdinal;
+  private int takenChecksum;
 
   /** Whether the gateway chose its start, and it has neither caught up nor used up its credit. */
   private boolean isStarting;
@@ -331,6 +332,7 @@ abstract class BufferedFollow implements Follow {
     if (openedHistory == null || (head == null && stamp.hasOrdinal())) {
       takenTimestamp = stamp.timestamp();
       takenOrdinal = stamp.ordinal();
+      takenChecksum = stamp.checksum();
     }
     openedHistory = history;
     if (!isOpenedReported) {
@@ -435,6 +437,7 @@ abstract class BufferedFollow implements Follow {
     nextOffset++;
     takenTimestamp = record.getTimestamp();
     takenOrdinal = record.getOrdinal();
+    takenChecksum = record.getChecksum();
     takenSinceCheck++;
     starvationCount = 0;
     if (demand != Long.MAX_VALUE) {
@@ -499,7 +502,7 @@ abstract class BufferedFollow implements Follow {
   /** Returns the history that ends at {@code nextOffset}, unless that is past the tail. */
   private HistoryToken getTakenHistory() {
     HistoryToken opened = requireNonNull(openedHistory);
-    RecordStamp stamp = new RecordStamp(takenTimestamp, takenOrdinal);
+    RecordStamp stamp = new RecordStamp(takenTimestamp, takenOrdinal, takenChecksum);
     return stamp.hasTimestamp() || nextOffset <= opened.getEndOffset()
         ? opened.withEnd(nextOffset, stamp)
         : opened;

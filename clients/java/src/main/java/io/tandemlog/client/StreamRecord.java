@@ -26,6 +26,7 @@ public final class StreamRecord {
   private final int dataLength;
   private final byte[] data;
   private final int ordinal;
+  private final int checksum;
 
   /** The token of the follow's opening, which all its records share. */
   private final HistoryToken history;
@@ -57,6 +58,7 @@ public final class StreamRecord {
     headers = readArray(input, Wire.readLength(input));
     dataLength = isHeadersOnly ? Wire.readVarintAsInt(input) : Wire.readLength(input);
     data = readArray(input, isHeadersOnly ? 0 : dataLength);
+    checksum = Wire.readInt(input);
   }
 
   private static byte[] readArray(ByteBuf input, int length) {
@@ -83,7 +85,11 @@ public final class StreamRecord {
   }
 
   RecordStamp getStamp() {
-    return new RecordStamp(timestamp, ordinal);
+    return new RecordStamp(timestamp, ordinal, checksum);
+  }
+
+  int getChecksum() {
+    return checksum;
   }
 
   int getOrdinal() {

@@ -20,8 +20,9 @@ class HistoryTokenTest {
       @ForAll @Size(max = 64) byte[] branch,
       @ForAll @LongRange(min = 0) long endOffset,
       @ForAll @LongRange(min = 0) long timestamp,
-      @ForAll @IntRange(min = 0) int ordinal) {
-    RecordStamp stamp = new RecordStamp(timestamp, ordinal);
+      @ForAll @IntRange(min = 0) int ordinal,
+      @ForAll int checksum) {
+    RecordStamp stamp = new RecordStamp(timestamp, ordinal, checksum);
 
     HistoryToken parsed =
         HistoryToken.parse(new HistoryToken(clusterId, branch, endOffset, stamp).toString());
@@ -35,10 +36,10 @@ class HistoryTokenTest {
   /** Replaces any range of a valid text by digits that make long and short varints likely. */
   @Property(seed = "1", tries = 20_000)
   void mutatedTextIsRefusedOrValid(
-      @ForAll @IntRange(max = 44) int startIndex,
-      @ForAll @IntRange(max = 44) int removedCount,
+      @ForAll @IntRange(max = 52) int startIndex,
+      @ForAll @IntRange(max = 52) int removedCount,
       @ForAll @Chars({'0', '1', '7', '8', 'f', 'F'}) @StringLength(max = 24) String inserted) {
-    String valid = new HistoryToken(77, new byte[4], 5, new RecordStamp(1000, 2)).toString();
+    String valid = new HistoryToken(77, new byte[4], 5, new RecordStamp(1000, 2, 3)).toString();
     String text =
         new StringBuilder(valid)
             .replace(startIndex, startIndex + removedCount, inserted)

@@ -51,7 +51,10 @@ class WireVectorsTest {
       assertThat(token.getEndOffset()).isEqualTo(vector.get("end_offset").asLong());
       assertThat(token.getStamp())
           .isEqualTo(
-              new RecordStamp(vector.get("timestamp").asLong(), vector.get("ordinal").asInt()));
+              new RecordStamp(
+                  vector.get("timestamp").asLong(),
+                  vector.get("ordinal").asInt(),
+                  vector.get("checksum").asInt()));
     }
     for (JsonNode text : getVectors("invalid_histories")) {
       assertThatIllegalArgumentException().isThrownBy(() -> Position.offset(0, text.asString()));

@@ -284,7 +284,7 @@ final class FakeGateway implements ConnectionHandler {
     frame.writeLong(2000 + subscription.offset++).writeLong(1).writeByte(1);
     Wire.writeString(frame, "sender");
     Wire.writeVarint(frame.writeByte(0), data.length);
-    frame.writeBytes(data, 0, subscription.isHeadersOnly ? 0 : data.length);
+    frame.writeBytes(data, 0, subscription.isHeadersOnly ? 0 : data.length).writeInt(0);
     cluster.sentRecordCount++;
     subscription.recordCredit--;
     subscription.byteCredit -= frame.writerIndex() - startIndex;

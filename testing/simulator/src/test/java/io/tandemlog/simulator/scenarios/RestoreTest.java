@@ -217,19 +217,32 @@ class RestoreTest {
     assertHistoryChanged(resumeFollow(positions.getLast()));
   }
 
-  /** Two restores of one backup can give two transactions the same timestamp. */
-  @Test
-  void equalStampFromAnotherCopyOfTheRecordsTimelineIsRefused() {
-    startCluster(1, 3, 3);
-    rebootNodes(scenario.cluster.getNodes());
-    appendTexts("first");
-    HistoryToken token = HistoryToken.parse(openFollow(new FollowEvents(), "first").getHistory());
-    long timelineId = HistoryBranch.read(token.getBranch().skipBytes(1)).timelineId();
-    byte[] otherBranch = new HistoryBranch(0, 0, timelineId ^ 1).encodeForClient();
+  /**
+   * With clocks that are behind, each leader's first timestamp follows the ceiling of the backup.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void otherRecordWithTheSameTimestampIsRefused(boolean hasLaterRecord, boolean isTrimmed) {
+    scenario = Scenario.startUnreplicated(1, 1);
+    client = scenario.connectClient();
+    appendTexts("kept");
+    List<SimulatedNode.Snapshot> snapshots = takeMachineSnapshots();
+    scenario.cluster.getNode(0).getHost().setClockOffsetMicros(-3_600_000_000L);
+    revertMachines(snapshots);
+    long lostTimestamp = scenario.commit(client, appendToAll("text", STREAM)).getTimestamp();
+    Position lost = readPositions(Position.earliest()).getLast();
 
-    var other = new HistoryToken(token.getClusterId(), otherBranch, 1, token.getStamp());
+    revertMachines(snapshots);
+    long timestamp = scenario.commit(client, appendToAll("text", STREAM)).getTimestamp();
+    if (hasLaterRecord) {
+      appendTexts("later");
+    }
+    scenario.cluster.waitFor(client.trim(STREAM, isTrimmed ? 2 : 0));
+    scenario.runFor(120 * SECOND);
+    scenario.restartNode(scenario.cluster.getNode(0));
 
-    assertHistoryChanged(resumeFollow(1, other.toString()));
+    assertThat(timestamp).isEqualTo(lostTimestamp);
+    assertHistoryChanged(resumeFollow(lost));
   }
 
   /** The transaction spans three chunks of the stored index. */

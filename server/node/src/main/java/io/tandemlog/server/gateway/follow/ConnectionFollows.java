@@ -236,6 +236,7 @@ public final class ConnectionFollows {
     frame.writeLong(timestamp);
     frame.writeBytes(
         source, index + StoredRecord.CHECKSUM_BYTES, sentLength - StoredRecord.CHECKSUM_BYTES);
+    frame.writeInt(source.getInt(index));
     int cost = output.endFrame();
     follow.nextOffset++;
     follow.recordCredit--;

@@ -94,7 +94,7 @@ public final class IndexChunk {
     return fields[getIndex(offset) + 2];
   }
 
-  private int getChecksum(long offset) {
+  public int getChecksum(long offset) {
     return (int) (fields[getIndex(offset) + 1] >> Integer.SIZE);
   }
 

@@ -78,14 +78,16 @@ public final class RecentIndex {
     }
 
     /** Returns the stamp after a slot's entries, from the stamp before them. */
-    public RecordStamp getLastStamp(int slot, long startTimestamp, int startOrdinal) {
-      long timestamp = startTimestamp;
-      int ordinal = startOrdinal;
+    public RecordStamp getLastStamp(int slot, RecordStamp start) {
+      long timestamp = start.timestamp();
+      int ordinal = start.ordinal();
+      int checksum = start.checksum();
       for (int index = starts[slot]; index < starts[slot + 1]; index++) {
         ordinal = RecordStamp.getNextOrdinal(timestamp, ordinal, timestamps[index]);
         timestamp = timestamps[index];
+        checksum = checksums[index];
       }
-      return new RecordStamp(timestamp, ordinal);
+      return new RecordStamp(timestamp, ordinal, checksum);
     }
 
     public int getRecordCount(int slot) {

@@ -58,11 +58,7 @@ record PositionChecker(
     boolean isSameOrdinal =
         (expected.hasOrdinal() && actual.hasOrdinal())
             || seen.historyVersion() == branch.historyVersion();
-    // Two restores of one backup continue from the same clock, so they can repeat a timestamp.
-    return expected.hasTimestamp()
-        && actual.hasTimestamp()
-        && isSameOrdinal
-        && timelines.mayHaveDelivered(seen.timelineId(), actual.timestamp());
+    return expected.hasTimestamp() && actual.hasTimestamp() && isSameOrdinal;
   }
 
   /** Checks a position whose history does not name the record before {@code offset}. */

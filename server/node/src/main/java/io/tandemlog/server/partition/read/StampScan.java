@@ -28,6 +28,7 @@ final class StampScan {
   private long startOffset;
 
   private long timestamp;
+  private int checksum;
   private @Nullable RecordStamp result;
 
   /** {@code endOffset} must not exceed the next offset of the loaded {@code stream}. */
@@ -57,7 +58,7 @@ final class StampScan {
     if (result != null) {
       return result;
     }
-    return startOffset == endOffset ? RecordStamp.UNKNOWN : new RecordStamp(timestamp, 0);
+    return startOffset == endOffset ? RecordStamp.UNKNOWN : new RecordStamp(timestamp, 0, checksum);
   }
 
   /** Continues in the stored index. Blocks. */
@@ -83,16 +84,18 @@ final class StampScan {
     while (!isComplete()
         && startOffset > chunk.getFirstOffset()
         && startOffset <= chunk.getEndOffset()) {
-      long previousTimestamp = chunk.getTimestamp(startOffset - 1);
-      boolean isEqual = startOffset == endOffset || previousTimestamp == timestamp;
+      if (startOffset == endOffset) {
+        timestamp = chunk.getTimestamp(endOffset - 1);
+        checksum = chunk.getChecksum(endOffset - 1);
+      }
+      boolean isEqual = chunk.getTimestamp(startOffset - 1) == timestamp;
       if (isEqual) {
-        timestamp = previousTimestamp;
         startOffset--;
       }
       if (isAtTrimBoundary()) {
-        result = trimmedStamp.addRecords(timestamp, endOffset - startOffset);
+        result = trimmedStamp.addRecords(timestamp, endOffset - startOffset, checksum);
       } else if (!isEqual || startOffset == 0) {
-        result = new RecordStamp(timestamp, Math.toIntExact(endOffset - startOffset));
+        result = new RecordStamp(timestamp, Math.toIntExact(endOffset - startOffset), checksum);
       }
     }
     return startOffset < previousStartOffset;

@@ -68,7 +68,7 @@ public final class IndexUpdate {
     scan.addStream(
         name,
         trim.oldFirstOffset(),
-        (offset, timestamp, length) -> {
+        (offset, timestamp, length, _) -> {
           if (offset == trim.oldFirstOffset()) {
             remover.removeEntry(new ExpiryEntry(timestamp, name, offset));
           }

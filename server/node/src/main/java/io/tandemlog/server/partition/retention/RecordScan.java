@@ -25,7 +25,7 @@ final class RecordScan {
   /** Receives the records of a stream in order. */
   interface Visitor {
     /** Returns whether to continue. */
-    boolean visitRecord(long offset, long timestamp, int length);
+    boolean visitRecord(long offset, long timestamp, int length, int checksum);
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -72,7 +72,7 @@ final class RecordScan {
     long startOffset = Math.max(request.firstOffset, chunk.getFirstOffset());
     for (long offset = startOffset; offset < chunk.getEndOffset(); offset++) {
       if (!request.visitor.visitRecord(
-          offset, chunk.getTimestamp(offset), chunk.getLength(offset))) {
+          offset, chunk.getTimestamp(offset), chunk.getLength(offset), chunk.getChecksum(offset))) {
         return ++requestIndex < requests.size();
       }
     }

@@ -193,13 +193,13 @@ final class RetentionPass {
   }
 
   private RecordScan.Visitor createExpiryVisitor(StreamName name, Map<StreamName, Long> trims) {
-    return (offset, timestamp, _) -> {
+    return (offset, timestamp, _, checksum) -> {
       if (timestamp > cutoffTimestamp) {
         remainingTimestamps.put(name, timestamp);
         return false;
       }
       trims.put(name, offset + 1);
-      plan.addRecord(name, offset, timestamp);
+      plan.addRecord(name, offset, timestamp, checksum);
       return true;
     };
   }
@@ -217,8 +217,8 @@ final class RetentionPass {
           scan.addStream(
               name,
               firstOffset,
-              (offset, timestamp, length) -> {
-                plan.addRecord(name, offset, timestamp);
+              (offset, timestamp, length, checksum) -> {
+                plan.addRecord(name, offset, timestamp, checksum);
                 trims.merge(name, offset + 1, Math::max);
                 remainingBytes[0] -= length;
                 return remainingBytes[0] > 0;

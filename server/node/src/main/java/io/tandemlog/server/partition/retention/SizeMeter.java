@@ -133,7 +133,7 @@ final class SizeMeter {
       scan.addStream(
           name,
           subtractedOffset,
-          (offset, timestamp, length) -> {
+          (offset, timestamp, length, _) -> {
             summary.sizes.removeBytes(timestamp, length);
             return offset + 1 < firstOffset;
           });

@@ -13,17 +13,17 @@ final class TrimPlan {
   private final Map<StreamName, Run> lastRuns = new HashMap<>();
 
   /** A stream's last selected records that share a timestamp. */
-  private record Run(long startOffset, long endOffset, long timestamp) {}
+  private record Run(long startOffset, long endOffset, long timestamp, int lastChecksum) {}
 
   /** {@code stateBytes} is the size of the stream's stored value. */
   record Trim(StreamName name, long firstOffset, RecordStamp stamp, int stateBytes) {}
 
   /** Adds a record to trim. A stream's records come in order from its first offset, maybe twice. */
-  void addRecord(StreamName name, long offset, long timestamp) {
+  void addRecord(StreamName name, long offset, long timestamp, int checksum) {
     Run run = lastRuns.get(name);
     if (run == null || offset >= run.endOffset) {
       long startOffset = run != null && run.timestamp == timestamp ? run.startOffset : offset;
-      lastRuns.put(name, new Run(startOffset, offset + 1, timestamp));
+      lastRuns.put(name, new Run(startOffset, offset + 1, timestamp, checksum));
     }
   }
 
@@ -38,8 +38,9 @@ final class TrimPlan {
     if (run != null && run.endOffset > firstOffset) {
       stamp =
           run.startOffset > firstOffset
-              ? new RecordStamp(run.timestamp, Math.toIntExact(run.endOffset - run.startOffset))
-              : stamp.addRecords(run.timestamp, run.endOffset - firstOffset);
+              ? new RecordStamp(
+                  run.timestamp, Math.toIntExact(run.endOffset - run.startOffset), run.lastChecksum)
+              : stamp.addRecords(run.timestamp, run.endOffset - firstOffset, run.lastChecksum);
       firstOffset = run.endOffset;
     }
     return new Trim(name, firstOffset, stamp, encoded == null ? 0 : encoded.length);

@@ -26,7 +26,7 @@ final class ChangedStreams {
   private static final int FIELD_COUNT = 3;
 
   /** A stream's elements in the lists, with their spare capacity. */
-  private static final int SLOT_BYTES = 48;
+  private static final int SLOT_BYTES = 52;
 
   private static final int INDEX_ENTRY_BYTES = 32;
 
@@ -37,6 +37,7 @@ final class ChangedStreams {
   private final List<@Nullable CursorMap> cursors = new ArrayList<>();
   private final List<TrimBoundary> trimBoundaries = new ArrayList<>();
   private final IntArrayList startOrdinals = new IntArrayList();
+  private final IntArrayList startChecksums = new IntArrayList();
   private final IntArrayList versionsAndDeletes = new IntArrayList();
   private final LongArrayList fields = new LongArrayList();
 
@@ -85,6 +86,7 @@ final class ChangedStreams {
       versionsAndDeletes.add(packVersionAndDelete(stream));
       fields.add(stream.lastTimestamp);
       startOrdinals.add(stream.lastOrdinal);
+      startChecksums.add(stream.lastChecksum);
     }
     return (int) (stream.changeNumber - firstNumber);
   }
@@ -116,9 +118,16 @@ final class ChangedStreams {
     trimBoundaries.get(slot).writeFields(value);
     RecordStamp lastStamp =
         records.getLastStamp(
-            slot, fields.getLong(FIELD_COUNT * slot + START_TIMESTAMP), startOrdinals.getInt(slot));
+            slot,
+            new RecordStamp(
+                fields.getLong(FIELD_COUNT * slot + START_TIMESTAMP),
+                startOrdinals.getInt(slot),
+                startChecksums.getInt(slot)));
     if (lastStamp.hasTimestamp() && value.getNextOffset() > 0) {
-      value.setLastTimestamp(lastStamp.timestamp()).setLastOrdinal(lastStamp.ordinal());
+      value
+          .setLastTimestamp(lastStamp.timestamp())
+          .setLastOrdinal(lastStamp.ordinal())
+          .setLastChecksum(lastStamp.checksum());
     }
     return value;
   }

@@ -240,7 +240,7 @@ public final class EntryApplier {
   /** Reads the end of a TRIM or DELETE row, which data formats 4 and 5 lack. */
   private static RecordStamp readStamp(RowCursor row) {
     return row.hasRemaining()
-        ? new RecordStamp(row.body.readLong(), row.body.readVarintAsInt())
+        ? new RecordStamp(row.body.readLong(), row.body.readVarintAsInt(), row.body.readInt())
         : RecordStamp.UNKNOWN;
   }
 

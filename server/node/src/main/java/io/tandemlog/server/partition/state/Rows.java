@@ -212,7 +212,10 @@ public final class Rows {
   }
 
   private static ArrayWriter writeStamp(ArrayWriter output, RecordStamp stamp) {
-    return output.writeLong(stamp.timestamp()).writeVarint(stamp.ordinal());
+    return output
+        .writeLong(stamp.timestamp())
+        .writeVarint(stamp.ordinal())
+        .writeInt(stamp.checksum());
   }
 
   private static int beginRow(ArrayWriter output, int type) {

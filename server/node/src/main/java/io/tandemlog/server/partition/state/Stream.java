@@ -35,7 +35,8 @@ public final class Stream extends StreamName {
 
   // The RecordStamp at nextOffset. Most follows open there, and so need no read of the index.
   long lastTimestamp = RecordStamp.START.timestamp();
-  int lastOrdinal = RecordStamp.START.ordinal();
+  byte lastOrdinal = narrowOrdinal(RecordStamp.START.ordinal());
+  int lastChecksum;
 
   /** Immutable, so that a checkpoint can share it. Null if there is no cursor. */
   private @Nullable CursorMap cursors;
@@ -84,8 +85,13 @@ public final class Stream extends StreamName {
   /** Returns the stamp at {@code offset} if the last applied record precedes it, or else null. */
   public @Nullable RecordStamp findLastStamp(long offset) {
     return offset == nextOffset && lastOrdinal != 0
-        ? new RecordStamp(lastTimestamp, lastOrdinal)
+        ? new RecordStamp(lastTimestamp, lastOrdinal, lastChecksum)
         : null;
+  }
+
+  /** Makes a large ordinal unknown, because an int would add 8 bytes to this object. */
+  private static byte narrowOrdinal(int ordinal) {
+    return ordinal <= Byte.MAX_VALUE ? (byte) ordinal : 0;
   }
 
   public TrimBoundary getTrimBoundary() {
@@ -212,7 +218,8 @@ public final class Stream extends StreamName {
         if (nextOffset > 0) {
           lastTimestamp =
               value.hasLastTimestamp() ? value.getLastTimestamp() : RecordStamp.UNKNOWN.timestamp();
-          lastOrdinal = value.getLastOrdinal();
+          lastOrdinal = narrowOrdinal(value.getLastOrdinal());
+          lastChecksum = value.getLastChecksum();
         }
         cursors = storedCursors.isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
       }
@@ -266,7 +273,8 @@ public final class Stream extends StreamName {
       RecentIndex index, int slot, long position, int length, int checksum, long timestamp) {
     long skipEntry = lastEntry - skipDistance;
     lastEntry = index.append(slot, position, length, checksum, timestamp, lastEntry, skipEntry);
-    lastOrdinal = RecordStamp.getNextOrdinal(lastTimestamp, lastOrdinal, timestamp);
+    lastOrdinal = narrowOrdinal(RecordStamp.getNextOrdinal(lastTimestamp, lastOrdinal, timestamp));
+    lastChecksum = checksum;
     lastTimestamp = timestamp;
     boolean isSkipOffset = nextOffset++ % RecentIndex.SKIP_INTERVAL == 0;
     skipDistance = isSkipOffset ? 0 : (int) Math.min(lastEntry - skipEntry, Integer.MAX_VALUE);

@@ -49,26 +49,6 @@ public record Timelines(
   }
 
   /**
-   * Returns false if the record with {@code timestamp} is from a later timeline than {@code
-   * timelineId}, or from another copy of it. That timeline may be forgotten or lost.
-   */
-  public boolean mayHaveDelivered(long timelineId, long timestamp) {
-    long recordId = findId(timestamp);
-    boolean mayBeForgotten = recordId == findId(0);
-    int order = Integer.compare(getNumber(recordId), getNumber(timelineId));
-    return order == 0 ? recordId == timelineId : order < 0 || mayBeForgotten;
-  }
-
-  /** Returns the oldest remembered timeline that may have delivered {@code timestamp}. */
-  private long findId(long timestamp) {
-    long foundId = id;
-    for (int i = ancestors.size() - 1; i >= 0 && timestamp <= ancestors.get(i).ceiling; i--) {
-      foundId = ancestors.get(i).id;
-    }
-    return foundId;
-  }
-
-  /**
    * Ends the current timeline. A higher {@code newEpoch} means that an operator has accepted the
    * loss of data, so the successor needs no verification.
    */

@@ -79,14 +79,14 @@ class StampFinderTest {
     dropChunks(5);
 
     assertThat(finishLookup(startLookup(5))).isEqualTo(RecordStamp.UNKNOWN);
-    assertThat(finishLookup(startLookup(9))).isEqualTo(new RecordStamp(8, 0));
+    assertThat(finishLookup(startLookup(9))).isEqualTo(new RecordStamp(8, 0, 0));
     assertThat(finishLookup(startLookup(10))).isEqualTo(getExpectedStamp(10));
   }
 
   private static RecordStamp getExpectedStamp(int offset) {
     return offset == 0
         ? RecordStamp.START
-        : new RecordStamp(TIMESTAMPS[offset - 1], ORDINALS[offset - 1]);
+        : new RecordStamp(TIMESTAMPS[offset - 1], ORDINALS[offset - 1], 0);
   }
 
   private void appendRecords(int storedCount, int chunkSize) {

@@ -22,7 +22,9 @@ class StreamHeapTest {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())) {
           objectBytes +=
-              field.getType() == long.class ? 8 : field.getType() == boolean.class ? 1 : 4;
+              field.getType() == long.class
+                  ? 8
+                  : field.getType() == boolean.class || field.getType() == byte.class ? 1 : 4;
         }
       }
     }
