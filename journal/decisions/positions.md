@@ -24,7 +24,7 @@ Release 0.2.0 inferred whether `OFFSET@HISTORY` was valid from [timelines](timel
 
 We had assumed that a timestamp names one transaction, as a Raft term names one leader. But a leader whose clock is behind its inherited ceiling assigns the ceiling plus 1, plus 2 and so on.
 Two leaders that start from copies of one log therefore assign the same timestamps to different transactions. We had foreseen that only for two restores of an old backup, and excluded it by comparing
-timelines. The simulator's restore of all nodes then found a lost record whose position resumed, after a reboot and a revert with memory. That was one seed; 2,400 others had passed. The checksum covers the transaction id, and
+timelines. The simulator's restore of all nodes then found a lost record whose position resumed, after a reboot and a revert with memory. That was one seed; 2,400 others had not shown it. The checksum covers the transaction id, and
 replaced the comparison of timelines. `RestoreTest.otherRecordWithTheSameTimestampIsRefused` stages it.
 
 The leader now resolves every start, because only it has the index. Clients and gateways decide nothing, and clients cannot decode the branch.

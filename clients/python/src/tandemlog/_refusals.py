@@ -12,6 +12,8 @@ _MAX_MOVES_PER_ROUND = 8
 _RESET_INTERVAL_SECONDS = 30
 # A client stays while at least this part of its refused follows opens during each delay.
 _PROGRESS_DIVISOR = 32
+# It also stays while this many open during each delay, because a move repeats every opening.
+_SUFFICIENT_REOPENED_COUNT = 2048
 
 
 class FollowRefusals:
@@ -68,9 +70,8 @@ class FollowRefusals:
         is_round_start = self._move_count % self._get_round_size() == 0
         # A search interrupts every open follow, which a minority of new ones does not justify.
         is_justified = self._has_refused_opened_follow or refused_count > open_count
-        if self._reopened_count > refused_count // _PROGRESS_DIVISOR or (
-            is_round_start and not is_justified
-        ):
+        sufficient_count = min(refused_count // _PROGRESS_DIVISOR, _SUFFICIENT_REOPENED_COUNT)
+        if self._reopened_count > sufficient_count or (is_round_start and not is_justified):
             return False
         if is_round_start or open_count >= self._best_open_count:
             self._best_open_count = open_count

@@ -21,6 +21,9 @@ final class FollowRefusals {
   /** A client stays while at least this part of its refused follows opens during each delay. */
   private static final int PROGRESS_DIVISOR = 32;
 
+  /** It also stays while this many open during each delay, because a move repeats every opening. */
+  private static final int SUFFICIENT_REOPENED_COUNT = 2048;
+
   private final EventLoop loop;
   private final IntSupplier addressCount;
   private long lastRefusalNanos;
@@ -82,7 +85,7 @@ final class FollowRefusals {
     isMoveScheduled = false;
     boolean isRoundStart = moveCount % getRoundSize() == 0;
     // A search interrupts every open follow, which a minority of new ones does not justify.
-    if (reopenedCount > refusedCount / PROGRESS_DIVISOR
+    if (reopenedCount > Math.min(refusedCount / PROGRESS_DIVISOR, SUFFICIENT_REOPENED_COUNT)
         || (isRoundStart && !hasRefusedOpenedFollow && refusedCount <= openCount)) {
       return false;
     }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Follows that resume, stall or are cancelled at an awkward moment. */
@@ -150,12 +150,19 @@ class FollowRecoveryTest {
 
   /** Opening 300,000 follows takes longer than the delay before a client leaves a full gateway. */
   @ParameterizedTest
-  @ValueSource(ints = {100_000, 300_000})
-  void followsThatAreCancelledDuringDeliveryReturnTheirCreditAndState(int followCount) {
+  @CsvSource({"100000, true", "300000, false"})
+  void followsThatAreCancelledDuringDeliveryReturnTheirCreditAndState(
+      int followCount, boolean isLeaderGateway) {
     scenario.commit(writer, appendToAll("x".repeat(100), stream, stream, stream));
     // All the discarded records together are far more than the connection's credit.
     TandemClient reader =
         cluster.addClient(builder -> builder.deliveryBudgetBytes(256 << 10)).client();
+    cluster.waitFor(reader.whenConnected());
+    while (leader.equals(scenario.findGateway(reader)) != isLeaderGateway) {
+      reader.reconnect();
+      scenario.runFor(10 * STEP_NANOS);
+    }
+    long reconnectCount = reader.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS);
     Follow[] follows = new Follow[followCount];
     BitSet cancelled = new BitSet();
     Arrays.setAll(
@@ -175,6 +182,7 @@ class FollowRecoveryTest {
             JsonMapper.shared().readTree(cluster.waitFor(writer.explain(stream))).path("followers"))
         .isEmpty();
     assertThat(cluster.waitFor(reader.readAll(List.of(stream), Position.earliest()))).hasSize(3);
-    assertThat(reader.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS)).isZero();
+    assertThat(reader.getStatistics().getCount(ClientStatistics.Counter.RECONNECTS))
+        .isEqualTo(reconnectCount);
   }
 }
