@@ -12,8 +12,8 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
+import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.node.runtime.Server;
-import io.tandemlog.server.session.PeerHandshake;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -150,7 +150,22 @@ class TlsClusterTest {
                 "",
                 Arrays.copyOf(
                     new byte[] {
-                      1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, PeerHandshake.MESSAGE_VERSION
+                      1,
+                      2,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      (byte) MessageVersions.BUILD.min(),
+                      (byte) MessageVersions.BUILD.max()
                     },
                     48)))) {
       assertThat(peer.takeConnectionError().message()).contains("does not accept peers yet");

@@ -153,7 +153,8 @@ public final class ControlPlane {
             services.authenticator(),
             membership.metadata());
     rollbackDetector = new DiskRollbackDetector(context, services.storage(), membership);
-    admission = new PeerAdmission(context, services, sessions, metadata);
+    admission =
+        new PeerAdmission(context, services, sessions, metadata, settings.messageVersions());
     barrier =
         new StartBarrier(
             context,
@@ -300,10 +301,10 @@ public final class ControlPlane {
   }
 
   private void onMetadataChanged(ClusterMetadata current) {
-    if (current.formatLevel() > settings.maxFormatLevel()) {
+    if (current.formatLevel() > settings.messageVersions().getMaxFormatLevel()) {
       throw new IllegalStateException(
           "the cluster has format level %d, but this build supports at most %d; run a newer build"
-              .formatted(current.formatLevel(), settings.maxFormatLevel()));
+              .formatted(current.formatLevel(), settings.messageVersions().getMaxFormatLevel()));
     }
     if (current.isRetired(context.nodeId())) {
       if (current.findNodeAt(services.self().address()) != null) {
@@ -488,7 +489,7 @@ public final class ControlPlane {
                     disk,
                     storage.getDiskUsage(),
                     loops,
-                    settings.maxFormatLevel(),
+                    settings.messageVersions().getMaxFormatLevel(),
                     wasServing,
                     rollbackDetector.createReport(),
                     clock.createReport(),

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /**
  * The definition of one message: its id, lane, decoder and encoder. A change to a layout needs a
- * new {@code PeerHandshake.MESSAGE_VERSION}.
+ * new version in {@link MessageVersions}.
  */
 public final class MessageType<M> {
   private final MessageId id;

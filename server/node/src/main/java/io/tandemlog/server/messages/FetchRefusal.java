@@ -4,8 +4,8 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 
 /**
- * The refusals of a fetch whose first record is unreadable. They are retryable, because the
- * gateways of earlier releases accept no other error for a fetch.
+ * The refusals of a fetch whose first record is unreadable. They are retryable, and the gateway
+ * decides whether a follow ends.
  */
 public final class FetchRefusal {
   /** This replica's copy has failed its verification. */

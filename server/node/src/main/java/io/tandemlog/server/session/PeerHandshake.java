@@ -8,6 +8,7 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.server.kernel.MessageVersions;
 
 /**
  * What each side states when a session opens: the {@code identity} of a peer's HELLO, and the body
@@ -32,11 +33,8 @@ public record PeerHandshake(
   /** Fills a packet, so that a link which drops only large packets fails the probe. */
   private static final int PROBE_PADDING_BYTES = 4096;
 
-  /** The version of the messages' layouts. Nodes with different versions refuse each other. */
-  public static final int MESSAGE_VERSION = 8;
-
   /** The sender's disk, process and state, which {@link PeerRules} judges. */
-  public record Origin(long diskId, long startId, long metadataVersion) {}
+  public record Origin(long diskId, long startId, long metadataVersion, MessageVersions versions) {}
 
   static PeerHandshake read(ByteBuf input) {
     PeerHandshake handshake =
@@ -59,15 +57,17 @@ public record PeerHandshake(
     return handshake;
   }
 
-  /** The fields up to the message version are the same in every release. */
+  /** The fields up to the lowest message version are the same in every release. */
   private static Origin readOrigin(ByteBuf input) {
-    long messageVersion = Wire.readVarint(input);
-    if (messageVersion != MESSAGE_VERSION) {
+    int minVersion = Wire.readVarintAsInt(input);
+    if (minVersion < MessageVersions.FIRST_VERSION) {
       throw new MalformedFrameException(
-          "the peer has message version %d, expected %d;".formatted(messageVersion, MESSAGE_VERSION)
+          "the peer has message version %d, expected %d or later;"
+                  .formatted(minVersion, MessageVersions.BUILD.min())
               + " these releases cannot run in one cluster, so stop and upgrade all nodes");
     }
-    return new Origin(Wire.readLong(input), Wire.readLong(input), Wire.readLong(input));
+    MessageVersions versions = new MessageVersions(minVersion, Wire.readVarintAsInt(input));
+    return new Origin(Wire.readLong(input), Wire.readLong(input), Wire.readLong(input), versions);
   }
 
   public static PeerHandshake readFrom(Hello hello) {
@@ -82,7 +82,8 @@ public record PeerHandshake(
     output.writeBoolean(hasLostMessages);
     Wire.writeVarint(output, laneWindowBytes);
     Wire.writeString(output, advertisedAddress);
-    Wire.writeVarint(output, MESSAGE_VERSION);
+    Wire.writeVarint(output, origin.versions.min());
+    Wire.writeVarint(output, origin.versions.max());
     output.writeLong(origin.diskId).writeLong(origin.startId).writeLong(origin.metadataVersion);
   }
 

@@ -7,7 +7,8 @@ import io.tandemlog.protocol.Wire;
 /** Why a node of the same cluster gets no session. The ordinal is the wire format. */
 public enum PeerRefusal {
   NOT_MEMBER("the disk is no longer a member of the cluster"),
-  DUPLICATE("another running process has a copy of the same disk");
+  DUPLICATE("another running process has a copy of the same disk"),
+  NO_COMMON_VERSION("the two nodes have no message version in common; upgrade the older one");
 
   private final String description;
 

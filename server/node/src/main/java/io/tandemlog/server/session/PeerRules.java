@@ -1,5 +1,6 @@
 package io.tandemlog.server.session;
 
+import io.tandemlog.server.kernel.MessageVersions;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextNodeId above every node id that {@code metadataVersion} has assigned
  * @param diskIds the disk id of each member, by node id
+ * @param versions the message versions that this node offers
  */
-public record PeerRules(long metadataVersion, int nextNodeId, Map<Integer, Long> diskIds) {
-  static final PeerRules WITHOUT_METADATA = new PeerRules(0, 0, Map.of());
+public record PeerRules(
+    long metadataVersion, int nextNodeId, Map<Integer, Long> diskIds, MessageVersions versions) {
+  static final PeerRules WITHOUT_METADATA = new PeerRules(0, 0, Map.of(), MessageVersions.BUILD);
 
   @Nullable PeerRefusal findRefusal(PeerHandshake peer) {
     PeerHandshake.Origin origin = peer.origin();
@@ -21,6 +24,9 @@ public record PeerRules(long metadataVersion, int nextNodeId, Map<Integer, Long>
         peer.sourceNodeId() < nextNodeId
             ? Long.valueOf(origin.diskId()).equals(diskIds.get(peer.sourceNodeId()))
             : origin.metadataVersion() >= metadataVersion;
-    return isMember ? null : PeerRefusal.NOT_MEMBER;
+    if (!isMember) {
+      return PeerRefusal.NOT_MEMBER;
+    }
+    return versions.overlaps(origin.versions()) ? null : PeerRefusal.NO_COMMON_VERSION;
   }
 }

@@ -302,7 +302,8 @@ final class PeerSession implements Dial.Outcome {
         hasLostMessages,
         shard.layer.settings.laneWindowBytes(),
         identity.advertisedAddress(),
-        new PeerHandshake.Origin(identity.diskId(), identity.startId(), rules.metadataVersion()));
+        new PeerHandshake.Origin(
+            identity.diskId(), identity.startId(), rules.metadataVersion(), rules.versions()));
   }
 
   private void establishLink(Connection connection, PeerHandshake peer) {

@@ -20,6 +20,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
@@ -287,13 +288,13 @@ class SocketSessionTest {
   @Test
   void peerOfAnEarlierReleaseIsRefused() throws Exception {
     byte[] current = createPeerHandshake(2).toHello(CLUSTER_ID, SECRET, 0).identity();
-    byte[] identity = Arrays.copyOf(current, current.length - 3 * Long.BYTES);
+    byte[] identity = Arrays.copyOf(current, current.length - 3 * Long.BYTES - 1);
     identity[identity.length - 1] = 2;
     Hello hello = Hello.ofPeer(CLUSTER_ID.clusterId(), SECRET, identity);
     assertRefused(
         sendHello(hello),
         ErrorCode.MALFORMED_FRAME,
-        "message version 2, expected " + PeerHandshake.MESSAGE_VERSION);
+        "message version 2, expected " + MessageVersions.BUILD.min());
   }
 
   /**
@@ -312,7 +313,7 @@ class SocketSessionTest {
         false,
         1 << 20,
         "none",
-        new PeerHandshake.Origin(1, 1, 0));
+        new PeerHandshake.Origin(1, 1, 0, MessageVersions.BUILD));
   }
 
   private Socket sendHello(Hello hello) throws IOException {

@@ -10,6 +10,7 @@ import io.tandemlog.server.control.disk.ClusterBinding;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.server.control.disk.DiskMismatchException;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.node.DataPlane;
@@ -347,10 +348,10 @@ public final class SimulatedNode {
     return true;
   }
 
-  /** Makes the next start run as a build that supports format levels up to {@code level}. */
-  public void setMaxFormatLevel(int level) {
+  /** Makes the next start run as a build that implements {@code versions}. */
+  public void setMessageVersions(MessageVersions versions) {
     replaceSettings(
-        getZone(), nodeSettings.sessions(), nodeSettings.control().withMaxFormatLevel(level));
+        getZone(), nodeSettings.sessions(), nodeSettings.control().withMessageVersions(versions));
   }
 
   /** Sets {@code retry-window} and {@code key-window} for the next start. */

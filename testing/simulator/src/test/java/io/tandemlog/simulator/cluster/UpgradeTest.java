@@ -6,14 +6,29 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.StoredMetadata;
+import io.tandemlog.server.kernel.MessageVersions;
+import io.tandemlog.server.session.SessionLayer;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class UpgradeTest {
-  private static void restartWithLevel(SimulatedNode node, int maxFormatLevel) {
+  private static final int VERSION = MessageVersions.BUILD.max();
+  private static final int LEVEL = MessageVersions.BUILD.getMaxFormatLevel();
+  private static final MessageVersions NEXT_RELEASE = new MessageVersions(VERSION, VERSION + 1);
+  private static final MessageVersions SECOND_RELEASE =
+      new MessageVersions(VERSION + 1, VERSION + 2);
+
+  private static void restartAs(SimulatedNode node, MessageVersions versions) {
     node.kill();
-    node.setMaxFormatLevel(maxFormatLevel);
+    node.setMessageVersions(versions);
     node.start();
+  }
+
+  private static int countSessions(SimulatedNode node) {
+    SessionLayer sessions = node.getNode().getSessionLayer();
+    return sessions.countSessions(false) + sessions.countSessions(true);
   }
 
   private static int runUpgrade(ControlFixture fixture) {
@@ -28,12 +43,13 @@ class UpgradeTest {
     ControlFixture fixture = startCluster(1, 3, 3);
     fixture.commitRecords();
     for (SimulatedNode node : fixture.cluster.getNodes()) {
-      assertThat(runUpgrade(fixture)).isEqualTo(1);
-      restartWithLevel(node, 2);
+      assertThat(runUpgrade(fixture)).isEqualTo(LEVEL);
+      restartAs(node, NEXT_RELEASE);
       fixture.waitUntilHealthy();
+      fixture.commitRecords();
     }
     fixture.runFor(10 * SECOND);
-    assertThat(fixture.getStatus().path("format_level").asInt()).isEqualTo(1);
+    assertThat(fixture.getStatus().path("format_level").asInt()).isEqualTo(LEVEL);
 
     SimulatedNode last = fixture.cluster.getNode(2);
     last.kill();
@@ -45,13 +61,52 @@ class UpgradeTest {
         .contains("node 3 does not answer");
     last.start();
     fixture.waitUntilHealthy();
-    assertThat(runUpgrade(fixture)).isEqualTo(2);
+    assertThat(runUpgrade(fixture)).isEqualTo(LEVEL + 1);
     fixture.runFor(SECOND);
     fixture.assertAllRecordsRemain();
 
-    restartWithLevel(last, 1);
+    restartAs(last, MessageVersions.BUILD);
     assertThatThrownBy(() -> fixture.runFor(SECOND))
-        .hasStackTraceContaining("format level 2, but this build supports at most 1");
+        .hasStackTraceContaining(
+            "format level %d, but this build supports at most %d", LEVEL + 1, LEVEL);
+  }
+
+  @Test
+  void nodeWithoutACommonVersionHasNoSessionUntilTheOthersAreUpgraded() {
+    ControlFixture fixture = startCluster(3, 3, 3);
+    SimulatedNode newest = fixture.cluster.getNode(2);
+    restartAs(newest, SECOND_RELEASE);
+    fixture.runFor(10 * SECOND);
+    assertThat(countSessions(newest)).isZero();
+    fixture.commitRecords();
+
+    restartAs(fixture.cluster.getNode(0), NEXT_RELEASE);
+    restartAs(fixture.cluster.getNode(1), NEXT_RELEASE);
+    fixture.waitUntilHealthy();
+    assertThat(countSessions(newest)).isEqualTo(2);
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void olderBuildThatHasNotStoredTheRaisedLevelGetsNoSession() {
+    ControlFixture fixture = startCluster(4, 3, 3);
+    SimulatedNode last = fixture.cluster.getNode(2);
+    for (SimulatedNode node : fixture.cluster.getNodes()) {
+      restartAs(node, NEXT_RELEASE);
+      fixture.waitUntilHealthy();
+    }
+    ClusterMetadata previous = StoredMetadata.readMetadata(last.getDisk().getStorage().getStore());
+    assertThat(runUpgrade(fixture)).isEqualTo(LEVEL + 1);
+
+    last.kill();
+    StoredMetadata.writeMetadata(last.getDisk().getStorage().getStore(), previous);
+    last.setMessageVersions(MessageVersions.BUILD);
+    last.start();
+    fixture.runFor(10 * SECOND);
+    assertThat(countSessions(last)).isZero();
+
+    restartAs(last, NEXT_RELEASE);
+    fixture.waitUntilHealthy();
   }
 
   @Test

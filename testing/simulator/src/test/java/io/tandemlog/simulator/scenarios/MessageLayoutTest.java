@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class MessageLayoutTest {
   private static final String VERSION_ADVICE =
-      "a changed layout needs a new MESSAGE_VERSION and its fixture";
+      "a changed layout needs a new message version; see docs/internals/formats.md";
 
   private static final SessionLayer SESSIONS =
       Scenario.startCluster(3, 1).cluster.getNode(0).getNode().getSessionLayer();

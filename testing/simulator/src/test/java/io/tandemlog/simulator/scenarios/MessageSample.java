@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FollowMessages;
 import io.tandemlog.server.messages.ListMessages;
@@ -12,7 +13,6 @@ import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.operation.CommitProtocol;
-import io.tandemlog.server.session.PeerHandshake;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
   private static final String MAX_INT_VARINT = "ffffffff07";
 
   static final Path FIXTURE =
-      Path.of("src/test/resources/messages/version-" + PeerHandshake.MESSAGE_VERSION + ".tsv");
+      Path.of("src/test/resources/messages/version-" + MessageVersions.BUILD.max() + ".tsv");
 
   static List<MessageSample> loadSamples() {
     try {

@@ -8,6 +8,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.session.LinkListener;
 import io.tandemlog.server.session.PeerRefusal;
 import io.tandemlog.server.session.PeerRules;
@@ -33,6 +34,7 @@ public final class PeerAdmission implements LinkListener {
   private final NodeServices services;
   private final SessionLayer sessions;
   private final MetadataService metadata;
+  private final MessageVersions buildVersions;
   private final Map<Integer, String> advertisedAddresses = new HashMap<>();
   private final Map<Integer, String> suggestedAddresses = new HashMap<>();
 
@@ -43,11 +45,13 @@ public final class PeerAdmission implements LinkListener {
       ControlContext context,
       NodeServices services,
       SessionLayer sessions,
-      MetadataService metadata) {
+      MetadataService metadata,
+      MessageVersions buildVersions) {
     this.context = context;
     this.services = services;
     this.sessions = sessions;
     this.metadata = metadata;
+    this.buildVersions = buildVersions;
     advertisedAddresses.put(context.nodeId(), services.self().address());
     sessions.addLinkListener(this);
     metadata.addListener(_ -> publishRules());
@@ -210,6 +214,11 @@ public final class PeerAdmission implements LinkListener {
     current.nodes().values().stream()
         .filter(node -> !current.isRetired(node.id()))
         .forEach(node -> diskIds.put(node.id(), node.description().diskId()));
-    sessions.setRules(new PeerRules(current.version(), current.nextNodeId(), diskIds));
+    sessions.setRules(
+        new PeerRules(
+            current.version(),
+            current.nextNodeId(),
+            diskIds,
+            buildVersions.restrictToFormatLevel(current.formatLevel())));
   }
 }

@@ -1,12 +1,13 @@
 package io.tandemlog.server.control.context;
 
+import io.tandemlog.server.kernel.MessageVersions;
 import java.time.Duration;
 
 /**
  * The settings of the control plane.
  *
  * @param peerTimeout how long a replica peer may fail to echo heartbeats before it is not alive
- * @param maxFormatLevel the highest supported format level; only tests of upgrades change it
+ * @param messageVersions those of the build; only tests of upgrades change them
  * @param diskTimeout how long a sync may be outstanding before this node is not alive
  * @param rebuildDelay how long a node may be down before its replicas are rebuilt elsewhere
  * @param clockPeriod how long most wall clocks must differ from cluster time before it follows them
@@ -16,12 +17,9 @@ public record ControlSettings(
     Duration diskTimeout,
     Duration rebuildDelay,
     Duration clockPeriod,
-    int maxFormatLevel) {
-  /** The highest format level that this build reads and writes. */
-  public static final int BUILD_FORMAT_LEVEL = 1;
-
+    MessageVersions messageVersions) {
   public ControlSettings(Duration peerTimeout, Duration diskTimeout, Duration rebuildDelay) {
-    this(peerTimeout, diskTimeout, rebuildDelay, Duration.ofMinutes(5), BUILD_FORMAT_LEVEL);
+    this(peerTimeout, diskTimeout, rebuildDelay, Duration.ofMinutes(5), MessageVersions.BUILD);
   }
 
   public static ControlSettings createDefault() {
@@ -31,15 +29,15 @@ public record ControlSettings(
 
   public ControlSettings withRebuildDelay(Duration newRebuildDelay) {
     return new ControlSettings(
-        peerTimeout, diskTimeout, newRebuildDelay, clockPeriod, maxFormatLevel);
+        peerTimeout, diskTimeout, newRebuildDelay, clockPeriod, messageVersions);
   }
 
   public ControlSettings withClockPeriod(Duration newClockPeriod) {
     return new ControlSettings(
-        peerTimeout, diskTimeout, rebuildDelay, newClockPeriod, maxFormatLevel);
+        peerTimeout, diskTimeout, rebuildDelay, newClockPeriod, messageVersions);
   }
 
-  public ControlSettings withMaxFormatLevel(int newLevel) {
-    return new ControlSettings(peerTimeout, diskTimeout, rebuildDelay, clockPeriod, newLevel);
+  public ControlSettings withMessageVersions(MessageVersions newVersions) {
+    return new ControlSettings(peerTimeout, diskTimeout, rebuildDelay, clockPeriod, newVersions);
   }
 }

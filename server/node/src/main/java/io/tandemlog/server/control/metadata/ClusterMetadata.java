@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param version its upper half counts the recoveries of the controller; see {@link
  *     RecoveryNumbers}
  * @param replicationFactor the requested replicas per partition; a smaller cluster has fewer
- * @param formatLevel the newest formats that nodes may write; a node that lacks them must not run
+ * @param formatLevel selects the message version in use; a node that lacks it must not run
  * @param nextNodeId above every id that was ever assigned
  * @param lostAddresses by node id, the last address of each node that was declared lost, until
  *     another node takes that address or an operator removes the entry
@@ -51,9 +51,6 @@ public record ClusterMetadata(
     int formatLevel,
     RetentionPolicy retention,
     WindowPolicy windows) {
-
-  /** The format level of a new cluster. */
-  public static final int FIRST_FORMAT_LEVEL = 1;
 
   /** The state before version 1, to which a whole copy is applied as a delta. */
   public static final ClusterMetadata EMPTY =

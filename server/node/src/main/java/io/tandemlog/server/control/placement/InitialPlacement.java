@@ -8,6 +8,7 @@ import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.metadata.Presence;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
@@ -114,7 +115,7 @@ public final class InitialPlacement {
         partitions,
         List.of(placements),
         TokenTable.EMPTY,
-        ClusterMetadata.FIRST_FORMAT_LEVEL,
+        MessageVersions.BUILD.getMaxFormatLevel(),
         RetentionPolicy.EMPTY,
         WindowPolicy.UNDECIDED);
   }

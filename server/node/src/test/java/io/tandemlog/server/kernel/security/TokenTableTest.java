@@ -13,12 +13,13 @@ class TokenTableTest {
   @Test
   void tokenOfFormat4KeepsItsClientIds() {
     String header =
-        "02" + "0000000000000001" + "0000000000000000" + "0000000000000009" + "0301000000";
+        "02" + "0000000000000001" + "0000000000000000" + "0000000000000009" + "03010000";
+    String placements = "02" + "00090101000000" + "808040090101000000";
     String tokens =
         "00000000000000000001"
             + "066167656e74730000000000000009046162313200010b726561643a6167656e742f0506";
     TokenRecord token =
-        ClusterMetadata.decode(HexFormat.of().parseHex(header + tokens))
+        ClusterMetadata.decode(HexFormat.of().parseHex(header + placements + tokens))
             .tokens()
             .records()
             .get("agents");
