@@ -38,16 +38,14 @@ final class ForkArchiver {
 
   /** What happens to the replica once its entries are saved. */
   enum Outcome {
-    REBUILD("discarded", "replication.forked_replica_rebuilt"),
-    TRUNCATION("truncated", "replication.halted_replica_truncated"),
-    SNAPSHOT_INSTALLATION("replaced by a snapshot", "replication.forked_replica_replaced");
+    REBUILD("discarded"),
+    TRUNCATION("truncated"),
+    SNAPSHOT_INSTALLATION("replaced by a snapshot");
 
     private final String description;
-    private final String counterName;
 
-    Outcome(String description, String counterName) {
+    Outcome(String description) {
       this.description = description;
-      this.counterName = counterName;
     }
   }
 
@@ -146,7 +144,12 @@ final class ForkArchiver {
         outcome.description,
         lastEntry.index() - nextIndex,
         fileName);
-    host.counters.increment(outcome.counterName);
+    host.counters.increment(
+        switch (outcome) {
+          case REBUILD -> "replication.forked_replica_rebuilt";
+          case TRUNCATION -> "replication.halted_replica_truncated";
+          case SNAPSHOT_INSTALLATION -> "replication.forked_replica_replaced";
+        });
     onSaved.run();
   }
 }
