@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PositionRecorder implements FollowHandler {
   private final Map<String, List<String>> textsByStream = new TreeMap<>();
   private final Map<String, TandemException> errorsByStream = new TreeMap<>();
+  private final Map<String, List<String>> identitiesByStream = new TreeMap<>();
   private final List<StoredPosition> positions = new ArrayList<>();
 
   /** The position after the record at {@code offset - 1}, as an application stores it. */
@@ -66,6 +67,7 @@ final class PositionRecorder implements FollowHandler {
   public void onRecord(StreamRecord record) {
     List<String> texts = getTexts(record.getStream());
     texts.add(record.getText());
+    getIdentities(record.getStream()).add(formatIdentity(record));
     positions.add(
         new StoredPosition(record.getStream(), texts.size(), record.getNextPosition().toString()));
   }
@@ -77,6 +79,15 @@ final class PositionRecorder implements FollowHandler {
 
   List<String> getTexts(String stream) {
     return requireNonNull(textsByStream.get(stream));
+  }
+
+  List<String> getIdentities(String stream) {
+    return identitiesByStream.computeIfAbsent(stream, _ -> new ArrayList<>());
+  }
+
+  /** A client commits a text again, as another transaction, if a recovery has aborted the first. */
+  static String formatIdentity(StreamRecord record) {
+    return record.getText() + "/" + record.getSequence() + "@" + record.getTimestamp();
   }
 
   @Nullable TandemException getError(String stream) {

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -164,28 +165,30 @@ public final class RecoveryWorkload {
         }
       }
     }
-    checkPositions(texts);
+    checkPositions(readRecords(PositionRecorder::formatIdentity));
     checkStreamOrder();
     checkIntactExchanges(texts);
     client.close();
   }
 
   /** In an intact partition, a follow or a position fails exactly if it has had a lost record. */
-  private void checkPositions(Map<String, List<String>> texts) {
+  private void checkPositions(Map<String, List<String>> identities) {
     for (String stream : STREAMS) {
       Optional<ErrorCode> code =
           Optional.ofNullable(recorder.getError(stream)).map(TandemException::getCode);
-      checkOutcome(stream, recorder.getTexts(stream).size(), code, texts);
+      checkOutcome(stream, recorder.getTexts(stream).size(), code, identities);
     }
     recorder.resumeAll(
         cluster,
         client,
-        (position, code) -> checkOutcome(position.stream(), position.offset(), code, texts));
+        (position, code) -> checkOutcome(position.stream(), position.offset(), code, identities));
   }
 
   private void checkOutcome(
-      String stream, int offset, Optional<ErrorCode> code, Map<String, List<String>> texts) {
-    boolean isLost = !recorder.isPrefixOf(requireNonNull(texts.get(stream)), stream, offset);
+      String stream, int offset, Optional<ErrorCode> code, Map<String, List<String>> identities) {
+    List<String> followed = recorder.getIdentities(stream).subList(0, offset);
+    List<String> stored = requireNonNull(identities.get(stream));
+    boolean isLost = Collections.indexOfSubList(stored, followed) != 0;
     boolean isExpected =
         code.isEmpty()
             ? !isLost
@@ -193,7 +196,7 @@ public final class RecoveryWorkload {
     if (!isExpected) {
       throw new AssertionError(
           "after the recovery, a follow at offset %d of %s got %s; it had %s, and the stream has %s"
-              .formatted(offset, stream, code, recorder.getTexts(stream), texts.get(stream)));
+              .formatted(offset, stream, code, followed, stored));
     }
   }
 
@@ -287,10 +290,15 @@ public final class RecoveryWorkload {
   }
 
   private Map<String, List<String>> readTexts() {
+    return readRecords(StreamRecord::getText);
+  }
+
+  private Map<String, List<String>> readRecords(Function<StreamRecord, String> formatter) {
     List<StreamRecord> records = cluster.waitFor(client.readAll(STREAMS, Position.earliest()));
     Map<String, List<String>> texts = new TreeMap<>();
     STREAMS.forEach(stream -> texts.put(stream, new ArrayList<>()));
-    records.forEach(record -> requireNonNull(texts.get(record.getStream())).add(record.getText()));
+    records.forEach(
+        record -> requireNonNull(texts.get(record.getStream())).add(formatter.apply(record)));
     return texts;
   }
 }
