@@ -70,7 +70,9 @@ final class ClusterCopy {
     checkTexts(original, List.of("common", "original"));
     checkDuplicateIsExcluded(copy, copy.getNode(random.nextInt(copy.getNodes().size())));
     copy.getNodes().forEach(copy::retireNode);
-    return Map.of(EXCLUDED_COUNTER, copy.getCounts().getOrDefault(EXCLUDED_COUNTER, 0L));
+    Map<String, Long> counts = copy.getCounts();
+    counts.keySet().retainAll(List.of(EXCLUDED_COUNTER, "security.token_suspension_requested"));
+    return counts;
   }
 
   /** Checks that a copied node refuses to start, and then gives all disks {@code identity}. */
