@@ -36,7 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Opens the data directories of earlier releases. In each, one set of streams is checkpointed, and
@@ -47,6 +47,7 @@ class DataFormatTest {
   private static final List<String> PREFIXES = List.of("checkpointed/", "logged/");
   private static final int EXCHANGE_COUNT = 40;
   private static final int TRIM_OFFSET = 15;
+  private static final boolean IS_UPDATE = Boolean.getBoolean("tandem.golden.update");
 
   @TempDir Path directory;
 
@@ -67,16 +68,20 @@ class DataFormatTest {
     assertThat(failures).isEmpty();
   }
 
+  static Stream<String> listArchives() {
+    return Stream.concat(
+            Stream.of("release-0.1.0.zip"),
+            DataFormat.READABLE_VERSIONS.stream().map(DataFormatTest::getArchiveName))
+        .filter(name -> !(IS_UPDATE && name.equals(getArchiveName(DataFormat.VERSION))));
+  }
+
+  private static String getArchiveName(int version) {
+    return "data-format-" + version + ".zip";
+  }
+
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "data-format-1.zip",
-        "data-format-2.zip",
-        "release-0.1.0.zip",
-        "data-format-4.zip",
-        "data-format-5.zip"
-      })
-  void readsTheDataOfAnEarlierRelease(String archiveName) throws IOException {
+  @MethodSource("listArchives")
+  void readsTheDataOfEveryReadableFormat(String archiveName) throws IOException {
     extractFixture(archiveName);
     checkFixture();
   }
@@ -201,7 +206,7 @@ class DataFormatTest {
     }
   }
 
-  /** With the property {@code tandem.fixture.output}, it also saves the data to that archive. */
+  /** With the property {@code tandem.golden.update}, it also saves the archive of a new format. */
   @Test
   void readsTheDataOfThisBuild() throws IOException {
     try (Server _ = startServer();
@@ -214,9 +219,9 @@ class DataFormatTest {
       writeStreams(client, PREFIXES.getLast());
       server.kill();
     }
-    String output = System.getProperty("tandem.fixture.output");
-    if (output != null) {
-      DataArchives.createArchive(fixture, Path.of(output));
+    Path archive = Path.of("src/test/resources", getArchiveName(DataFormat.VERSION));
+    if (IS_UPDATE && Files.notExists(archive)) {
+      DataArchives.createArchive(fixture, archive);
     }
     checkFixture();
   }
