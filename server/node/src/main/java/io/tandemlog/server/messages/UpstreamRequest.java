@@ -8,6 +8,9 @@ public abstract class UpstreamRequest<B, R> {
   final RequestType<B, R> type;
   long token;
 
+  /** How often a leader has refused it as overloaded. */
+  int overloadCount;
+
   protected UpstreamRequest(int partitionId, RequestType<B, R> type) {
     this.partitionId = partitionId;
     this.type = type;

@@ -1,6 +1,7 @@
 package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
@@ -21,6 +22,7 @@ public final class UpstreamRequests {
 
   private static final long BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_BACKOFF_LEVEL = 5;
 
   private final LoopContext context;
   private final Int2ObjectOpenHashMap<Route> routes = new Int2ObjectOpenHashMap<>();
@@ -110,7 +112,9 @@ public final class UpstreamRequests {
       Route route = routes.get(partitionId);
       UpstreamRequest<?, ?> refused = route == null ? null : route.sent.get(token);
       if (refused != null && !refused.tryHandleRefusal(error)) {
-        context.loop().schedule(RETRY_DELAY_NANOS, () -> resend(partitionId, token));
+        context
+            .loop()
+            .schedule(computeRetryDelayNanos(refused, error), () -> resend(partitionId, token));
       }
       return;
     }
@@ -122,6 +126,18 @@ public final class UpstreamRequests {
     } else if (request != null) {
       completeRequest(request, response.result());
     }
+  }
+
+  /**
+   * Refusals for overload back off, with jitter. At a fixed delay, thousands of requests arrive
+   * together again, and their refusals alone keep the session congested.
+   */
+  private long computeRetryDelayNanos(UpstreamRequest<?, ?> request, ErrorDetail error) {
+    if (error.code() != ErrorCode.OVERLOADED) {
+      return RETRY_DELAY_NANOS;
+    }
+    long maxDelayNanos = RETRY_DELAY_NANOS << Math.min(request.overloadCount++, MAX_BACKOFF_LEVEL);
+    return context.loop().getRandom().nextLong(maxDelayNanos / 2, maxDelayNanos);
   }
 
   /** After a malformed result the request stays outstanding, so the session's reset repeats it. */

@@ -235,7 +235,12 @@ class PartitionMemoryTest {
             .toList();
     scenario.runFor(Scenario.STEP_NANOS);
 
-    assertThat(scenario.getCount("read.load_queue_full")).isPositive();
+    long earlyRefusalCount = scenario.getCount("read.load_queue_full");
+    assertThat(earlyRefusalCount).isPositive();
+    scenario.runFor(19 * Scenario.STEP_NANOS);
+    assertThat(scenario.getCount("read.load_queue_full"))
+        .as("refusals in 20 times as long, with backoff")
+        .isLessThan(5 * earlyRefusalCount);
     leader.getProcess().setWorkersBlocked(false);
     results.forEach(result -> assertThat(scenario.cluster.waitFor(result)).hasSize(500));
   }
