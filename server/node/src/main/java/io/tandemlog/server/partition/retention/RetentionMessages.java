@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.retention;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
@@ -71,7 +72,7 @@ public final class RetentionMessages {
           input.readLong(),
           Wire.readVarints(input),
           sizes,
-          RetentionPolicy.readRules(input));
+          Decoder.readList(input, RetentionRule::read));
     }
 
     private void write(ByteBuf output) {

@@ -2,8 +2,6 @@ package io.tandemlog.server.control.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
@@ -45,10 +43,7 @@ class ReplicaReportTest {
             6,
             voter,
             8);
-    ByteBuf encoded = Unpooled.buffer();
 
-    report.write(encoded);
-
-    assertThat(ReplicaReport.read(encoded)).isEqualTo(report);
+    assertThat(ReportCodec.decodeReplica(ReportCodec.encodeReplica(report))).isEqualTo(report);
   }
 }
