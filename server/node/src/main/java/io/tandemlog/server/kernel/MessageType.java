@@ -3,6 +3,7 @@ package io.tandemlog.server.kernel;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,20 +53,18 @@ public final class MessageType<M> {
     return new MessageType<>(id, lane, decoderFactory, encoder);
   }
 
-  /** Defines a message whose body is one Protocol Buffers message. */
-  public static <P extends Message> MessageType<P> ofProto(
-      MessageId id, Lane lane, Parser<P> parser) {
-    return ofProto(id, lane, parser, Function.identity(), Function.identity());
-  }
-
   /** Defines a message whose body is the Protocol Buffers form of a value. */
   public static <M, P extends Message> MessageType<M> ofProto(
       MessageId id, Lane lane, Parser<P> parser, Function<P, M> fromProto, Function<M, P> toProto) {
     return of(
         id,
         lane,
-        input -> fromProto.apply(Protos.read(parser, input)),
+        input -> fromProto.apply(Protos.parse(parser, readBody(input), 0)),
         (message, output) -> output.writeBytes(toProto.apply(message).toByteArray()));
+  }
+
+  private static byte[] readBody(ByteBuf input) {
+    return ByteBufUtil.getBytes(input.readSlice(input.readableBytes()));
   }
 
   public static MessageType<Long> ofLong(MessageId id, Lane lane) {

@@ -5,8 +5,6 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tandemlog.protocol.MalformedFrameException;
 
 /** Parses Protocol Buffers. See {@code docs/internals/formats.md}. */
@@ -29,23 +27,6 @@ public final class Protos {
               .formatted(message.getClass().getSimpleName(), unknownBytes));
     }
     return message;
-  }
-
-  /** Consumes the rest of {@code input}, and parses it as {@link #parse} does. */
-  public static <P extends Message> P read(Parser<P> parser, ByteBuf input) {
-    return parse(parser, readRemaining(input), 0);
-  }
-
-  /**
-   * Like {@link #read}, but ignores unknown fields. Only for messages that inform, and are not
-   * stored.
-   */
-  public static <P extends Message> P readKnownFields(Parser<P> parser, ByteBuf input) {
-    return parseKnownFields(parser, readRemaining(input), 0);
-  }
-
-  private static byte[] readRemaining(ByteBuf input) {
-    return ByteBufUtil.getBytes(input.readSlice(input.readableBytes()));
   }
 
   private static <P extends Message> P parseKnownFields(

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.schema.RetentionPolicyProto;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,6 +36,21 @@ public record RetentionPolicy(
   /** Returns the first version of a policy. */
   public static RetentionPolicy ofRules(List<RetentionRule> rules) {
     return new RetentionPolicy(1, rules, List.of(), List.of());
+  }
+
+  public static RetentionPolicy read(ByteBuf input) {
+    return new RetentionPolicy(
+        Wire.readVarint(input),
+        readRules(input),
+        readRules(input),
+        Arrays.stream(Wire.readVarints(input)).boxed().toList());
+  }
+
+  public void write(ByteBuf output) {
+    Wire.writeVarint(output, version);
+    writeRules(output, rules);
+    writeRules(output, supersededRules);
+    Wire.writeVarints(output, recentChangeIds.stream().mapToLong(Long::longValue).toArray());
   }
 
   public static RetentionPolicy fromProto(RetentionPolicyProto proto) {
@@ -126,6 +142,14 @@ public record RetentionPolicy(
   /** Returns this version once every partition has confirmed it. */
   public RetentionPolicy toConfirmed() {
     return new RetentionPolicy(version, rules, List.of(), recentChangeIds);
+  }
+
+  public static List<RetentionRule> readRules(ByteBuf input) {
+    List<RetentionRule> rules = new ArrayList<>();
+    for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {
+      rules.add(RetentionRule.read(input));
+    }
+    return List.copyOf(rules);
   }
 
   public static void writeRules(ByteBuf output, List<RetentionRule> rules) {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.kernel;
 
+import io.netty.buffer.ByteBuf;
 import java.util.Locale;
 
 /**
@@ -17,7 +18,7 @@ public record ScrubStatus(
       new ScrubStatus(State.VERIFYING_STORE, 0, NEVER_VERIFIED, 0);
   public static final ScrubStatus UNKNOWN = new ScrubStatus(State.UNKNOWN, 0, NEVER_VERIFIED, 0);
 
-  /** Only the first pass has the two verifying states. The names are part of the wire format. */
+  /** Only the first pass has the two verifying states. The ordinals are part of the wire format. */
   public enum State {
     /** The node has not answered. */
     UNKNOWN,
@@ -29,6 +30,18 @@ public record ScrubStatus(
     public String getLabel() {
       return name().toLowerCase(Locale.ROOT);
     }
+  }
+
+  public static ScrubStatus read(ByteBuf input) {
+    int ordinal = input.readUnsignedByte();
+    State state = ordinal < State.values().length ? State.values()[ordinal] : State.UNKNOWN;
+    return new ScrubStatus(state, input.readLong(), input.readLong(), input.readLong());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // New states are added at the end.
+  public void write(ByteBuf output) {
+    output.writeByte(state.ordinal()).writeLong(remainingBytes);
+    output.writeLong(verifiedAgeMillis).writeLong(damagedRecordCount);
   }
 
   /** Returns whether undetected damage to the store may yet take the node's replicas away. */

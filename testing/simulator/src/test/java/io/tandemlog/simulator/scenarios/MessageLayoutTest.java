@@ -3,7 +3,6 @@ package io.tandemlog.simulator.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import com.google.protobuf.MessageOrBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -29,7 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -132,15 +130,6 @@ class MessageLayoutTest {
                     .allMatch(hex -> MessageSample.isRejected(createDecoder(sample), hex)));
   }
 
-  @ParameterizedTest
-  @CsvSource({"STATUS_REPORT, false", "CHANGE_TOKEN, true", "CHANGE_RETENTION, true"})
-  void onlyAStatusReportMayHaveAnUnknownField(MessageId id, boolean isRejected) {
-    assertThat(loadSamples())
-        .filteredOn(sample -> sample.id() == id)
-        .map(sample -> MessageSample.isRejected(createDecoder(sample), sample.hex() + "f80701"))
-        .containsOnly(isRejected);
-  }
-
   static Decoder<?> createDecoder(MessageSample sample) {
     return sample.isResult()
         ? sample.getRequestType().resultDecoder()
@@ -162,7 +151,6 @@ class MessageLayoutTest {
       case ByteBuf buffer -> "0x" + ByteBufUtil.hexDump(buffer);
       case byte[] bytes -> "0x" + HexFormat.of().formatHex(bytes);
       case StreamName _, Enum<?> _ -> value.toString();
-      case MessageOrBuilder proto -> describeValue(proto.getAllFields().values());
       case Optional<?> optional -> describeValue(optional.orElse(null));
       case Map<?, ?> map ->
           map.entrySet().stream()

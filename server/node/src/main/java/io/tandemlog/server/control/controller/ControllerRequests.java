@@ -1,23 +1,20 @@
 package io.tandemlog.server.control.controller;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.metadata.NodeIds;
+import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.schema.NodeDescriptionProto;
-import io.tandemlog.server.kernel.schema.NodeStateProto;
-import io.tandemlog.server.kernel.schema.RaiseFormatLevel;
-import io.tandemlog.server.kernel.schema.SetNodeState;
 import io.tandemlog.server.kernel.schema.TokenConfirmationProto;
 import io.tandemlog.server.kernel.schema.TokenRecordProto;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 
 /** The messages that ask the controller's leader to change the metadata. */
 final class ControllerRequests {
@@ -48,15 +45,6 @@ final class ControllerRequests {
           TokenRecordProto.parser(),
           TokenRecord::fromProto,
           TokenRecord::toProto);
-  static final MessageType<SetNodeState> SET_NODE_STATE =
-      MessageType.ofProto(
-          MessageId.SET_NODE_STATE,
-          Lane.CONTROL,
-          SetNodeState.parser(),
-          ControllerRequests::checkState,
-          Function.identity());
-  static final MessageType<RaiseFormatLevel> RAISE_FORMAT_LEVEL =
-      MessageType.ofProto(MessageId.RAISE_FORMAT_LEVEL, Lane.CONTROL, RaiseFormatLevel.parser());
 
   /** The body is the metadata version whose tokens may lack revocations. */
   static final MessageType<Long> SUSPEND_TOKENS =
@@ -79,11 +67,21 @@ final class ControllerRequests {
                     .build());
   }
 
-  private static SetNodeState checkState(SetNodeState request) {
-    if (request.getState() == NodeStateProto.UNRECOGNIZED) {
-      throw new MalformedMessageException("unknown node state " + request.getStateValue());
+  record SetNodeState(int nodeId, long nodeVersion, NodeState state) {
+    static final MessageType<SetNodeState> TYPE =
+        MessageType.of(
+            MessageId.SET_NODE_STATE, Lane.CONTROL, SetNodeState::read, SetNodeState::write);
+
+    private static SetNodeState read(ByteBuf input) {
+      return new SetNodeState(
+          Wire.readVarintAsInt(input), Wire.readVarint(input), NodeState.read(input));
     }
-    return request;
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output, nodeId);
+      Wire.writeVarint(output, nodeVersion);
+      state.write(output);
+    }
   }
 
   /** Reports the end of a move, or else asks for {@code permit}. */
@@ -98,6 +96,23 @@ final class ControllerRequests {
 
     private void write(ByteBuf output) {
       permit.write(output.writeBoolean(isFinished));
+    }
+  }
+
+  record RaiseFormatLevel(int formatLevel, int nextNodeId) {
+    static final MessageType<RaiseFormatLevel> TYPE =
+        MessageType.of(
+            MessageId.RAISE_FORMAT_LEVEL,
+            Lane.CONTROL,
+            RaiseFormatLevel::read,
+            RaiseFormatLevel::write);
+
+    private static RaiseFormatLevel read(ByteBuf input) {
+      return new RaiseFormatLevel(input.readInt(), input.readInt());
+    }
+
+    private void write(ByteBuf output) {
+      output.writeInt(formatLevel).writeInt(nextNodeId);
     }
   }
 }

@@ -9,6 +9,8 @@ import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.controller.ControllerRequests.ConfirmTokens;
 import io.tandemlog.server.control.controller.ControllerRequests.MoveProgress;
+import io.tandemlog.server.control.controller.ControllerRequests.RaiseFormatLevel;
+import io.tandemlog.server.control.controller.ControllerRequests.SetNodeState;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.liveness.ProbeState;
@@ -22,8 +24,6 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.schema.RaiseFormatLevel;
-import io.tandemlog.server.kernel.schema.SetNodeState;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -72,19 +72,15 @@ public final class ControllerService implements Controller.Environment {
         ControllerRequests.ADD_NODE, (leader, _, node) -> verifyNode(node, false, leader::addNode));
     registerRequest(ControllerRequests.CONFIRM_NODE, this::confirmNode);
     registerRequest(
-        ControllerRequests.SET_NODE_STATE,
+        SetNodeState.TYPE,
         (leader, _, change) ->
-            leader.setNodeState(
-                change.getNodeId(),
-                change.getNodeVersion(),
-                NodeState.fromProto(change.getState())));
+            leader.setNodeState(change.nodeId(), change.nodeVersion(), change.state()));
     registerRequest(MoveProgress.TYPE, this::onMoveProgress);
     registerRequest(
         ControllerRequests.DECLARE_LOST, (leader, _, nodeIds) -> leader.declareLost(nodeIds));
     registerRequest(
-        ControllerRequests.RAISE_FORMAT_LEVEL,
-        (leader, _, change) ->
-            leader.raiseFormatLevel(change.getFormatLevel(), change.getNextNodeId()));
+        RaiseFormatLevel.TYPE,
+        (leader, _, change) -> leader.raiseFormatLevel(change.formatLevel(), change.nextNodeId()));
     registerRequest(
         ControllerRequests.CHANGE_TOKEN, (leader, _, token) -> leader.changeToken(token));
     registerRequest(
@@ -105,24 +101,12 @@ public final class ControllerService implements Controller.Environment {
   }
 
   public void requestNodeState(NodeRecord node, NodeState state) {
-    sendRequest(
-        ControllerRequests.SET_NODE_STATE,
-        SetNodeState.newBuilder()
-            .setNodeId(node.id())
-            .setNodeVersion(node.version())
-            .setState(state.toProto())
-            .build());
+    sendRequest(SetNodeState.TYPE, new SetNodeState(node.id(), node.version(), state));
   }
 
   /** Ends the calls to a lost node. No record has version 0, so the request changes no member. */
   public void requestLostNodeRemoval(int nodeId) {
-    sendRequest(
-        ControllerRequests.SET_NODE_STATE,
-        SetNodeState.newBuilder()
-            .setNodeId(nodeId)
-            .setNodeVersion(0)
-            .setState(NodeState.REMOVING.toProto())
-            .build());
+    sendRequest(SetNodeState.TYPE, new SetNodeState(nodeId, 0, NodeState.REMOVING));
   }
 
   public void requestDeclareLost(List<Integer> nodeIds) {
@@ -151,12 +135,7 @@ public final class ControllerService implements Controller.Environment {
   }
 
   public void requestFormatLevel(int formatLevel, int nextNodeId) {
-    sendRequest(
-        ControllerRequests.RAISE_FORMAT_LEVEL,
-        RaiseFormatLevel.newBuilder()
-            .setFormatLevel(formatLevel)
-            .setNextNodeId(nextNodeId)
-            .build());
+    sendRequest(RaiseFormatLevel.TYPE, new RaiseFormatLevel(formatLevel, nextNodeId));
   }
 
   public void requestTokenChange(TokenRecord change) {

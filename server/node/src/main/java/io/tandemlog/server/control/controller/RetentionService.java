@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.controller;
 
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.kernel.Lane;
@@ -10,8 +12,6 @@ import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.kernel.schema.ChangeRetention;
-import io.tandemlog.server.kernel.schema.RetentionAnswer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -24,17 +24,47 @@ public final class RetentionService implements PolicyStore {
   private static final MessageType<Long> READ_RETENTION =
       MessageType.ofLong(MessageId.READ_RETENTION, Lane.CONTROL);
 
-  private static final MessageType<RetentionAnswer> RETENTION_POLICY =
-      MessageType.ofProto(MessageId.RETENTION_POLICY, Lane.CONTROL, RetentionAnswer.parser());
-  private static final MessageType<ChangeRetention> CHANGE_RETENTION =
-      MessageType.ofProto(MessageId.CHANGE_RETENTION, Lane.CONTROL, ChangeRetention.parser());
-
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ControlContext context;
   private final RouteTable routes;
   private final ControllerService controller;
   private final Map<Long, Consumer<@Nullable RetentionPolicy>> readers = new HashMap<>();
+
+  private record PolicyAnswer(long token, RetentionPolicy policy) {
+    static final MessageType<PolicyAnswer> TYPE =
+        MessageType.of(
+            MessageId.RETENTION_POLICY, Lane.CONTROL, PolicyAnswer::read, PolicyAnswer::write);
+
+    private static PolicyAnswer read(ByteBuf input) {
+      return new PolicyAnswer(input.readLong(), RetentionPolicy.read(input));
+    }
+
+    private void write(ByteBuf output) {
+      policy.write(output.writeLong(token));
+    }
+  }
+
+  private record Change(
+      long baseVersion, long changeId, String prefix, @Nullable RetentionRule rule) {
+    static final MessageType<Change> TYPE =
+        MessageType.of(MessageId.CHANGE_RETENTION, Lane.CONTROL, Change::read, Change::write);
+
+    private static Change read(ByteBuf input) {
+      return new Change(
+          input.readLong(),
+          input.readLong(),
+          Wire.readString(input),
+          input.isReadable() ? RetentionRule.read(input) : null);
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeString(output.writeLong(baseVersion).writeLong(changeId), prefix);
+      if (rule != null) {
+        rule.write(output);
+      }
+    }
+  }
 
   public RetentionService(ControlContext context, RouteTable routes, ControllerService controller) {
     this.context = context;
@@ -43,10 +73,8 @@ public final class RetentionService implements PolicyStore {
     Messenger messenger = context.messenger();
     messenger.register(READ_RETENTION, (sourceId, _, token) -> onRead(sourceId, token));
     messenger.register(
-        RETENTION_POLICY,
-        (_, _, answer) ->
-            finishRead(answer.getToken(), RetentionPolicy.fromProto(answer.getPolicy())));
-    messenger.register(CHANGE_RETENTION, (_, _, change) -> onChange(change));
+        PolicyAnswer.TYPE, (_, _, answer) -> finishRead(answer.token, answer.policy));
+    messenger.register(Change.TYPE, (_, _, change) -> onChange(change));
   }
 
   /**
@@ -62,16 +90,10 @@ public final class RetentionService implements PolicyStore {
   /** Asks the controller once to set or remove a rule, if the policy has {@code baseVersion}. */
   public void requestChange(
       long baseVersion, long changeId, String prefix, @Nullable RetentionRule rule) {
-    ChangeRetention.Builder change =
-        ChangeRetention.newBuilder()
-            .setBaseVersion(baseVersion)
-            .setChangeId(changeId)
-            .setPrefix(prefix);
-    if (rule != null) {
-      change.setRule(rule.toProto());
-    }
     context.sendMessage(
-        routes.getLeader(MessageTargets.CONTROLLER_GROUP), CHANGE_RETENTION, change.build());
+        routes.getLeader(MessageTargets.CONTROLLER_GROUP),
+        Change.TYPE,
+        new Change(baseVersion, changeId, prefix, rule));
   }
 
   @Override
@@ -125,18 +147,14 @@ public final class RetentionService implements PolicyStore {
   private void onRead(int sourceId, long token) {
     readPolicy(
         policy ->
-            context.sendMessage(
-                sourceId,
-                RETENTION_POLICY,
-                RetentionAnswer.newBuilder().setToken(token).setPolicy(policy.toProto()).build()));
+            context.sendMessage(sourceId, PolicyAnswer.TYPE, new PolicyAnswer(token, policy)));
   }
 
-  private void onChange(ChangeRetention change) {
+  private void onChange(Change change) {
     RetentionPolicy policy = getLeaderPolicy();
-    if (policy != null && policy.isMigrated() && policy.version() == change.getBaseVersion()) {
-      RetentionRule rule = change.hasRule() ? RetentionRule.fromProto(change.getRule()) : null;
+    if (policy != null && policy.isMigrated() && policy.version() == change.baseVersion) {
       replacePolicy(
-          policy, policy.withRule(change.getPrefix(), rule).withChangeId(change.getChangeId()));
+          policy, policy.withRule(change.prefix, change.rule).withChangeId(change.changeId));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.disk;
 
+import io.netty.buffer.ByteBuf;
+
 /**
  * What a node knows about the continuity of its disk.
  *
@@ -7,9 +9,16 @@ package io.tandemlog.server.control.disk;
  * @param hasContinuityMemory whether a restart of the process would keep the proofs
  */
 public record DiskReport(long startId, boolean isOld, boolean hasContinuityMemory) {
+  public static DiskReport read(ByteBuf input) {
+    return new DiskReport(input.readLong(), input.readBoolean(), input.readBoolean());
+  }
 
   /** Returns the value of {@code continuity} in {@code status}. */
   public String getLabel() {
     return isOld ? "old_disk" : hasContinuityMemory ? "ok" : "unusable";
+  }
+
+  public void write(ByteBuf output) {
+    output.writeLong(startId).writeBoolean(isOld).writeBoolean(hasContinuityMemory);
   }
 }

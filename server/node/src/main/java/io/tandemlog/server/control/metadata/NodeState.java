@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.metadata;
 
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.server.kernel.schema.NodeStateProto;
 
 /** A member's state in the metadata. {@link NodeStateProto} has the same names. */
@@ -45,5 +47,18 @@ public enum NodeState {
 
   public NodeStateProto toProto() {
     return NodeStateProto.valueOf(name());
+  }
+
+  public static NodeState read(ByteBuf input) {
+    int ordinal = input.readUnsignedByte();
+    if (ordinal >= values().length) {
+      throw new MalformedFrameException("unknown node state " + ordinal);
+    }
+    return values()[ordinal];
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public void write(ByteBuf output) {
+    output.writeByte(ordinal());
   }
 }

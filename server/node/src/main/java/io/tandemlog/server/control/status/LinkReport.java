@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.status;
 
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.control.metadata.NodeIds;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
@@ -27,5 +29,15 @@ public record LinkReport(IntList relayedIds, IntList unreachableIds, boolean isR
       }
     }
     return report;
+  }
+
+  static LinkReport read(ByteBuf input) {
+    return new LinkReport(NodeIds.read(input), NodeIds.read(input), input.readBoolean());
+  }
+
+  void write(ByteBuf output) {
+    NodeIds.write(output, relayedIds);
+    NodeIds.write(output, unreachableIds);
+    output.writeBoolean(isRelayEnabled);
   }
 }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.status;
 
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.disk.DiskReport;
 import io.tandemlog.server.kernel.ScrubStatus;
@@ -65,5 +67,76 @@ public record NodeReport(
 
   boolean isDiskNearlyFull() {
     return disk.equals(DISK_NEARLY_FULL);
+  }
+
+  static NodeReport read(ByteBuf input) {
+    LoopPart loops = LoopPart.createEmpty();
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      loops.timelines().put(Wire.readVarintAsInt(input), TimelineStatus.read(input));
+    }
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      loops.replicas().add(ReplicaReport.read(input));
+    }
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      loops.counters().put(Wire.readString(input), Wire.readVarint(input));
+    }
+    return new NodeReport(
+        Wire.readVarint(input),
+        Wire.readVarint(input),
+        input.readBoolean(),
+        Wire.readVarintAsInt(input),
+        Wire.readString(input),
+        new DiskUsage(
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readBoolean()),
+        loops,
+        Wire.readVarintAsInt(input),
+        input.readBoolean(),
+        DiskReport.read(input),
+        ClockReport.read(input),
+        ScrubStatus.read(input),
+        LinkReport.read(input),
+        new Windows(Wire.readVarint(input), Wire.readVarint(input)),
+        input.readBoolean());
+  }
+
+  void write(ByteBuf output, boolean includesCounters) {
+    Wire.writeVarint(output, loops.timelines().size());
+    loops
+        .timelines()
+        .forEach(
+            (partitionId, status) -> {
+              Wire.writeVarint(output, partitionId);
+              status.write(output);
+            });
+    Wire.writeVarint(output, loops.replicas().size());
+    loops.replicas().forEach(replica -> replica.write(output));
+    Map<String, Long> counters = includesCounters ? loops.counters() : Map.of();
+    Wire.writeVarint(output, counters.size());
+    counters.forEach(
+        (name, count) -> {
+          Wire.writeString(output, name);
+          Wire.writeVarint(output, count);
+        });
+    Wire.writeVarint(output, metadataVersion);
+    Wire.writeVarint(output, storedMetadataVersion);
+    output.writeBoolean(isAcceptingWrites);
+    Wire.writeVarint(output, unroutedCount);
+    Wire.writeString(output, disk);
+    output.writeLong(usage.usedBytes()).writeLong(usage.freeBytes());
+    output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
+    output.writeBoolean(usage.hasForkFiles());
+    Wire.writeVarint(output, maxFormatLevel);
+    output.writeBoolean(isServing);
+    continuity.write(output);
+    clock.write(output);
+    scrub.write(output);
+    links.write(output);
+    Wire.writeVarint(output, windowSettings.retryMicros());
+    Wire.writeVarint(output, windowSettings.keyMicros());
+    output.writeBoolean(areTokensUnverified);
   }
 }

@@ -1,12 +1,17 @@
 package io.tandemlog.server.control.status;
 
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.VoterState;
+import io.tandemlog.server.control.metadata.NodeIds;
 import io.tandemlog.server.replication.api.RebuildState;
 import io.tandemlog.server.replication.api.ReplicaStatus;
+import io.tandemlog.server.replication.log.RaftCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 
 /**
  * One replica's part of a status report.
@@ -33,6 +38,9 @@ public record ReplicaReport(
     long publishedCount,
     VoterState voterState,
     long clockMicros) {
+
+  /** In the order of their values on the wire. */
+  private static final List<RebuildState> REBUILD_STATES = List.of(RebuildState.values());
 
   public static ReplicaReport fromStatus(
       ReplicaStatus status, int inDoubtCount, long publishedCount, long clockMicros) {
@@ -68,5 +76,51 @@ public record ReplicaReport(
 
   public EntryId getLastEntry() {
     return voterState.lastEntry();
+  }
+
+  static ReplicaReport read(ByteBuf input) {
+    return new ReplicaReport(
+        Wire.readVarintAsInt(input),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        REBUILD_STATES.get(input.readUnsignedByte()),
+        RaftCodec.readEntryId(input),
+        Wire.readVarint(input),
+        RaftCodec.readConfiguration(input),
+        Wire.readVarint(input),
+        NodeIds.read(input),
+        Wire.readVarintAsInt(input),
+        Wire.readVarint(input),
+        new VoterState(
+            RaftCodec.readEntryId(input),
+            RaftCodec.readEntryId(input),
+            input.readBoolean(),
+            RaftCodec.readEntryId(input),
+            RaftCodec.readLoss(input),
+            Wire.readVarint(input),
+            NodeIds.read(input)),
+        Wire.readVarint(input));
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeVarint(output, groupId);
+    output.writeBoolean(isLeader).writeBoolean(isCaughtUp).writeBoolean(hasProof);
+    output.writeBoolean(lacksEntries).writeByte(REBUILD_STATES.indexOf(rebuildState));
+    RaftCodec.writeEntryId(output, restartEntry);
+    Wire.writeVarint(output, term);
+    RaftCodec.writeConfiguration(output, configuration);
+    Wire.writeVarint(output, lag);
+    NodeIds.write(output, laggingIds);
+    Wire.writeVarint(output, inDoubtCount);
+    Wire.writeVarint(output, publishedCount);
+    RaftCodec.writeEntryId(output, voterState.lastEntry());
+    RaftCodec.writeEntryId(output, voterState.lastKnownEntry());
+    RaftCodec.writeEntryId(output.writeBoolean(voterState.hasLostEntries()), voterState.proof());
+    Wire.writeVarint(
+        output.writeByte(RaftCodec.encodeLoss(voterState.diskLoss())), voterState.term());
+    NodeIds.write(output, voterState.forkedMemberIds());
+    Wire.writeVarint(output, clockMicros);
   }
 }

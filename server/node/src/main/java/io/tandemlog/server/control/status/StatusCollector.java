@@ -10,9 +10,6 @@ import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
-import io.tandemlog.server.kernel.Protos;
-import io.tandemlog.server.kernel.schema.StatusReportProto;
-import io.tandemlog.server.kernel.schema.StatusRequest;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class StatusCollector {
   private static final int MAX_WAITER_COUNT = 256;
 
-  private static final MessageType<StatusRequest> STATUS_REQUEST =
-      MessageType.ofProto(MessageId.STATUS_REQUEST, Lane.CONTROL, StatusRequest.parser());
-
   private final ControlContext context;
   private final MetadataService metadata;
   private final ProbeService probes;
@@ -37,6 +31,20 @@ public final class StatusCollector {
   private long roundNumber;
   private boolean isEvaluating;
 
+  private record StatusRequest(long roundNumber, boolean includesCounters) {
+    static final MessageType<StatusRequest> TYPE =
+        MessageType.of(
+            MessageId.STATUS_REQUEST, Lane.CONTROL, StatusRequest::read, StatusRequest::write);
+
+    private static StatusRequest read(ByteBuf input) {
+      return new StatusRequest(input.readLong(), input.readBoolean());
+    }
+
+    private void write(ByteBuf output) {
+      output.writeLong(roundNumber).writeBoolean(includesCounters);
+    }
+  }
+
   /** Without {@code includesCounters}, the receiver gets a report whose counters are empty. */
   private record StatusReport(long roundNumber, NodeReport report, boolean includesCounters) {
     static final MessageType<StatusReport> TYPE =
@@ -44,18 +52,11 @@ public final class StatusCollector {
             MessageId.STATUS_REPORT, Lane.CONTROL, StatusReport::read, StatusReport::write);
 
     private static StatusReport read(ByteBuf input) {
-      StatusReportProto proto = Protos.readKnownFields(StatusReportProto.parser(), input);
-      return new StatusReport(
-          proto.getRoundNumber(), ReportCodec.decodeNode(proto.getReport()), true);
+      return new StatusReport(input.readLong(), NodeReport.read(input), true);
     }
 
     private void write(ByteBuf output) {
-      output.writeBytes(
-          StatusReportProto.newBuilder()
-              .setRoundNumber(roundNumber)
-              .setReport(ReportCodec.encodeNode(report, includesCounters))
-              .build()
-              .toByteArray());
+      report.write(output.writeLong(roundNumber), includesCounters);
     }
   }
 
@@ -72,7 +73,7 @@ public final class StatusCollector {
     context
         .messenger()
         .register(
-            STATUS_REQUEST,
+            StatusRequest.TYPE,
             (sourceId, _, request) ->
                 reporter.accept(
                     report ->
@@ -80,7 +81,7 @@ public final class StatusCollector {
                             sourceId,
                             StatusReport.TYPE,
                             new StatusReport(
-                                request.getRoundNumber(), report, request.getIncludesCounters()))));
+                                request.roundNumber, report, request.includesCounters))));
   }
 
   /** Has a worker run {@code evaluator} on the next round's reports, which may lack counters. */
@@ -121,12 +122,7 @@ public final class StatusCollector {
       if (probes.isUp(nodeId)) {
         started.awaitedIds.set(nodeId);
         context.sendMessage(
-            nodeId,
-            STATUS_REQUEST,
-            StatusRequest.newBuilder()
-                .setRoundNumber(number)
-                .setIncludesCounters(started.includesCounters())
-                .build());
+            nodeId, StatusRequest.TYPE, new StatusRequest(number, started.includesCounters()));
       }
     }
     long timeoutMillis = 1000 + 2L * started.awaitedIds.cardinality();

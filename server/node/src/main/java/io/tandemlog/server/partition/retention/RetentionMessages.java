@@ -2,7 +2,6 @@ package io.tandemlog.server.partition.retention;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
-import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
@@ -72,7 +71,7 @@ public final class RetentionMessages {
           input.readLong(),
           Wire.readVarints(input),
           sizes,
-          Decoder.readList(input, RetentionRule::read));
+          RetentionPolicy.readRules(input));
     }
 
     private void write(ByteBuf output) {

@@ -2,6 +2,8 @@ package io.tandemlog.server.control.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.EntryLoss;
@@ -43,7 +45,10 @@ class ReplicaReportTest {
             6,
             voter,
             8);
+    ByteBuf encoded = Unpooled.buffer();
 
-    assertThat(ReportCodec.decodeReplica(ReportCodec.encodeReplica(report))).isEqualTo(report);
+    report.write(encoded);
+
+    assertThat(ReplicaReport.read(encoded)).isEqualTo(report);
   }
 }
