@@ -18,6 +18,7 @@ import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
 import io.tandemlog.simulator.workload.AgentWorkload;
+import io.tandemlog.simulator.workload.BackupWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
@@ -137,6 +138,10 @@ public final class SeedRun {
     if (positions != null) {
       positions.start();
     }
+    BackupWorkload backups =
+        workloadSettings.features().contains(WorkloadSettings.Feature.BACKUPS)
+            ? BackupWorkload.startWorkload(cluster, counts)
+            : null;
     injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
 
     scheduler.trace(() -> "faults have ended");
@@ -152,6 +157,9 @@ public final class SeedRun {
     }
     if (positions != null) {
       positions.stop();
+    }
+    if (backups != null) {
+      backups.stop();
     }
     List<SeenState> finalStates;
     try {
@@ -181,6 +189,9 @@ public final class SeedRun {
     }
     if (positions != null) {
       positions.finish();
+    }
+    if (backups != null) {
+      backups.finish();
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();
