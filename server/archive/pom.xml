@@ -17,10 +17,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.tandemlog</groupId>
       <artifactId>tandem-protocol</artifactId>
     </dependency>
@@ -52,10 +48,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
       <!-- bin/simulate builds with maven.test.skip, and needs the test jar. -->
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

@@ -16,13 +16,11 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.PartitionHost;
 import io.tandemlog.server.partition.PartitionMachine;
-import io.tandemlog.server.partition.backup.BackupService;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
@@ -68,8 +66,7 @@ public final class DataPlane implements PartitionMetrics {
    */
   public StateMachine.Factory start(LoopContext context) {
     UpstreamRequests upstream = new UpstreamRequests(context);
-    BackupCalls backupCalls = new BackupCalls(context);
-    gateway.start(context, upstream, backupCalls, followMemory, new KeyParser(context.cluster()));
+    gateway.start(context, upstream, followMemory, new KeyParser(context.cluster()));
     partitions =
         new PartitionHost(
             context,
@@ -79,7 +76,6 @@ public final class DataPlane implements PartitionMetrics {
             recentTrims,
             followMemory.getLeaderBudget());
     partitions.start();
-    new BackupService(context, partitions, backupCalls).registerHandlers();
     return partitions;
   }
 

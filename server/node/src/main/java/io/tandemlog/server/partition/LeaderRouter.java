@@ -56,9 +56,7 @@ final class LeaderRouter {
                     partitionId,
                     request,
                     leader.getCommits()::getDurableTimestamp);
-            if (leader.isRestoring()) {
-              responder.sendError(ErrorDetail.RESTORE_RUNNING);
-            } else if (!leader.refuseIfLoadsAreFull(responder)) {
+            if (!leader.refuseIfLoadsAreFull(responder)) {
               handlerSelector.apply(leader).accept(responder, request.body());
             }
           }

@@ -17,7 +17,6 @@ import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.partition.backup.BackupService;
 import io.tandemlog.server.partition.commit.CommittedPrepares;
 import io.tandemlog.server.partition.commit.LeaderBudgets;
 import io.tandemlog.server.partition.commit.LeaderServices;
@@ -52,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one loop: creates them, and routes messages and events to them. */
 public final class PartitionHost
-    implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener, BackupService.Host {
+    implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
 
@@ -113,7 +112,7 @@ public final class PartitionHost
         new FetchServer(
             context,
             leaderSettings.deliveryBudgetBytes(),
-            this,
+            this::onDamagedRecord,
             this::getDamageRefusal);
   }
 
@@ -138,12 +137,6 @@ public final class PartitionHost
     scheduleKeyExpiry();
   }
 
-  @Override
-  public long getExpiredKeyTimestamp(Replica replica) {
-    return getKeyPolicy(replica).expiredTimestamp();
-  }
-
-  @Override
   public @Nullable PartitionMachine find(int partitionId) {
     return machines.get(partitionId);
   }
@@ -301,9 +294,7 @@ public final class PartitionHost
             partitionId,
             request,
             () -> machine == null ? 0 : machine.state.getClock());
-    if (machine != null && machine.state.getRestore().isBlocking()) {
-      responder.sendError(ErrorDetail.RESTORE_RUNNING);
-    } else if (machine != null) {
+    if (machine != null) {
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
       if (!LoadAdmission.refuseIfFull(
           context, machine.state.getStreams().isReadQueueFull(), responder)) {
@@ -315,7 +306,6 @@ public final class PartitionHost
     }
   }
 
-  @Override
   public void onDamagedRecord(int partitionId, StreamName name, RecordLocation location) {
     Scrubber.reportDamage(context, location.position(), location.position() + location.length());
     repairRecord(partitionId, name, location, () -> {});

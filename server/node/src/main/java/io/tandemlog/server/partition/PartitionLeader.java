@@ -109,10 +109,6 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     return commits;
   }
 
-  boolean isRestoring() {
-    return state.getRestore().isBlocking();
-  }
-
   StreamCache getStreams() {
     return state.getStreams();
   }

@@ -1,8 +1,6 @@
 package io.tandemlog.server.partition;
 
 import io.tandemlog.server.kernel.TimelineStatus;
-import io.tandemlog.server.partition.backup.BackupSource;
-import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.keys.StoredKeys;
 import io.tandemlog.server.partition.maintenance.Cleaner;
@@ -14,13 +12,11 @@ import io.tandemlog.server.partition.timeline.TimelineStarter;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.server.replication.api.StateMachine;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's replica: its replicated state, and its leader while it has that role. */
-public final class PartitionMachine implements StateMachine, BackupSource {
+public final class PartitionMachine implements StateMachine {
   final Replica replica;
   public final PartitionState state;
   @Nullable PartitionLeader leader;
@@ -33,9 +29,6 @@ public final class PartitionMachine implements StateMachine, BackupSource {
 
   /** Whether a checkpoint is requested or running. */
   private boolean isCheckpointPending;
-
-  /** The observers of the next checkpoint that starts. */
-  private final List<CheckpointObserver> checkpointObservers = new ArrayList<>();
 
   private boolean isWaitingForCheckpoint;
   private boolean isLoadingFilter;
@@ -161,9 +154,6 @@ public final class PartitionMachine implements StateMachine, BackupSource {
   public Checkpoint startCheckpoint() {
     isCheckpointPending = true;
     loadKeyFilters();
-    List<CheckpointObserver> observers = List.copyOf(checkpointObservers);
-    checkpointObservers.clear();
-    observers.forEach(CheckpointObserver::onCaptured);
     return new PartitionCheckpoint(
         state,
         Objects.requireNonNullElseGet(upgrade.captureState(), () -> StateCodec.captureState(state)),
@@ -171,31 +161,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
         host.getKeyPolicy(replica),
         host.getArchivePolicy(state),
         () -> Cleaner.reportGarbage(host.context),
-        () -> {
-          observers.forEach(CheckpointObserver::onWritten);
-          onCheckpointWritten();
-        });
-  }
-
-  @Override
-  public Replica getReplica() {
-    return replica;
-  }
-
-  @Override
-  public PartitionState getState() {
-    return state;
-  }
-
-  @Override
-  public @Nullable CommitDriver findCommits() {
-    return leader == null ? null : leader.getCommits();
-  }
-
-  @Override
-  public void requestCheckpoint(CheckpointObserver observer) {
-    checkpointObservers.add(observer);
-    replica.requestCheckpoint();
+        this::onCheckpointWritten);
   }
 
   @Override

@@ -18,7 +18,6 @@ import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
 import io.tandemlog.simulator.workload.AgentWorkload;
-import io.tandemlog.simulator.workload.BackupWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
@@ -138,10 +137,6 @@ public final class SeedRun {
     if (positions != null) {
       positions.start();
     }
-    BackupWorkload backups =
-        workloadSettings.features().contains(WorkloadSettings.Feature.BACKUPS)
-            ? BackupWorkload.startWorkload(cluster, counts)
-            : null;
     injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
 
     scheduler.trace(() -> "faults have ended");
@@ -157,9 +152,6 @@ public final class SeedRun {
     }
     if (positions != null) {
       positions.stop();
-    }
-    if (backups != null) {
-      backups.stop();
     }
     List<SeenState> finalStates;
     try {
@@ -189,9 +181,6 @@ public final class SeedRun {
     }
     if (positions != null) {
       positions.finish();
-    }
-    if (backups != null) {
-      backups.finish();
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();

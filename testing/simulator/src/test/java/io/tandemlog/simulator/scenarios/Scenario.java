@@ -35,7 +35,7 @@ final class Scenario {
     this(SimulatedCluster.start(seed, settings));
   }
 
-  Scenario(SimulatedCluster cluster) {
+  private Scenario(SimulatedCluster cluster) {
     this.cluster = cluster;
     network = cluster.getNetwork();
   }

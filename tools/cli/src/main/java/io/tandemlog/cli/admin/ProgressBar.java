@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.util.Optional;
 
 /** Shows progress on standard error: redrawn on a terminal, and one line per change elsewhere. */
-public final class ProgressBar implements AutoCloseable {
+final class ProgressBar implements AutoCloseable {
   private static final int BAR_WIDTH = 30;
 
   private final PrintWriter error;
@@ -13,7 +13,7 @@ public final class ProgressBar implements AutoCloseable {
   private long totalCount;
   private String lastLine = "";
 
-  public ProgressBar(Console console) {
+  ProgressBar(Console console) {
     error = console.error();
     isTerminal =
         console.isProcessOutput()
@@ -25,11 +25,10 @@ public final class ProgressBar implements AutoCloseable {
   /** Shows {@code remainingCount} as a share of the highest count so far. */
   void showProgress(long remainingCount, String description) {
     totalCount = Math.max(totalCount, remainingCount);
-    showShare(totalCount - remainingCount, totalCount, description);
-  }
-
-  public void showShare(long doneCount, long wholeCount, String description) {
-    int filledWidth = wholeCount == 0 ? BAR_WIDTH : (int) (doneCount * BAR_WIDTH / wholeCount);
+    int filledWidth =
+        totalCount == 0
+            ? BAR_WIDTH
+            : (int) ((totalCount - remainingCount) * BAR_WIDTH / totalCount);
     String line =
         "[" + "#".repeat(filledWidth) + "-".repeat(BAR_WIDTH - filledWidth) + "] " + description;
     if (!line.equals(lastLine)) {
@@ -45,6 +44,5 @@ public final class ProgressBar implements AutoCloseable {
     if (isTerminal && !lastLine.isEmpty()) {
       error.println();
     }
-    lastLine = "";
   }
 }

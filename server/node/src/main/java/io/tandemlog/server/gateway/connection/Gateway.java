@@ -27,7 +27,6 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -73,7 +72,6 @@ public final class Gateway {
   public void start(
       LoopContext context,
       UpstreamRequests upstream,
-      BackupCalls backupCalls,
       FollowMemory followMemory,
       KeyParser keyParser) {
     FollowService follows = new FollowService(context, upstream, outputMonitor, followMemory);
@@ -81,7 +79,7 @@ public final class Gateway {
         new GatewayServices(
             context,
             follows,
-            new RequestServices(context, upstream, new ExplainRequests(context), backupCalls),
+            new RequestServices(context, upstream, new ExplainRequests(context)),
             new FullPartitions(context, upstream),
             new CommitFrame(context.cluster(), keyParser));
     context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body, upstream));

@@ -1,16 +1,12 @@
 package io.tandemlog.server.gateway.request;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
 
 /** What the requests of one loop share, once the node belongs to a cluster. */
 public record RequestServices(
-    LoopContext context,
-    UpstreamRequests upstream,
-    ExplainRequests explains,
-    BackupCalls backupCalls) {
+    LoopContext context, UpstreamRequests upstream, ExplainRequests explains) {
   /** The timestamp of a snapshot of partitions whose clocks are still 0. */
   static final long MIN_TIMESTAMP = 1;
 

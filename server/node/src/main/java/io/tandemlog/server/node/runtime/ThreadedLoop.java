@@ -1,7 +1,5 @@
 package io.tandemlog.server.node.runtime;
 
-import io.tandemlog.archive.store.HttpUrlClient;
-import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
@@ -12,7 +10,6 @@ import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,11 +61,6 @@ final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
   @Override
   public <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
     workers.submitComputation(createTask(work, completion));
-  }
-
-  @Override
-  public <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion) {
-    workers.submitTransfer(createTask(() -> work.apply(new HttpUrlClient()), completion));
   }
 
   private <T> Runnable createTask(Supplier<T> work, Consumer<T> completion) {

@@ -161,7 +161,7 @@ public final class EntryWriter {
   }
 
   /** Like {@link #addRow()}, for a row whose records are the readable bytes of {@code records}. */
-  public ArrayWriter addRow(ByteBuf records) {
+  ArrayWriter addRow(ByteBuf records) {
     int length = records.readableBytes();
     openEntry(length);
     hasRows = true;

@@ -7,7 +7,6 @@ import io.tandemlog.server.partition.index.Varints;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,14 +49,6 @@ final class KeyEntries {
       next = Varints.put(array, next, value);
     }
     return next;
-  }
-
-  /** Passes each scoped name of a page to {@code visitor}, with its result. */
-  static void visitPage(byte[] page, BiConsumer<byte[], KeyResult> visitor) {
-    for (ByteBuf input = Unpooled.wrappedBuffer(page); input.isReadable(); ) {
-      ByteBuf entry = input.readSlice(input.readIntLE() - Integer.BYTES);
-      visitor.accept(Wire.readBytes(entry), KeyResult.read(entry));
-    }
   }
 
   /** Returns the result of the last entry for {@code scopedName} in a range of whole entries. */

@@ -132,10 +132,6 @@ public final class StoredKeys {
     generations = changed;
   }
 
-  List<KeyGeneration> getGenerations() {
-    return generations;
-  }
-
   long getFilterBytes() {
     long blockCount = 0;
     for (KeyGeneration generation : generations) {
