@@ -13,4 +13,4 @@ commits, in 15 and 31 simulated seconds. The cost is up to 640 ms more after an 
 ## A failed change of the simulator
 
 Seed 7002615 (4fefe1c7) failed because a closing client committed between the final states and the listing. Waiting for all calls of closing clients made 203 of 7,443 seeds fail,
-nearly all on calls of clients that never returned. We did not find out whether the simulator or `close` leaves them unfinished, and left the change out.
+nearly all on calls of clients that never returned. The cause was [a bug of `close`](close-resumes-reading.md).

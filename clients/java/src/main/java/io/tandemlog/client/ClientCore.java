@@ -74,6 +74,8 @@ final class ClientCore implements GatewayConnection.Listener {
           } else {
             lastCommits = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
             follows.endAll(TandemException.ofFailure(reason));
+            // The results arrive on the socket, and a closed client refuses setReading(true).
+            gateway.setReading(true);
             commits.setCallsEndedListener(() -> close(reason, true));
           }
         });

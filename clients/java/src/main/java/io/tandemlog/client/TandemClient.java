@@ -167,7 +167,7 @@ public interface TandemClient extends AutoCloseable {
 
   /**
    * Stops or resumes reading from the socket, to test how a cluster treats a stalled client. The
-   * client does not leave a silent gateway while it is not reading.
+   * client does not leave a silent gateway while it is not reading. {@link #close} resumes reading.
    */
   void setReading(boolean isReading);
 

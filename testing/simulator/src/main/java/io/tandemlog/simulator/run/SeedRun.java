@@ -196,7 +196,7 @@ public final class SeedRun {
     if (random.nextInt(8) == 0) {
       cluster.waitUntilNoProblem(this::findActivity);
     }
-    workload.getClients().forEach(client -> checkBuffers(client.getProcess()));
+    workload.getRunningAndClosedClients().forEach(client -> checkBuffers(client.getProcess()));
     cluster.getNodes().forEach(node -> checkBuffers(node.getProcess()));
     checkMalformedFrameCount();
     counts.putAll(workload.getCounts());

@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Issues random operations from several clients, in bursts. */
@@ -60,6 +61,7 @@ public final class Workload {
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<RecordingClient> clients = new ArrayList<>();
   private final List<RecordingClient> pinnedFollowers = new ArrayList<>();
+  private final List<RecordingClient> closedClients = new ArrayList<>();
   private final Map<Content, Map<Integer, Integer>> initialEpochs = new HashMap<>();
   private final List<TandemClient> stalledClients = new ArrayList<>();
   private final List<Content> keyedContents = new ArrayList<>();
@@ -121,6 +123,11 @@ public final class Workload {
     List<RecordingClient> allClients = new ArrayList<>(clients);
     allClients.add(auditor);
     return allClients;
+  }
+
+  /** Returns the running clients, and those whose process has outlived their {@code close}. */
+  public List<RecordingClient> getRunningAndClosedClients() {
+    return Stream.concat(getClients().stream(), closedClients.stream()).toList();
   }
 
   /** Issues bursts, {@code meanGapNanos} apart on average, until {@link #stop}. */
@@ -186,11 +193,12 @@ public final class Workload {
     stopIssuing();
     // Their nodes may have left the cluster.
     pinnedFollowers.forEach(follower -> follower.end(true));
+    closedClients.addAll(pinnedFollowers);
   }
 
-  /** Describes a call that has not returned, or returns null. */
+  /** Describes a call that has not returned, also of a closed client, or returns null. */
   public @Nullable String findPendingCall() {
-    for (RecordingClient client : getClients()) {
+    for (RecordingClient client : getRunningAndClosedClients()) {
       Collection<Object> calls = client.getPendingCalls();
       if (!calls.isEmpty()) {
         return "%d calls of %s, first %s"
@@ -261,6 +269,7 @@ public final class Workload {
   public void closeClients() {
     getClients().forEach(client -> client.end(true));
     stalledClients.forEach(TandemClient::close);
+    cluster.waitUntilNoProblem(this::findPendingCall);
   }
 
   private RecordingClient createClient() {
@@ -331,7 +340,11 @@ public final class Workload {
     } else if (generator.isChosen(Feature.RETENTION, 150)) {
       setRetention(client);
     } else if (generator.isChosen(Feature.CLIENT_CRASHES, 80)) {
-      client.end(random.nextInt(4) == 0);
+      boolean isClosing = random.nextInt(4) == 0;
+      client.end(isClosing);
+      if (isClosing) {
+        closedClients.add(client);
+      }
       clients.set(clientIndex, createClient());
     } else if (generator.isChosen(Feature.RECONNECTS, 60)) {
       client.trace(() -> "reconnects");

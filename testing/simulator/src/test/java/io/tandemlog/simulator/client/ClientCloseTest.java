@@ -32,6 +32,20 @@ class ClientCloseTest extends ScriptedClientFixture {
   }
 
   @Test
+  void clientThatHasStoppedReadingReadsItsLastResults() {
+    client.setReading(false);
+    var result = client.commit(transaction);
+    var stat = client.stat("s");
+    expectCommits("a:1<0").getFirst().answerCommitted(3);
+    client.close();
+    runUntilQuiet();
+
+    assertThat(result).isCompletedWithValueMatching(commit -> commit.getOffset(0) == 3);
+    assertThat(stat).isDone();
+    assertThat(cluster.gateways).isEmpty();
+  }
+
+  @Test
   void disconnectsAtTheLastTimeout() {
     var result = client.commit(transaction, Duration.ofSeconds(3));
     client.close();
