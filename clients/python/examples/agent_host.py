@@ -10,6 +10,7 @@ in one series, and each checks `position`, so none can move it past a reply that
 
 import asyncio
 import contextlib
+import re
 import secrets
 import sys
 from collections.abc import Callable
@@ -192,7 +193,9 @@ async def supervise_agent(client: Client, inbox: str, claim: asyncio.Task[int | 
 
 async def run_host(servers: str, inboxes: list[str]) -> int:
     """Returns the exit code."""
-    async with connect(servers) as client:
+    # If the inboxes are named like "inbox-1{k7}", the connection stays at their leader.
+    key_match = re.search(r"\{([^}]+)}", inboxes[0])
+    async with connect(servers, placement_key=key_match[1] if key_match else None) as client:
         claims = {inbox: asyncio.create_task(claim_inbox(client, inbox)) for inbox in set(inboxes)}
         agents = asyncio.gather(*(supervise_agent(client, *item) for item in claims.items()))
         epochs = await asyncio.gather(*claims.values(), return_exceptions=True)

@@ -50,6 +50,18 @@ async def test_final_failure_does_not_abort_a_pipelined_condition(client):
     assert client.statistics.aborts == 1
 
 
+async def test_clients_with_placement_keys_connect_to_their_leaders(nodes):
+    arguments = ("placement-keys", "--count", 3, "--servers", nodes.addresses[0])
+    keys = (await asyncio.to_thread(run_tandem, *arguments)).splitlines()
+    gateways_by_key = {key: set() for key in keys}
+    for key in keys:
+        for address in nodes.addresses:
+            async with connect(address, placement_key=key) as keyed:
+                await keyed.commit(Transaction().append(f"a{{{key}}}", "x").append("other", "x"))
+                gateways_by_key[key].add(keyed.gateway_address)
+    assert sorted(map(list, gateways_by_key.values())) == sorted([one] for one in nodes.addresses)
+
+
 async def test_checks_conditions(client):
     await client.commit(Transaction().append("c", "x", expected_offset=0).set_cursor("c", "p", -5))
     stale = Transaction().expect_cursor("c", "p", 0).append("d", "x")

@@ -133,9 +133,15 @@ class GatewayAddresses:
         """Returns the address to which a new client moves, or None if it stays."""
         if self._is_pinned:
             return None
+        if assigned := self.find_assigned_gateway(features, addresses):
+            return assigned
+        return self.choose_address() if len(self.known) > len(self.seeds) else None
+
+    def find_assigned_gateway(self, features: int, addresses: list[str]) -> str | None:
+        """Returns the address that a WELCOME assigns, unless it has just failed."""
         if features & _ASSIGNS_GATEWAY and addresses and addresses[0] not in self.failed:
             return addresses[0]
-        return self.choose_address() if len(self.known) > len(self.seeds) else None
+        return None
 
     def choose_address(self) -> str:
         """Returns a random address among those that have not failed since all of them had."""

@@ -13,6 +13,7 @@ from typing import Protocol, cast
 from . import _wire as wire
 from ._addresses import GatewayAddresses, HostResolver, parse_address
 from ._clock import ClusterClock, get_backoff_seconds
+from ._moves import GatewayMoves
 from ._ownership import FORK_MESSAGE, Ownership
 from ._silence import TICKS_PER_TIMEOUT, SilenceDetector
 from ._wire import MalformedFrameError, Reader
@@ -28,8 +29,6 @@ _CLOSE_TIMEOUT_SECONDS = 1
 _FAILURES_WITHOUT_BACKOFF = 2
 _ACCEPTS_MOVE_FEATURE = 1
 _ACCEPTS_ADDRESSES_FEATURE = 2
-# A client that cannot reach the advertised addresses would lose a second with every move.
-_FAILED_MOVE_DELAY_SECONDS = 600
 _MAX_BATCH_BYTES = 256 << 10
 
 
@@ -96,9 +95,7 @@ class GatewayConnection:
         self._output = bytearray()
         self.cluster_id = 0
         self._incarnation_id = 0
-        # The node that a MOVE named, until its handshake ends.
-        self._move_address: str | None = None
-        self._next_move_time = self.loop.time()
+        self._moves = GatewayMoves(self.loop.time, settings.placement_key is not None)
         self._failure_count = 0
         self._timeout_count = 0
         self._is_flush_deferred = False
@@ -155,8 +152,8 @@ class GatewayConnection:
 
     def leave_full_gateway(self, reason: str, target: str | None) -> None:
         """Leaves a gateway that has no room for the client's follows, for `target` or any node."""
-        # The balancer would send the client back.
-        self._next_move_time = self.loop.time() + _FAILED_MOVE_DELAY_SECONDS
+        # The balancer, or the placement key, would send the client back.
+        self._moves.suspend_moves()
         if target is None or self._settings.pin_gateway:
             self.leave_gateway(reason)
         else:
@@ -261,9 +258,7 @@ class GatewayConnection:
             refusal := self._addresses.record_failed_reconnect(address, self.last_error)
         ):
             self._listener.on_reconnect_refused(refusal)
-        if address == self._move_address:
-            self._next_move_time = self.loop.time() + _FAILED_MOVE_DELAY_SECONDS
-        self._move_address = None
+        self._moves.on_connection_failed()
         self._detach_attempt()
         # A server that has not answered may accept the client later.
         if is_refusal and self._addresses.refusing >= self._addresses.seeds:
@@ -283,6 +278,8 @@ class GatewayConnection:
         hello = wire.encode_hello(
             self.cluster_id, credential, self._identity, features, self._incarnation_id
         )
+        if (key := self._settings.placement_key) is not None:
+            hello += wire.encode_tagged_field(wire.HELLO_PLACEMENT_KEY_TAG, key.encode())
         self.send_frame(wire.HELLO, hello)
 
     def on_data(self, attempt: _Attempt, data: bytes) -> None:
@@ -321,7 +318,7 @@ class GatewayConnection:
         elif frame_type == wire.WELCOME and not self.is_ready:
             self._on_welcome(attempt, reader)
         elif frame_type == wire.MOVE and self.is_ready:
-            self._on_move(reader.read_string())
+            self._try_move(reader.read_string())
         elif frame_type == wire.ADDRESSES and self.is_ready and not self._settings.pin_gateway:
             gateways, members = reader.read_strings(), reader.read_strings()
             self._addresses.learn_members(gateways, members, bool(reader.read_byte()))
@@ -332,11 +329,12 @@ class GatewayConnection:
         else:
             raise MalformedFrameError(f"frame type {frame_type} violates the handshake")
 
-    def _on_move(self, address: str) -> None:
-        if not self._settings.pin_gateway and self.loop.time() >= self._next_move_time:
-            self._move_address = address
+    def _try_move(self, address: str) -> bool:
+        is_moving = not self._settings.pin_gateway and self._moves.try_start_move()
+        if is_moving:
             self._detach_attempt()
             self._connect(address)
+        return is_moving
 
     def _on_welcome(self, attempt: _Attempt, reader: Reader) -> None:
         _version, features = reader.read_varint(), reader.read_varint()
@@ -370,15 +368,19 @@ class GatewayConnection:
         is_first_welcome = self.cluster_id == 0
         self.cluster_id, self._incarnation_id = cluster_id, incarnation_id
         self._addresses.learn_addresses(addresses)
-        # Clients that were all given the same address would otherwise share one gateway.
-        if is_first_welcome:
+        if self._settings.placement_key is not None:
+            leader_address = self._addresses.find_assigned_gateway(features, addresses)
+            if leader_address not in (None, attempt.address) and self._try_move(addresses[0]):
+                return
+        elif is_first_welcome:
+            # Clients that were all given the same address would otherwise share one gateway.
             chosen_address = self._addresses.choose_first_gateway(features, addresses)
             if chosen_address and chosen_address != attempt.address:
                 self._detach_attempt()
                 self._connect(chosen_address)
                 return
         self.clock.on_report(cluster_micros)
-        self._move_address = None
+        self._moves.on_connected()
         self.is_ready = True
         self._listener.on_connected(commit_window_bytes)
 

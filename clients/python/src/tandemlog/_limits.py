@@ -54,6 +54,18 @@ def encode_name(kind: str, name: str) -> bytes:
     return encoded
 
 
+def check_placement_key(key: str) -> None:
+    if not isinstance(key, str):
+        raise TypeError(f"placement_key is {key!r}; expected a str")
+    if "}" in key:
+        raise ValueError("placement_key contains }; give the key without its braces")
+    try:
+        encoded = encode_name("placement_key", key)
+        check_limit("placement_key length in bytes", len(encoded), MAX_NAME_BYTES - len("{}"))
+    except TandemError as error:
+        raise ValueError(error.message) from None
+
+
 def encode_stream_name(name: str) -> bytes:
     encoded = encode_name("stream name", name)
     if name[0] == "$":

@@ -8,6 +8,7 @@ from .errors import ErrorCode, TandemError
 
 VERSION = 2
 HELLO_INCARNATION_TAG = 1
+HELLO_PLACEMENT_KEY_TAG = 2
 
 HELLO = 1
 WELCOME = 2

@@ -6,7 +6,7 @@ import ssl
 from dataclasses import dataclass, field
 from typing import TypeAlias, TypedDict
 
-from ._limits import check_range, check_timeout
+from ._limits import check_placement_key, check_range, check_timeout
 
 TlsOption: TypeAlias = ssl.SSLContext | str | os.PathLike[str] | None
 
@@ -24,6 +24,7 @@ class SettingsArguments(TypedDict, total=False):
     submission_buffer_bytes: int
     delivery_budget_bytes: int
     pin_gateway: bool
+    placement_key: str | None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,12 +46,15 @@ class Settings:
     # failover; turn it on behind a proxy, or to address one node
     # (journal/decisions/client-connection.md).
     pin_gateway: bool = False
+    placement_key: str | None = None
 
     def __post_init__(self) -> None:
         for name in ("connect_timeout", "commit_timeout", "request_timeout", "silence_timeout"):
             check_timeout(name, getattr(self, name))
         check_range("submission_buffer_bytes", self.submission_buffer_bytes, 1)
         check_range("delivery_budget_bytes", self.delivery_budget_bytes, 1024, 1 << 30)
+        if self.placement_key is not None:
+            check_placement_key(self.placement_key)
         if isinstance(self.tls, str | os.PathLike):
             # The file is read for each connection, and the working directory may change.
             object.__setattr__(self, "tls", os.path.abspath(self.tls))

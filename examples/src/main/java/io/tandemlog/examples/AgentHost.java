@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Runs agents that reply with their input in upper case, until each is fenced or has failed. */
 public final class AgentHost {
+  private static final Pattern PLACEMENT_KEY = Pattern.compile("\\{([^}]+)}");
+
   private AgentHost() {}
 
   /** The arguments are {@code SERVERS INBOX...}. */
@@ -20,7 +24,11 @@ public final class AgentHost {
       System.exit(2);
     }
     AtomicBoolean hasFailure = new AtomicBoolean();
-    try (TandemClient client = TandemClient.connect(arguments[0])) {
+    // If the inboxes are named like "inbox-1{k7}", the connection stays at their leader.
+    Matcher keyMatch = PLACEMENT_KEY.matcher(arguments[1]);
+    String placementKey = keyMatch.find() ? keyMatch.group(1) : null;
+    try (TandemClient client =
+        TandemClient.builder().servers(arguments[0]).placementKey(placementKey).connect()) {
       List<CompletableFuture<Boolean>> starts = new ArrayList<>();
       List<CompletableFuture<Void>> ends = new ArrayList<>();
       for (String inbox : Arrays.copyOfRange(arguments, 1, arguments.length)) {

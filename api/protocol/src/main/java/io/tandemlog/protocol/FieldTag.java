@@ -5,6 +5,9 @@ public final class FieldTag {
   /** The {@link ClusterIdentity#incarnationId} that the sender expects, if it is not the first. */
   public static final int HELLO_INCARNATION = 1;
 
+  /** The client's placement key, in UTF-8. */
+  public static final int HELLO_PLACEMENT_KEY = 2;
+
   /** A partition that was refused as unavailable, and now has a leader. */
   public static final int COMMIT_WINDOW_PARTITION = 2;
 

@@ -1,6 +1,7 @@
 package io.tandemlog.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,19 @@ public record Hello(
     ByteBuf value = fields.findValue(FieldTag.HELLO_INCARNATION);
     return new ClusterIdentity(
         clusterId, value == null ? ClusterIdentity.FIRST_INCARNATION : Wire.readLong(value));
+  }
+
+  /** Adds {@code key} unless it is null. It follows {@link #withIncarnation}. */
+  public Hello withPlacementKey(@Nullable String key) {
+    return key == null
+        ? this
+        : withField(FieldTag.HELLO_PLACEMENT_KEY, value -> ByteBufUtil.writeUtf8(value, key));
+  }
+
+  /** Returns the sender's placement key in UTF-8, or null if it has none. */
+  public byte @Nullable [] findPlacementKey() {
+    ByteBuf value = fields.findValue(FieldTag.HELLO_PLACEMENT_KEY);
+    return value == null ? null : ByteBufUtil.getBytes(value);
   }
 
   /** Adds a tagged field, whose {@code tag} must be the highest. */

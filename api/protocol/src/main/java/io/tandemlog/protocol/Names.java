@@ -74,7 +74,56 @@ public final class Names {
     return hash ^ (hash >>> 33);
   }
 
-  /** Returns the upper 32 bits of the name's hash, which alone decide its partition. */
+  /**
+   * Returns the hash that places a stream: that of its placement key, which is its first non-empty
+   * text between an opening brace and the next closing one, or else that of the whole name.
+   */
+  public static long hashPlacement(byte[] name) {
+    int keyIndex = findPlacementKey(name);
+    return keyIndex < 0
+        ? hashName(name)
+        : hashName(name, keyIndex, findByte(name, '}', keyIndex) - keyIndex);
+  }
+
+  public static boolean hasPlacementKey(byte[] name) {
+    return findPlacementKey(name) >= 0;
+  }
+
+  /** Returns why no stream name can have {@code key}, in UTF-8, as its placement key, or null. */
+  public static @Nullable ErrorDetail checkPlacementKey(byte[] key) {
+    int maxLength = Limits.MAX_NAME_BYTES - "{}".length();
+    if (key.length > maxLength) {
+      return ErrorDetail.ofLimit("placement key length in bytes", key.length, maxLength);
+    } else if (findByte(key, '}', 0) >= 0) {
+      return ErrorDetail.of(
+          ErrorCode.INVALID_REQUEST, "placement key contains }; give the key without its braces");
+    }
+    return checkName("placement key", key);
+  }
+
+  /** Returns the index of the first byte of the placement key of {@code name}, or -1. */
+  private static int findPlacementKey(byte[] name) {
+    int openIndex = findByte(name, '{', 0);
+    while (openIndex >= 0) {
+      int closeIndex = findByte(name, '}', openIndex + 1);
+      if (closeIndex != openIndex + 1) {
+        return closeIndex < 0 ? -1 : openIndex + 1;
+      }
+      openIndex = findByte(name, '{', closeIndex + 1);
+    }
+    return -1;
+  }
+
+  private static int findByte(byte[] array, char value, int startIndex) {
+    for (int index = startIndex; index < array.length; index++) {
+      if (array[index] == value) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the upper 32 bits of a stream's hash, which alone decide its partition. */
   public static int getRoutingHash(long nameHash) {
     return (int) (nameHash >>> 32);
   }

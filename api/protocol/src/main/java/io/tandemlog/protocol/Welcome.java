@@ -21,7 +21,7 @@ public record Welcome(
     long clientId,
     long incarnationId) {
 
-  /** The feature bit which says that a new client should move to the first address. */
+  /** The feature bit which says that the client should move to the first address. */
   public static final long ASSIGNS_GATEWAY = 1;
 
   /** Reads the body of a WELCOME frame. */

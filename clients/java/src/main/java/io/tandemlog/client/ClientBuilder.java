@@ -27,6 +27,7 @@ public final class ClientBuilder {
   Duration silenceTimeout = Duration.ofSeconds(1);
   long submissionBufferBytes = 64 << 20;
   int deliveryBudgetBytes = 32 << 20;
+  @Nullable String placementKey;
   boolean isGatewayPinned;
   boolean restartsTimeoutOnProgress;
   private boolean isPlaintextCredentialAllowed;
@@ -131,6 +132,22 @@ public final class ClientBuilder {
    */
   public ClientBuilder pinGateway(boolean isGatewayPinned) {
     this.isGatewayPinned = isGatewayPinned;
+    return this;
+  }
+
+  /**
+   * Keeps the client's connection at the node that leads the streams with <code>{key}</code> in
+   * their names, which saves their commits and follows a network hop each way. The client can use
+   * any other stream too. A {@linkplain #pinGateway pinned} client does not move.
+   *
+   * @param key without its braces, or null for none, which is the default
+   */
+  public ClientBuilder placementKey(@Nullable String key) {
+    ErrorDetail error = key == null ? null : NameChecks.checkPlacementKey(key);
+    if (error != null) {
+      throw new IllegalArgumentException(error.message());
+    }
+    placementKey = key;
     return this;
   }
 

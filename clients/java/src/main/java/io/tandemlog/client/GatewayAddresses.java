@@ -74,13 +74,18 @@ final class GatewayAddresses {
 
   /** Returns the address to which a new client moves, or null if it stays. */
   @Nullable String chooseFirstGateway(Welcome welcome, RandomGenerator random) {
-    if ((welcome.features() & Welcome.ASSIGNS_GATEWAY) != 0
-        && !isPinned
-        && !welcome.addresses().isEmpty()
-        && !failed.contains(welcome.addresses().get(0))) {
-      return welcome.addresses().get(0);
-    }
-    return hasMoreThanSeeds() ? selectAddress(random) : null;
+    String assigned = findAssignedGateway(welcome);
+    return assigned == null && hasMoreThanSeeds() ? selectAddress(random) : assigned;
+  }
+
+  /** Returns the address that {@code welcome} assigns, unless it has just failed, or null. */
+  @Nullable String findAssignedGateway(Welcome welcome) {
+    boolean isAssigned =
+        (welcome.features() & Welcome.ASSIGNS_GATEWAY) != 0
+            && !isPinned
+            && !welcome.addresses().isEmpty()
+            && !failed.contains(welcome.addresses().get(0));
+    return isAssigned ? welcome.addresses().get(0) : null;
   }
 
   boolean isPinned() {

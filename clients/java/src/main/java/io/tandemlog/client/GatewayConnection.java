@@ -45,9 +45,6 @@ final class GatewayConnection {
   private static final long STABLE_NANOS = 5_000_000_000L;
   private static final long CLOSE_TIMEOUT_NANOS = 50_000_000;
 
-  /** A client that cannot reach the advertised addresses would lose a second with every move. */
-  private static final long FAILED_MOVE_DELAY_NANOS = 600_000_000_000L;
-
   private static final int FAILURES_WITHOUT_BACKOFF = 2;
   private static final int OUTPUT_CHUNK_BYTES = 60 << 10;
 
@@ -94,7 +91,9 @@ final class GatewayConnection {
   private final Listener listener;
   private final GatewayAddresses addresses;
   private final BiConsumer<String, ConnectionHandler> connector;
+  private final GatewayMoves moves;
   private final String secret;
+  private final @Nullable String placementKey;
   private final byte[] identity;
   private final long tickNanos;
   private final ClusterClock clock;
@@ -108,10 +107,6 @@ final class GatewayConnection {
   /** The latest final refusal before any WELCOME. It explains more than a server that is down. */
   private @Nullable ErrorDetail handshakeRefusal;
 
-  /** The node that a MOVE named, until its handshake ends. */
-  private @Nullable String moveAddress;
-
-  private long nextMoveNanos;
   private volatile ClusterIdentity cluster = ClusterIdentity.NONE;
   private volatile long clientId;
   private long lastFlushNanos;
@@ -134,7 +129,8 @@ final class GatewayConnection {
     this.secret = settings.secret;
     this.identity = identity;
     this.clientId = ClientIds.deriveClientId(identity);
-    this.nextMoveNanos = loop.getNanos();
+    this.placementKey = settings.placementKey;
+    this.moves = new GatewayMoves(loop, placementKey != null);
     this.tickNanos = ClientContext.toNanos(settings.silenceTimeout) / TICKS_PER_TIMEOUT;
     this.lastError =
         ErrorDetail.of(ErrorCode.UNAVAILABLE, "no answer from " + settings.servers + " yet");
@@ -266,8 +262,8 @@ final class GatewayConnection {
 
   /** Leaves a gateway that has no room for the client's follows, for {@code target} or any node. */
   void leaveFullGateway(String reason, @Nullable String target) {
-    // The balancer would send the client back.
-    nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS;
+    // The balancer, or the placement key, would send the client back.
+    moves.suspendMoves();
     if (target == null || attempt == null || addresses.isPinned()) {
       leaveRefusingGateway(reason);
     } else {
@@ -377,6 +373,7 @@ final class GatewayConnection {
       clock.onHelloSent();
       Hello.ofClient(cluster.clusterId(), secret, identity)
           .withIncarnation(cluster.incarnationId())
+          .withPlacementKey(placementKey)
           .withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE | Hello.ACCEPTS_ADDRESSES)
           .writeFrame(getOutput());
     }
@@ -398,7 +395,7 @@ final class GatewayConnection {
       } else if (frameType == FrameType.WELCOME) {
         onWelcome(Welcome.read(body));
       } else if (frameType == FrameType.MOVE) {
-        onMove(Wire.readString(body));
+        tryMove(Wire.readString(body));
       } else if (frameType == FrameType.ADDRESSES && !addresses.isPinned()) {
         addresses.updateMembers(NodeAddresses.read(body));
       } else if (frameType == FrameType.TIMESTAMP) {
@@ -462,11 +459,12 @@ final class GatewayConnection {
       }
     }
 
-    private void onMove(String newAddress) {
-      if (!addresses.isPinned() && loop.getNanos() - nextMoveNanos >= 0) {
-        moveAddress = newAddress;
+    private boolean tryMove(String newAddress) {
+      boolean isMoving = !addresses.isPinned() && moves.tryStartMove(newAddress);
+      if (isMoving) {
         detach(() -> connect(newAddress));
       }
+      return isMoving;
     }
 
     private void onConnectionError(ErrorDetail error) {
@@ -513,8 +511,13 @@ final class GatewayConnection {
       boolean isFirstWelcome = !cluster.isKnown() && welcome.clusterId() != 0;
       cluster = welcome.getCluster();
       addresses.updateAddresses(welcome.addresses());
-      // Clients that were all given the same address would otherwise share one gateway.
-      if (isFirstWelcome) {
+      if (placementKey != null) {
+        String leaderAddress = addresses.findAssignedGateway(welcome);
+        if (leaderAddress != null && !leaderAddress.equals(address) && tryMove(leaderAddress)) {
+          return;
+        }
+      } else if (isFirstWelcome) {
+        // Clients that were all given the same address would otherwise share one gateway.
         String chosenAddress = addresses.chooseFirstGateway(welcome, loop.getRandom());
         if (chosenAddress != null && !chosenAddress.equals(address)) {
           detach(() -> connect(chosenAddress));
@@ -525,7 +528,7 @@ final class GatewayConnection {
       getTransport().setReading(isReading);
       clock.onReport(welcome.clusterMicros());
       gatewayAddress = address;
-      moveAddress = null;
+      moves.onConnected();
       isReady = cluster.isKnown();
       if (!isReady) {
         lastError =
@@ -589,10 +592,7 @@ final class GatewayConnection {
         }
       }
       addresses.markFailed(address);
-      if (address.equals(moveAddress)) {
-        nextMoveNanos = loop.getNanos() + FAILED_MOVE_DELAY_NANOS;
-      }
-      moveAddress = null;
+      moves.onConnectionFailed();
       detach(GatewayConnection.this::connectAfterFailure);
     }
 

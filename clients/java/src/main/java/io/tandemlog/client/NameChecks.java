@@ -21,6 +21,11 @@ final class NameChecks {
     return error != null ? error : Names.checkName(kind, name.getBytes(UTF_8));
   }
 
+  static @Nullable ErrorDetail checkPlacementKey(String key) {
+    ErrorDetail error = checkText("placement key", key);
+    return error != null ? error : Names.checkPlacementKey(key.getBytes(UTF_8));
+  }
+
   /** Returns an error if {@code text} has no UTF-8 encoding. */
   static @Nullable ErrorDetail checkText(String kind, String text) {
     for (int index = 0; index < text.length(); ) {

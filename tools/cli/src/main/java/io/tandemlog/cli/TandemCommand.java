@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tandemlog.cli.admin.ClusterCommand;
 import io.tandemlog.cli.admin.NodeCommand;
 import io.tandemlog.cli.admin.PartitionCommand;
+import io.tandemlog.cli.admin.PlacementKeysCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
 import io.tandemlog.cli.admin.TokenCommand;
@@ -73,6 +74,7 @@ public final class TandemCommand {
           TrimCommand.class,
           DeleteCommand.class,
           RetentionCommand.class,
+          PlacementKeysCommand.class,
 
           // Administration
           StatusCommand.class,

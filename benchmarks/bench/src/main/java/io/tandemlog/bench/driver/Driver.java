@@ -13,6 +13,11 @@ public interface Driver extends AutoCloseable {
    */
   DriverClient createClient(boolean hasSlowListeners);
 
+  /** Returns a client for the agents whose stream names contain {@code placementKey}. */
+  default DriverClient createKeyedClient(String placementKey) {
+    return createClient(false);
+  }
+
   /** Returns how many clients have been created and not closed. */
   int getOpenClientCount();
 

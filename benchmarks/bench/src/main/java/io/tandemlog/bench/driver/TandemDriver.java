@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Drives Tandem through its public client. The clients share a few event loops. */
 public final class TandemDriver implements Driver {
@@ -62,7 +63,17 @@ public final class TandemDriver implements Driver {
   }
 
   @Override
-  public synchronized TandemDriverClient createClient(boolean hasSlowListeners) {
+  public TandemDriverClient createClient(boolean hasSlowListeners) {
+    return createClient(hasSlowListeners, null);
+  }
+
+  @Override
+  public TandemDriverClient createKeyedClient(String placementKey) {
+    return createClient(false, placementKey);
+  }
+
+  private synchronized TandemDriverClient createClient(
+      boolean hasSlowListeners, @Nullable String placementKey) {
     int clientNumber = statistics.size();
     List<String> addresses = new ArrayList<>(endpoints.addresses());
     Collections.rotate(addresses, -clientNumber);
@@ -71,6 +82,7 @@ public final class TandemDriver implements Driver {
             .credentials()
             .configureBuilder(TandemClient.builder())
             .servers(addresses)
+            .placementKey(placementKey)
             .pinGateway(endpoints.isPinned())
             .connectTimeout(CONNECT_TIMEOUT)
             .commitTimeout(COMMIT_TIMEOUT)

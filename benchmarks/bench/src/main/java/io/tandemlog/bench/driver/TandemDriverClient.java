@@ -7,6 +7,7 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
+import io.tandemlog.client.RecordIterator;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
@@ -71,6 +72,15 @@ public final class TandemDriverClient implements DriverClient {
   /** Runs an administrative command, and returns its JSON result. */
   public CompletableFuture<String> runAdminCommand(String command, String argumentsJson) {
     return client.admin(command, argumentsJson);
+  }
+
+  /** Appends {@code data} to {@code stream}, and returns the data of that stream's first record. */
+  public byte[] agreeOnValue(String stream, byte[] data) {
+    client.commit(Transaction.builder().append(stream, data).build()).join();
+    try (RecordIterator records =
+        client.createIterator(stream, FollowOptions.from(Position.offset(0)))) {
+      return records.next().getData();
+    }
   }
 
   @Override

@@ -58,6 +58,15 @@ public final class ClusterAdmin {
         .toList();
   }
 
+  public List<String> choosePlacementKeys(int count, Duration timeout)
+      throws IOException, InterruptedException {
+    return runCommand("placement-keys", "{\"count\":" + count + "}", timeout)
+        .path("keys")
+        .valueStream()
+        .map(JsonNode::asString)
+        .toList();
+  }
+
   public Placement getPlacement(Duration timeout) throws IOException, InterruptedException {
     return Placement.parseStatus(runCommand("status", "{}", timeout));
   }

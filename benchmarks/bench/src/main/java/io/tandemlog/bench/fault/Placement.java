@@ -62,7 +62,7 @@ public record Placement(
                 2 * replicas.stream().filter(stoppedAddresses::contains).count()
                     >= replicas.size()));
     return name -> {
-      int hash = Names.getRoutingHash(Names.hashName(name.getBytes(UTF_8)));
+      int hash = Names.getRoutingHash(Names.hashPlacement(name.getBytes(UTF_8)));
       return requireNonNull(isUnavailableByHashStart.floorEntry(Integer.toUnsignedLong(hash)))
           .getValue();
     };

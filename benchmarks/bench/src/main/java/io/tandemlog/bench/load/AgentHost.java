@@ -56,7 +56,7 @@ final class AgentHost {
     source = new ExchangeSource(context.population, clientIndex);
     blockedSenders = new BlockedSenders(context);
     nextExchange = source.createNextExchange();
-    client = context.driver.createClient(false);
+    client = context.createAgentClient(clientIndex);
     lastUsedClient = client;
   }
 

@@ -142,7 +142,7 @@ final class Agents {
 
   private void restartClient(AgentHost host) {
     if (host.getClient() == null) {
-      DriverClient client = context.driver.createClient(false);
+      DriverClient client = context.createAgentClient(host.getClientIndex());
       for (CheckedFollow follow : getActiveFollows(host)) {
         follow.open(client, Math.max(0, follow.getNextOffset()), DriverClient.UNLIMITED);
       }

@@ -1,6 +1,7 @@
 package io.tandemlog.bench.load;
 
 import io.tandemlog.bench.driver.Driver;
+import io.tandemlog.bench.driver.DriverClient;
 import io.tandemlog.bench.report.Metrics;
 import io.tandemlog.bench.workload.Fault;
 import io.tandemlog.bench.workload.Permutation;
@@ -43,7 +44,16 @@ final class RunContext {
   }
 
   String getStreamName(int stream) {
-    return streamNamePrefix + stream;
+    List<String> keys = settings.placementKeys();
+    return keys.isEmpty()
+        ? streamNamePrefix + stream
+        : streamNamePrefix + stream + "{" + keys.get(population.getClientIndex(stream)) + "}";
+  }
+
+  DriverClient createAgentClient(int clientIndex) {
+    return settings.placementKeys().isEmpty()
+        ? driver.createClient(false)
+        : driver.createKeyedClient(settings.placementKeys().get(clientIndex));
   }
 
   boolean ownsStream(int stream) {

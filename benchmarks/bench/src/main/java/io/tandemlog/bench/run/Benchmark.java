@@ -1,5 +1,7 @@
 package io.tandemlog.bench.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tandemlog.bench.driver.Addresses;
 import io.tandemlog.bench.driver.TandemDriver;
 import io.tandemlog.bench.driver.TandemDriverClient;
@@ -82,7 +84,7 @@ public final class Benchmark {
         }
         try (FaultInjector injector =
             new FaultInjector(cluster, monitor, admin, outage, metrics, progress)) {
-          return createRun(Shard.SINGLE, "", maxBytes > 0)
+          return createRun(Shard.SINGLE, "", choosePlacementKeys(admin), maxBytes > 0)
               .runLoad(driver, new ShardRun.Servers(monitor, injector, admin, cluster::isProxyPort))
               .getFirst();
         }
@@ -110,13 +112,20 @@ public final class Benchmark {
                 .getPlacement(ADMIN_TIMEOUT)
                 .selectUnavailableStreams(outageAddresses));
       }
+      List<String> placementKeys = choosePlacementKeys(new ClusterAdmin(client));
+      if (shard.count() > 1 && !placementKeys.isEmpty()) {
+        // Leaders can change between the shards' requests, and all must use the same names.
+        byte[] ownKeys = String.join(" ", placementKeys).getBytes(UTF_8);
+        byte[] firstKeys = client.agreeOnValue(streamPrefix + "placement-keys", ownKeys);
+        placementKeys = List.of(new String(firstKeys, UTF_8).split(" "));
+      }
       ClusterAdmin admin = shard.index() == 0 ? new ClusterAdmin(client) : null;
       if (admin == null) {
         client.close();
       }
       ServerMonitor monitor = admin == null ? null : createLocalMonitor(admin);
       // The cluster may have a retention rule, and the report counts the streams that it trims.
-      return createRun(shard, streamPrefix, true)
+      return createRun(shard, streamPrefix, placementKeys, true)
           .runLoad(driver, new ShardRun.Servers(monitor, null, admin, _ -> false));
     }
   }
@@ -127,9 +136,25 @@ public final class Benchmark {
     return current == null ? null : current.createIncompleteReport(cause);
   }
 
-  private ShardRun createRun(Shard shard, String streamPrefix, boolean allowsTrimming) {
+  private List<String> choosePlacementKeys(ClusterAdmin admin)
+      throws IOException, InterruptedException {
+    Workload.Agents agents = workload.agents();
+    return agents.hasPlacementKeys()
+        ? admin.choosePlacementKeys(agents.clientCount(), ADMIN_TIMEOUT)
+        : List.of();
+  }
+
+  private ShardRun createRun(
+      Shard shard, String streamPrefix, List<String> placementKeys, boolean allowsTrimming) {
     LoadSettings settings =
-        new LoadSettings(shard, streamPrefix, drainTimeout, rereadDuration, allowsTrimming, outage);
+        new LoadSettings(
+            shard,
+            streamPrefix,
+            placementKeys,
+            drainTimeout,
+            rereadDuration,
+            allowsTrimming,
+            outage);
     ShardRun created = new ShardRun(workload, settings, metrics, progress);
     run = created;
     return created;

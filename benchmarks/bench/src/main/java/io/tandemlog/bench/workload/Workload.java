@@ -23,6 +23,7 @@ public record Workload(
       int count,
       int clientCount,
       boolean followOwnStream,
+      boolean hasPlacementKeys,
       double newAgentsPerSecond,
       Popularity sender,
       Popularity receiver) {}

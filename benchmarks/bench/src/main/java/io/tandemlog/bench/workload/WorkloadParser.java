@@ -53,6 +53,7 @@ public final class WorkloadParser {
             "agents",
             "clients",
             "agents_follow_own_stream",
+            "placement_keys",
             "sender",
             "receiver",
             "payload_file",
@@ -92,6 +93,7 @@ public final class WorkloadParser {
         agentCount,
         Math.min(agentCount, root.getInt("clients", 1, RecordIds.MAX_CLIENT_COUNT, 8)),
         root.getBoolean("agents_follow_own_stream", true),
+        root.getBoolean("placement_keys", false),
         root.getNumber("new_agents_per_s", 0, MAX_RATE_PER_SECOND, 0),
         parsePopularity(root, "sender", agentCount, "distribution", "exponent"),
         parsePopularity(

@@ -157,7 +157,7 @@ class ShardRunTest {
     ShardRun run =
         new ShardRun(
             workload,
-            new LoadSettings(Shard.SINGLE, "", TIMEOUT, TIMEOUT, false, outage),
+            new LoadSettings(Shard.SINGLE, "", List.of(), TIMEOUT, TIMEOUT, false, outage),
             metrics,
             _ -> {});
     assertThat(run.createIncompleteReport("too early")).isNull();
@@ -206,7 +206,13 @@ class ShardRunTest {
       for (int index = 0; index < shardCount; index++) {
         LoadSettings settings =
             new LoadSettings(
-                new Shard(index, shardCount), "", drainTimeout, TIMEOUT, false, new Outage());
+                new Shard(index, shardCount),
+                "",
+                List.of(),
+                drainTimeout,
+                TIMEOUT,
+                false,
+                new Outage());
         ShardRun run = new ShardRun(workload, settings, new Metrics(workload), _ -> {});
         results.add(
             executor.submit(

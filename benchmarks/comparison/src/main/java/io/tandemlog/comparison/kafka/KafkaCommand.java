@@ -160,7 +160,8 @@ public final class KafkaCommand implements Callable<Integer> {
     Metrics metrics = new Metrics(workload);
     // Kafka cannot read one key, so there is no second read.
     LoadSettings settings =
-        new LoadSettings(Shard.SINGLE, "", DRAIN_TIMEOUT, Duration.ZERO, false, new Outage());
+        new LoadSettings(
+            Shard.SINGLE, "", List.of(), DRAIN_TIMEOUT, Duration.ZERO, false, new Outage());
     try (KafkaDriver driver = new KafkaDriver(servers, topic, clientOptions, metrics::addError)) {
       return new ShardRun(workload, settings, metrics, System.err::println)
           .runLoad(driver, new ShardRun.Servers(monitor, null, null, _ -> false))

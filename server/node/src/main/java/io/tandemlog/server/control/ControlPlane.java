@@ -1,6 +1,5 @@
 package io.tandemlog.server.control;
 
-import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.server.control.admin.DiskTrust;
 import io.tandemlog.server.control.admin.GroupRecovery;
 import io.tandemlog.server.control.admin.InitReplies;
@@ -443,7 +442,7 @@ public final class ControlPlane {
   }
 
   private void updateGatewayAddresses() {
-    NodeAddresses sample =
+    AddressSampler.Sample sample =
         addressSampler.updateSample(
             metadata.getMetadata().nodes().values(), this::findUsableAddress, isInMajority);
     if (sample != null) {

@@ -109,7 +109,12 @@ public interface ClusterView {
     return getGatewayAddresses();
   }
 
-  /** Returns the same addresses, and those of members that may be unreachable. */
+  /** Returns the advertised address of a node that serves clients now, or null. */
+  default @Nullable String findGatewayAddress(int nodeId) {
+    return null;
+  }
+
+  /** Returns gateways' addresses, and those of members that may be unreachable. */
   default NodeAddresses getNodeAddresses() {
     return NodeAddresses.NONE;
   }

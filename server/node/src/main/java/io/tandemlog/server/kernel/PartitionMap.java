@@ -2,7 +2,6 @@ package io.tandemlog.server.kernel;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Names;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +25,7 @@ public final class PartitionMap {
   /** With equal ranges, at most one bucket in this many has a boundary, and so needs a search. */
   private static final int MIN_BUCKETS_PER_PARTITION = 4;
 
+  private final HashRule hashRule;
   private final IntList ids;
 
   /** In the order of {@link #ids}. */
@@ -47,11 +47,16 @@ public final class PartitionMap {
   private final int bucketShift;
 
   /**
-   * Creates a map of {@code rangesById}.
+   * Creates a map of {@code rangesById}, with the hash rule of a new cluster.
    *
    * @throws IllegalArgumentException if an id is invalid, or the ranges overlap or leave a gap
    */
   public PartitionMap(Map<Integer, HashRange> rangesById) {
+    this(rangesById, HashRule.PLACEMENT_KEY);
+  }
+
+  public PartitionMap(Map<Integer, HashRange> rangesById, HashRule hashRule) {
+    this.hashRule = hashRule;
     SortedMap<Integer, HashRange> sorted = new TreeMap<>(rangesById);
     List<Map.Entry<Integer, HashRange>> entries =
         sorted.entrySet().stream()
@@ -85,9 +90,27 @@ public final class PartitionMap {
     return new PartitionMap(rangesById);
   }
 
+  public PartitionMap withHashRule(HashRule newRule) {
+    if (newRule == hashRule) {
+      return this;
+    }
+    Map<Integer, HashRange> rangesById = new TreeMap<>();
+    ids.forEach(id -> rangesById.put(id, getRange(id)));
+    return new PartitionMap(rangesById, newRule);
+  }
+
+  public HashRule getHashRule() {
+    return hashRule;
+  }
+
+  /** Returns the unsigned hash by which the stream, and the keys of its sender, are placed. */
+  public int getRoutingHash(byte[] streamName) {
+    return hashRule.getRoutingHash(streamName);
+  }
+
   /** Returns the id of the partition that owns the stream. */
   public int getPartitionId(byte[] streamName) {
-    return getPartitionIdOfHash(Names.getRoutingHash(Names.hashName(streamName)));
+    return getPartitionIdOfHash(getRoutingHash(streamName));
   }
 
   /** Returns the id of the partition whose range contains the unsigned {@code routingHash}. */
@@ -148,7 +171,10 @@ public final class PartitionMap {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof PartitionMap map && ids.equals(map.ids) && ranges.equals(map.ranges);
+    return other instanceof PartitionMap map
+        && hashRule == map.hashRule
+        && ids.equals(map.ids)
+        && ranges.equals(map.ranges);
   }
 
   @Override

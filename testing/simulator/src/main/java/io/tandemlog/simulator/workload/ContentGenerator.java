@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContentGenerator {
   private static final List<String> CURSOR_NAMES = List.of("position", "epoch");
+  private static final int PLACEMENT_KEY_COUNT = 4;
   private static final int MAX_TRANSACTION_BYTES = 96 << 10;
 
   private final WorkloadSettings settings;
@@ -33,8 +34,16 @@ final class ContentGenerator {
     this.random = random;
     int nameSalt = random.nextInt(1000);
     for (int i = 0; i < settings.streamCount(); i++) {
-      streams.add("s" + nameSalt + "-" + i);
+      String key = pickPlacementKey();
+      streams.add("s" + nameSalt + (key == null ? "" : "{" + key + "}") + "-" + i);
     }
+  }
+
+  /** Returns a placement key for a stream or a client, or null for none. */
+  @Nullable String pickPlacementKey() {
+    int keyIndex =
+        settings.has(Feature.PLACEMENT_KEYS) ? random.nextInt(PLACEMENT_KEY_COUNT + 1) : 0;
+    return keyIndex == 0 ? null : "k" + keyIndex;
   }
 
   List<String> getStreams() {

@@ -288,7 +288,7 @@ public final class Workload {
   }
 
   private void configureClient(ClientBuilder builder) {
-    builder.requestTimeout(LONG_TIMEOUT);
+    builder.requestTimeout(LONG_TIMEOUT).placementKey(generator.pickPlacementKey());
     if (generator.isChosen(Feature.SMALL_BUFFERS, 2)) {
       builder.submissionBufferBytes(8 << 10).deliveryBudgetBytes(1 << 10 << random.nextInt(5));
     }

@@ -67,7 +67,9 @@ public record WorkloadSettings(
     PAUSED_SOCKETS(25),
     STALLED_CLIENT(20),
     /** All small records have one length, so that one can pass for another on a faulty disk. */
-    EQUAL_LENGTHS(20);
+    EQUAL_LENGTHS(20),
+    /** Most streams and clients have one of a few placement keys. */
+    PLACEMENT_KEYS(35);
 
     private final int percent;
 

@@ -3,6 +3,7 @@ package io.tandemlog.cli.io;
 import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,6 +26,12 @@ public final class ClientOptions {
       description = "How long to retry a request, such as 5, 500ms or 2m. Default: 60 seconds.")
   private Duration timeout = Duration.ofSeconds(60);
 
+  @Option(
+      names = "--placement-key",
+      paramLabel = "KEY",
+      description = "Connect to the node that leads the streams with {KEY} in their names.")
+  private @Nullable String placementKey;
+
   @Mixin private final CredentialOptions credentialOptions = new CredentialOptions();
 
   public Duration getTimeout() {
@@ -38,6 +45,7 @@ public final class ClientOptions {
                 .readCredentials()
                 .configureBuilder(TandemClient.builder())
                 .servers(servers)
+                .placementKey(placementKey)
                 .connectTimeout(timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT)
                 .commitTimeout(timeout)
                 .requestTimeout(timeout)

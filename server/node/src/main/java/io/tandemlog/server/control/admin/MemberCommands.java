@@ -130,6 +130,8 @@ public final class MemberCommands implements CommandHandler {
             reply,
             status -> guardDataLoss(status, diskTrust.advanceCommand(status, nodeIds, arguments)));
       }
+      case PlacementKeys.COMMAND ->
+          collector.collectStatus(reply, PlacementKeys.createEvaluator(arguments));
       case "upgrade" -> collector.collectStatus(reply, this::raiseFormatLevel);
       case "safe-to-stop" -> {
         int nodeId = resolveNode(arguments);
@@ -150,7 +152,7 @@ public final class MemberCommands implements CommandHandler {
               "unknown command \""
                   + command
                   + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
-                  + " retention, windows or token.*");
+                  + " placement-keys, retention, windows or token.*");
     }
   }
 

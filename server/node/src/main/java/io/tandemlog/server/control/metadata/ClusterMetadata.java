@@ -3,12 +3,14 @@ package io.tandemlog.server.control.metadata;
 import com.google.protobuf.ByteString;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
+import io.tandemlog.server.kernel.schema.HashRuleProto;
 import io.tandemlog.server.kernel.schema.LostNodeProto;
 import io.tandemlog.server.kernel.schema.MetadataDeltaProto;
 import io.tandemlog.server.kernel.schema.NodeRecordProto;
@@ -205,6 +207,7 @@ public record ClusterMetadata(
             .setMemberIds(ByteString.copyFrom(memberIds.toByteArray()))
             .setTokens(tokens.createDelta(baseVersion))
             .setFormatLevel(formatLevel)
+            .setHashRule(HashRuleProto.valueOf(partitions.getHashRule().name()))
             .setRetention(retention.toProto())
             .setWindows(windows.toProto());
     nodes.values().stream()
@@ -262,6 +265,10 @@ public record ClusterMetadata(
         newPlacements.set(getGroupIndex(placement.groupId()), placement);
       }
     }
+    PartitionMap newPartitions =
+        version == 0 && !newPlacements.isEmpty()
+            ? Placement.decodePartitions(delta.getChangedPlacementsList())
+            : partitions;
     SortedMap<Integer, String> newLostAddresses = new TreeMap<>();
     delta.getLostNodesList().forEach(node -> newLostAddresses.put(node.getId(), node.getAddress()));
     return new ClusterMetadata(
@@ -271,9 +278,7 @@ public record ClusterMetadata(
         delta.getNextNodeId(),
         newNodes,
         newLostAddresses,
-        version == 0 && !newPlacements.isEmpty()
-            ? Placement.decodePartitions(delta.getChangedPlacementsList())
-            : partitions,
+        newPartitions.withHashRule(HashRule.valueOf(delta.getHashRule().name())),
         newPlacements,
         tokens.applyDelta(delta.getTokens()),
         delta.getFormatLevel(),

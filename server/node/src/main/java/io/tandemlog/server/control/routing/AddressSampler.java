@@ -25,7 +25,10 @@ public final class AddressSampler {
    */
   private Map<Integer, String> addressesByNode = Map.of();
 
-  private NodeAddresses population = NodeAddresses.NONE;
+  private Sample population = new Sample(NodeAddresses.NONE, Map.of());
+
+  /** The offered {@code addresses}, and all the gateways from which they were drawn. */
+  public record Sample(NodeAddresses addresses, Map<Integer, String> gatewaysByNode) {}
 
   public AddressSampler(RandomGenerator random) {
     this.random = random;
@@ -37,11 +40,11 @@ public final class AddressSampler {
    * @param usableAddressFinder returns the address of a node that serves clients now, or null
    * @param isInMajority if false, the reachable nodes are cut off too, and are not preferred
    */
-  public @Nullable NodeAddresses updateSample(
+  public @Nullable Sample updateSample(
       Collection<NodeRecord> nodes,
       Function<NodeRecord, @Nullable String> usableAddressFinder,
       boolean isInMajority) {
-    List<String> gateways = new ArrayList<>();
+    Map<Integer, String> gateways = new LinkedHashMap<>();
     Map<Integer, String> members = new LinkedHashMap<>();
     boolean isComplete = true;
     for (NodeRecord node : nodes) {
@@ -50,7 +53,7 @@ public final class AddressSampler {
         if (address == null) {
           address = addressesByNode.get(node.id());
         } else if (isInMajority) {
-          gateways.add(address);
+          gateways.put(node.id(), address);
         }
         if (address == null) {
           isComplete = false;
@@ -60,12 +63,17 @@ public final class AddressSampler {
       }
     }
     addressesByNode = members;
-    NodeAddresses current = new NodeAddresses(gateways, List.copyOf(members.values()), isComplete);
+    NodeAddresses all =
+        new NodeAddresses(
+            List.copyOf(gateways.values()), List.copyOf(members.values()), isComplete);
+    Sample current = new Sample(all, gateways);
     if (current.equals(population)) {
       return null;
     }
     population = current;
-    return new NodeAddresses(drawSample(gateways), drawSample(current.members()), isComplete);
+    return new Sample(
+        new NodeAddresses(drawSample(all.gateways()), drawSample(all.members()), isComplete),
+        gateways);
   }
 
   private List<String> drawSample(List<String> addresses) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's copy of what the control plane knows. Every method is called on that loop. */
 public final class LoopView implements ClusterView {
@@ -50,6 +51,7 @@ public final class LoopView implements ClusterView {
   private ClusterMetadata metadata;
 
   private NodeAddresses nodeAddresses = NodeAddresses.NONE;
+  private Map<Integer, String> gatewayAddressesByNode = Map.of();
   private int assignmentCount;
   private long clusterMicros;
   private long recoveryEndNanos;
@@ -176,6 +178,11 @@ public final class LoopView implements ClusterView {
     List<String> addresses = new ArrayList<>(nodeAddresses.gateways());
     Collections.shuffle(addresses, loop.getRandom());
     return addresses;
+  }
+
+  @Override
+  public @Nullable String findGatewayAddress(int nodeId) {
+    return gatewayAddressesByNode.get(nodeId);
   }
 
   @Override
@@ -324,8 +331,9 @@ public final class LoopView implements ClusterView {
     }
   }
 
-  public void setNodeAddresses(NodeAddresses addresses) {
-    nodeAddresses = addresses;
+  public void setNodeAddresses(AddressSampler.Sample sample) {
+    nodeAddresses = sample.addresses();
+    gatewayAddressesByNode = sample.gatewaysByNode();
   }
 
   public void confirmClusterTime() {

@@ -251,7 +251,9 @@ public final class CommitFrame {
     long hash = Names.hashName(name);
     int lowerHalf = (int) hash;
     addToDigest(lowerHalf);
-    return Names.getRoutingHash(hash);
+    return Names.hasPlacementKey(name)
+        ? cluster.getPartitions().getRoutingHash(name)
+        : Names.getRoutingHash(hash);
   }
 
   private int getPartitionId(int routingHash) {
@@ -395,7 +397,8 @@ public final class CommitFrame {
   }
 
   private void checkDistinctStreams() throws InvalidRequestException {
-    if (streamCount == 1 || (streamCount == 2 && routingHashes[0] != routingHashes[1])) {
+    if (streamCount == 1
+        || (streamCount == 2 && !Arrays.equals(parts.get(0).name, parts.get(1).name))) {
       return;
     }
     Set<StreamName> names = new HashSet<>();

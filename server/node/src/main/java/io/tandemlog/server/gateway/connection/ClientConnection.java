@@ -1,5 +1,7 @@
 package io.tandemlog.server.gateway.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -43,13 +45,17 @@ final class ClientConnection implements ConnectionHandler {
   final @Nullable ConnectionCommits commits;
   final @Nullable ConnectionFollows follows;
 
-  /** Whether the client takes a MOVE frame. It gets at most one. */
+  /** Null unless the client has a placement key, and takes MOVE frames. */
+  final @Nullable KeyPlacement placement;
+
+  /** Whether the client takes a MOVE frame from the balancer. It gets at most one. */
   private boolean acceptsMove;
 
   private final boolean acceptsAddresses;
   private NodeAddresses sentAddresses = NodeAddresses.NONE;
 
-  @Nullable Welcome unsentWelcome;
+  private final boolean isNew;
+  private boolean hasSentWelcome;
 
   private final long startNanos;
   private long receivedBytes;
@@ -99,6 +105,12 @@ final class ClientConnection implements ConnectionHandler {
     follows = services == null ? null : services.follows().createConnectionFollows(output, access);
     lastHeardNanos = gateway.loop.getNanos();
     startNanos = lastHeardNanos;
+    isNew = hello.clusterId() == 0;
+    byte[] placementKey = hello.findPlacementKey();
+    placement =
+        placementKey == null || services == null || !acceptsMove
+            ? null
+            : new KeyPlacement(services.context().cluster(), placementKey, startNanos);
     traffic = new TrafficMeter(startNanos);
     moveNanos = lastHeardNanos + MOVE_DELAY_NANOS;
   }
@@ -176,6 +188,7 @@ final class ClientConnection implements ConnectionHandler {
     long fetchedBytes = follows == null ? 0 : follows.getFetchedBytes();
     traffic.recordTotal(receivedBytes + output.getWrittenBytes() - fetchedBytes, nowNanos);
     sendChangedAddresses();
+    moveToKeyLeader(nowNanos);
     requests.onTick(nowNanos);
     if (commits != null) {
       commits.onTick(nowNanos);
@@ -201,24 +214,38 @@ final class ClientConnection implements ConnectionHandler {
     return commits != null && (usesStreams || commits.hasCommitted());
   }
 
-  /** Only the destination knows whether a token's limit leaves room for the client's follows. */
+  /** Returns whether the balancer may move the client. */
   boolean isMovable() {
     return acceptsMove
-        && !(access.hasFollowLimit() && follows != null && follows.getFollowCount() > 0)
+        && (placement == null || !placement.isEnabled())
+        && !hasLimitedFollows()
         && isCountedForBalancing()
         && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
   }
 
+  /** Only the destination knows whether a token's limit leaves room for the client's follows. */
+  private boolean hasLimitedFollows() {
+    return access.hasFollowLimit() && follows != null && follows.getFollowCount() > 0;
+  }
+
+  private void moveToKeyLeader(long nowNanos) {
+    String address = placement == null ? null : placement.pollMoveAddress(nowNanos);
+    if (address != null && hasSentWelcome && !hasLimitedFollows()) {
+      requireNonNull(gateway.services).context().counters().increment("connection.moved_to_key");
+      sendMove(address);
+    }
+  }
+
   void sendWelcome() {
-    if (unsentWelcome != null && !isClosed) {
-      unsentWelcome.writeFrame(output.getBuffer());
-      unsentWelcome = null;
+    if (!hasSentWelcome && !isClosed) {
+      hasSentWelcome = true;
+      gateway.createWelcome(this, isNew).writeFrame(output.getBuffer());
       sendChangedAddresses();
     }
   }
 
   private void sendChangedAddresses() {
-    if (acceptsAddresses && unsentWelcome == null && gateway.services != null) {
+    if (acceptsAddresses && hasSentWelcome && gateway.services != null) {
       NodeAddresses addresses = gateway.services.context().cluster().getNodeAddresses();
       if (!addresses.equals(sentAddresses)) {
         sentAddresses = addresses;

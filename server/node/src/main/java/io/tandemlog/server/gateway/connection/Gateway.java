@@ -1,7 +1,5 @@
 package io.tandemlog.server.gateway.connection;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -30,6 +28,7 @@ import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -132,20 +131,6 @@ public final class Gateway {
     clients.put(client.clientId, client);
     connection.setHandler(client);
     connection.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
-    ClusterView cluster = services == null ? null : services.context().cluster();
-    // A client that knows the cluster id has been assigned before, and must not take a turn.
-    boolean assignsGateway = cluster != null && hello.clusterId() == 0;
-    client.unsentWelcome =
-        new Welcome(
-            Hello.VERSION,
-            assignsGateway ? Welcome.ASSIGNS_GATEWAY : 0,
-            cluster == null ? 0 : cluster.getCluster().clusterId(),
-            cluster == null ? 0 : cluster.getLocalNodeId(),
-            getClusterMicros(),
-            Math.toIntExact(budget.getWindowBytes()),
-            assignsGateway ? requireNonNull(cluster).assignGateway() : getGatewayAddresses(),
-            client.clientId,
-            cluster == null ? 0 : cluster.getCluster().incarnationId());
     sendWelcomeAfterElections(client, MAX_WELCOME_POLLS);
     scheduleTick();
   }
@@ -165,6 +150,34 @@ public final class Gateway {
             consumer.accept(
                 new GatewaySample(
                     clients.size(), budget.getInFlightBytes(), budget.latencies.copy(), summary)));
+  }
+
+  /**
+   * Assigns a client to the leader of its placement key. Without one, only a client that {@code
+   * isNew} is assigned: any other has been before, and must not take a turn.
+   */
+  Welcome createWelcome(ClientConnection client, boolean isNew) {
+    ClusterView cluster = services == null ? null : services.context().cluster();
+    KeyPlacement placement = client.placement;
+    String leaderAddress = placement == null ? null : placement.findLeaderAddress();
+    List<String> assigned = null;
+    if (leaderAddress != null) {
+      assigned = new ArrayList<>(getGatewayAddresses());
+      assigned.remove(leaderAddress);
+      assigned.addFirst(leaderAddress);
+    } else if (cluster != null && isNew && (placement == null || !placement.isLeaderLocal())) {
+      assigned = cluster.assignGateway();
+    }
+    return new Welcome(
+        Hello.VERSION,
+        assigned == null ? 0 : Welcome.ASSIGNS_GATEWAY,
+        cluster == null ? 0 : cluster.getCluster().clusterId(),
+        cluster == null ? 0 : cluster.getLocalNodeId(),
+        getClusterMicros(),
+        Math.toIntExact(budget.getWindowBytes()),
+        assigned == null ? getGatewayAddresses() : assigned,
+        client.clientId,
+        cluster == null ? 0 : cluster.getCluster().incarnationId());
   }
 
   long getClusterMicros() {

@@ -191,7 +191,8 @@ public final class Access {
           ? null
           : ErrorDetail.of(ErrorCode.PERMISSION_DENIED, "only a node may run the join commands");
     }
-    Right right = command.equals("status") ? Right.MONITOR : Right.ADMIN;
+    Right right =
+        command.equals("status") || command.equals("placement-keys") ? Right.MONITOR : Right.ADMIN;
     if (!permits(right)) {
       return ErrorDetail.of(ErrorCode.PERMISSION_DENIED, describeMissingRight(right));
     }
