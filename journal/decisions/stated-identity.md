@@ -40,7 +40,7 @@ address of the original, the copy's list names a stored member, so all its other
 price is that two nodes which move together, and list each other, need the command. In the other direction, the first rule refused a node at its old address
 whose list had only become shorter. That is no sign of a copy, so such a node starts.
 
-A copy with the original's unchanged join list still starts, as in 0.2.0. It has the inputs of a node that has moved.
+A copy with the original's unchanged join list passes this check. [A barrier](unconfirmed-moves.md) keeps such copies from replacing a majority.
 
 ## Quarantine
 

@@ -9,6 +9,7 @@ import io.tandemlog.server.control.ControlPlane;
 import io.tandemlog.server.control.bootstrap.AdmissionListener;
 import io.tandemlog.server.control.bootstrap.ClusterFounder;
 import io.tandemlog.server.control.bootstrap.ClusterJoiner;
+import io.tandemlog.server.control.bootstrap.MovedNodeBarrier;
 import io.tandemlog.server.control.bootstrap.UnusableDisk;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
@@ -268,7 +269,7 @@ public final class Node {
               .bindToAddress(storage, settings.advertisedAddress(), newDiskId);
       return binding == null
           ? () -> awaitAdmission(disk, cluster)
-          : () -> openMember(disk, binding, _ -> {});
+          : () -> restartMember(disk, binding);
     } catch (CorruptionException e) {
       return () -> reportUnusableDisk(newDiskId, cluster, e).start();
     } catch (ReadOutageException e) {
@@ -344,6 +345,20 @@ public final class Node {
       commands = founder;
       acceptor.setMemberListener(founder::onMemberSeen);
       founder.start();
+    }
+  }
+
+  private void restartMember(RecoveredDisk disk, ClusterBinding binding) {
+    Runnable open = () -> openMember(disk, binding, _ -> {});
+    if (binding.isUnconfirmedMove(settings.advertisedAddress())) {
+      MovedNodeBarrier barrier =
+          new MovedNodeBarrier(
+              createServices(disk.identity().diskId(), binding.getCluster()), binding, open);
+      nodeId = binding.nodeId();
+      commands = barrier;
+      barrier.start();
+    } else {
+      open.run();
     }
   }
 

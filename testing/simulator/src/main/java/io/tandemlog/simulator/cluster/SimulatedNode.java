@@ -375,7 +375,14 @@ public final class SimulatedNode {
 
   /** Sets the join list of the next start. */
   public void setJoinNodes(List<SimulatedNode> nodes) {
-    List<String> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
+    setJoinAddresses(nodes.stream().map(SimulatedNode::getAddress).toList());
+  }
+
+  public List<String> getJoinAddresses() {
+    return nodeSettings.joinAddresses();
+  }
+
+  public void setJoinAddresses(List<String> addresses) {
     replaceSettings(
         addresses,
         getZone(),

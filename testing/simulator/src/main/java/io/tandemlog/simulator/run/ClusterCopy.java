@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.run;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.Position;
@@ -9,7 +10,10 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.disk.ClusterBinding;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.metadata.StoredMetadata;
+import io.tandemlog.server.node.runtime.OfflineDisk;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -43,6 +47,7 @@ final class ClusterCopy {
     original.getScheduler().trace(() -> "FAULT " + (isCold ? "cold" : "hot") + " cluster copy");
     if (isCold) {
       original.getNodes().forEach(SimulatedNode::kill);
+      checkUnpreparedCopiesWait(original);
     }
     SimulatedCluster copy = createCopy(original, "copy", original.createCopyIdentity(), random);
     List<SimulatedNode> nodes = new ArrayList<>(original.getNodes());
@@ -73,6 +78,32 @@ final class ClusterCopy {
     Map<String, Long> counts = copy.getCounts();
     counts.keySet().retainAll(List.of(EXCLUDED_COUNTER, "security.token_suspension_requested"));
     return counts;
+  }
+
+  /** Starts copies of the stopped nodes with their join lists. No majority of them may serve. */
+  private static void checkUnpreparedCopiesWait(SimulatedCluster original) {
+    SimulatedCluster copy = original.createUnpreparedCopy("unprepared");
+    List<SimulatedNode> nodes = copy.getNodes();
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).setJoinAddresses(original.getNode(index).getJoinAddresses());
+    }
+    List<SimulatedNode> replicas = nodes.stream().filter(ClusterCopy::hasSharedGroup).toList();
+    replicas.forEach(SimulatedNode::start);
+    copy.getScheduler().runFor(5 * SECOND);
+    if (replicas.stream().anyMatch(SimulatedNode::isServing)) {
+      throw new AssertionError("an unprepared copy with its original's join list serves");
+    }
+    nodes.forEach(copy::retireNode);
+  }
+
+  /** Returns whether the node's disk has a group with another replica that is not lost. */
+  private static boolean hasSharedGroup(SimulatedNode node) {
+    ClusterBinding binding = requireNonNull(OfflineDisk.readBinding(node.getDisk().getStorage()));
+    ClusterMetadata metadata = binding.metadata();
+    return metadata.placements().stream()
+        .filter(group -> group.isHostedBy(binding.nodeId()))
+        .flatMapToInt(Placement::streamHosts)
+        .anyMatch(nodeId -> nodeId != binding.nodeId() && !metadata.isLost(nodeId));
   }
 
   /** Checks that a copied node refuses to start, and then gives all disks {@code identity}. */

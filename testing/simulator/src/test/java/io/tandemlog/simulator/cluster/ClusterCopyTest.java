@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -26,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Nodes that start at new addresses, alone or together, with their own disks or with copies. */
 class ClusterCopyTest {
+  private static final String JOIN_LIST = "host0:7400,host1:7400,host2:7400";
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void copyAndOriginalStaySeparateInAnyOrderOfStarts(int seed) {
@@ -97,6 +100,97 @@ class ClusterCopyTest {
     node.start();
 
     fixture.cluster.waitUntil("the start", node::isServing);
+  }
+
+  /** The copies are of two replicas of one partition, whose originals are down. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void unpreparedCopiesWithTheOriginalsJoinListNeverReplaceAMajority(int nodeCount) {
+    ControlFixture fixture = startClusterWithRecords(1, nodeCount);
+    List<SimulatedNode> originals =
+        StoredMetadata.readMetadata(fixture.cluster.getNode(0).getDisk().getStorage().getStore())
+            .getPlacement(0)
+            .target()
+            .intStream()
+            .limit(2)
+            .mapToObj(nodeId -> fixture.cluster.getNode(nodeId - 1))
+            .toList();
+    originals.forEach(SimulatedNode::kill);
+    List<SimulatedNode> copies =
+        originals.stream()
+            .map(node -> startCopy(fixture, node, "copy" + node.getHost().getName(), JOIN_LIST))
+            .toList();
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      fixture.runFor(20 * SECOND);
+      assertThat(fixture.cluster.findLeader(0)).isNull();
+      for (SimulatedNode copy : copies) {
+        assertThat(copy.isServing()).isFalse();
+        assertThat(getSummary(fixture, copy))
+            .contains("tandem disk set-cluster", "--cluster-id " + fixture.cluster.getIdentity());
+        copy.kill();
+        copy.start();
+      }
+    }
+    originals.getFirst().start();
+    fixture.runFor(SECOND);
+    originals.getLast().start();
+
+    assertHealthyAtOwnAddresses(fixture);
+    fixture.commitRecords();
+    fixture.assertAllRecordsRemain();
+    assertThat(fixture.getCount("cluster.old_disk_detected")).isZero();
+    fixture.runFor(2 * SECOND);
+    originals.getFirst().kill();
+    fixture.runFor(20 * SECOND);
+    assertThat(copies).allMatch(copy -> getSummary(fixture, copy).contains("second copy of node"));
+  }
+
+  @Test
+  void copyAtAnOriginalsAddressAdmitsNoOtherCopy() {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    nodes.subList(0, 2).forEach(SimulatedNode::kill);
+
+    List<SimulatedNode> copies =
+        List.of(
+            startCopy(fixture, nodes.get(0), nodes.get(1).getHost(), JOIN_LIST),
+            startCopy(fixture, nodes.get(1), "copy", JOIN_LIST));
+    fixture.runFor(20 * SECOND);
+
+    assertThat(copies).noneMatch(SimulatedNode::isServing);
+  }
+
+  @Test
+  void movedNodeStartsFirstAfterAPowerLossOfAllNodes() {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    fixture.cluster.getNodes().forEach(SimulatedNode::powerOff);
+
+    SimulatedNode moved = startCopy(fixture, fixture.cluster.getNode(2), "new", JOIN_LIST);
+    fixture.runFor(10 * SECOND);
+    assertThat(getSummary(fixture, moved)).contains("until the nodes [1, 2] run");
+    fixture.cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+
+    fixture.pollCommand(moved, "status", "{}", "healthy");
+    fixture.assertAllRecordsRemain();
+  }
+
+  /** Node 3 is down while node 2 moves, so only the metadata of node 1 has that address. */
+  @Test
+  void movedNodeFindsAMemberThatHasMovedInItsAbsence() {
+    ControlFixture fixture = startClusterWithRecords(1, 3);
+    List<SimulatedNode> nodes = fixture.cluster.getNodes();
+    MemoryStorage backup = nodes.get(2).getDisk().getStorage().copy();
+    nodes.get(1).kill();
+    startCopy(fixture, nodes.get(1), "new1", JOIN_LIST);
+    fixture.cluster.waitUntil(
+        "the new address", () -> getAddresses(fixture.waitUntilHealthy()).contains("new1:7400"));
+    nodes.get(2).kill();
+    nodes.get(2).getDisk().getStorage().restore(backup);
+
+    SimulatedNode moved = startCopy(fixture, nodes.get(2), "new2", JOIN_LIST);
+
+    fixture.pollCommand(moved, "status", "{}", "healthy");
   }
 
   @Test

@@ -102,7 +102,7 @@ public final class MemberSearch implements LinkListener {
     onMemberFound(nodeId, advertisedAddress);
   }
 
-  private static Problem describeOtherCluster(String evidence) {
+  static Problem describeOtherCluster(String evidence) {
     return Problem.ofUnavailable(
         "this disk and a node of its join list are from different clusters: " + evidence,
         "start the other nodes of this cluster, or correct --join or --data-dir; every directory of a copy needs \"tandem disk set-cluster\" with the same id");

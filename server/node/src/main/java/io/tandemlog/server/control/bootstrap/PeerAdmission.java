@@ -119,11 +119,15 @@ public final class PeerAdmission implements LinkListener {
     return exclusion;
   }
 
-  /** {@code location} completes "another process runs with the same disk ...". */
   void excludeAsDuplicate(String location) {
-    excludeSelf(
+    excludeSelf(describeDuplicate(context.nodeId(), location));
+  }
+
+  /** {@code location} completes "another process runs with the same disk ...". */
+  static Problem describeDuplicate(int nodeId, String location) {
+    return Problem.ofUnavailable(
         "this is a second copy of node %d: another process runs with the same disk %s"
-            .formatted(context.nodeId(), location),
+            .formatted(nodeId, location),
         "stop this copy, or stop the other process and then restart this one");
   }
 
@@ -192,15 +196,19 @@ public final class PeerAdmission implements LinkListener {
       metadata.offerMetadata(fetched);
     } else {
       excludeSelf(
-          "this node was admitted by nodes that have since been declared lost",
-          "stop it, and empty its data directory to join again");
+          Problem.ofUnavailable(
+              "this node was admitted by nodes that have since been declared lost",
+              "stop it, and empty its data directory to join again"));
     }
   }
 
-  private void excludeSelf(String cause, String nextStep) {
+  private void excludeSelf(Problem problem) {
     if (exclusion == null) {
-      exclusion = Problem.ofUnavailable(cause, nextStep);
-      LOGGER.error("Leaving the cluster, and keeping the data, because {}; {}", cause, nextStep);
+      exclusion = problem;
+      LOGGER.error(
+          "Leaving the cluster, and keeping the data, because {}; {}",
+          problem.cause(),
+          problem.nextStep());
       context.counters().increment("cluster.self_excluded");
       sessions.close();
     }

@@ -59,6 +59,11 @@ public record ClusterBinding(
     return !address.equals(getLastAddress());
   }
 
+  /** Returns whether a node at {@code address} may be a copy that would meet other members. */
+  public boolean isUnconfirmedMove(String address) {
+    return !isConfirmed && isNewAddress(address) && !listOtherMemberAddresses().isEmpty();
+  }
+
   /**
    * Throws a {@link DiskMismatchException} if a node with these settings may be an unprepared copy,
    * which would dial the stored addresses and displace its original.
@@ -119,11 +124,18 @@ public record ClusterBinding(
     RestoreMark.setAll(storage.getStore());
   }
 
-  private String getLastAddress() {
+  public String getLastAddress() {
     NodeRecord record = metadata.getNode(nodeId);
     return incarnation.address().isEmpty() && record != null
         ? record.getAddress()
         : incarnation.address();
+  }
+
+  private Set<String> listOtherMemberAddresses() {
+    return metadata.nodes().values().stream()
+        .filter(node -> node.id() != nodeId && !metadata.isRetired(node.id()))
+        .map(NodeRecord::getAddress)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -131,11 +143,7 @@ public record ClusterBinding(
    * other node only beside a stored member.
    */
   private boolean leadsToStoredMembers(String address, List<String> joinAddresses) {
-    Set<String> memberAddresses =
-        metadata.nodes().values().stream()
-            .filter(node -> node.id() != nodeId && !metadata.isRetired(node.id()))
-            .map(NodeRecord::getAddress)
-            .collect(Collectors.toSet());
+    Set<String> memberAddresses = listOtherMemberAddresses();
     if (memberAddresses.isEmpty()) {
       return true;
     }
