@@ -613,8 +613,7 @@ final class CommitPipeline {
       return;
     }
     error =
-        TandemException.ofUnknownOutcome(
-            ErrorCode.TIMEOUT, message + ", and may still take effect" + suffix);
+        TandemException.ofPendingCommit(message + ", and may still take effect" + suffix, cause);
     for (Waiter waiter = expired; waiter != null; waiter = waiter.next) {
       context.fail(waiter.future, error);
       onWaiterFinished();

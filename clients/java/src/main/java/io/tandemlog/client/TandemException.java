@@ -52,6 +52,12 @@ public final class TandemException extends RuntimeException {
     return new TandemException(ErrorDetail.of(code, message), false, null);
   }
 
+  /** Returns the timeout of a transaction that is still sent, with its last error as the cause. */
+  static TandemException ofPendingCommit(String message, @Nullable ErrorDetail lastError) {
+    TandemException cause = lastError == null ? null : new TandemException(lastError, false, null);
+    return new TandemException(ErrorDetail.of(ErrorCode.TIMEOUT, message), false, null, cause);
+  }
+
   static TandemException ofHandlerFailure(String stream, Throwable cause) {
     String message = "the handler of stream \"" + stream + "\" threw " + cause;
     return new TandemException(

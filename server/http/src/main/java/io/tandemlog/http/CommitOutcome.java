@@ -23,6 +23,12 @@ record CommitOutcome(
           HttpResponseStatus.OK, result, json -> CommitResultFormat.writeCommitted(json, result));
     }
     TandemException error = TandemException.unwrap(failure);
+    // A keyed transaction stays pending at its timeout, but only an operator ends this refusal.
+    if (error.getCause() instanceof TandemException cause
+        && cause.getCode() == ErrorCode.DISK_FULL) {
+      return fromError(
+          new HttpError(ErrorCode.DISK_FULL, error.getMessage()), FailureOutcome.UNKNOWN_WITH_KEY);
+    }
     HttpError httpError = HttpError.fromClientFailure(error);
     return error.getCode() == ErrorCode.CLIENT_CLOSED
         ? fromError(httpError, FailureOutcome.fromError(error, /* hasIdempotencyKey= */ true))

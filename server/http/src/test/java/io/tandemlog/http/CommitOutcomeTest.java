@@ -8,11 +8,13 @@ import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.storage.StorageSettings;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,30 @@ class CommitOutcomeTest {
       } finally {
         resumption.complete(null);
       }
+    }
+  }
+
+  @Test
+  void commitThatAFullDiskRefusesUntilItsTimeoutNamesTheDisk() throws Exception {
+    UnaryOperator<StorageSettings> limitLog =
+        storage ->
+            new StorageSettings(
+                storage.ringBytes(),
+                storage.segmentBytes(),
+                /* reserveBytes= */ 16L * storage.segmentBytes(),
+                /* maxLogBytes= */ 18L * storage.segmentBytes(),
+                storage.syncIntervalNanos(),
+                storage.storeMemoryBytes(),
+                storage.discardsRingPages());
+    try (var cluster =
+        new HttpCluster(directory, 1, false, 24 << 20, false, limitLog).initialize()) {
+      String data = "x".repeat(500_000);
+      HttpResponse<String> response;
+      do {
+        response = cluster.send("/v1/commit?timeout_ms=500", formatAppend("s", data));
+      } while (!response.body().contains("nearly full"));
+
+      assertThat(describeError(response)).isEqualTo("503 unknown DISK_FULL true");
     }
   }
 

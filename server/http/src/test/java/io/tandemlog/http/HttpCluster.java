@@ -12,6 +12,7 @@ import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
+import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,6 +39,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -72,6 +74,17 @@ final class HttpCluster implements AutoCloseable {
       long httpMemoryBytes,
       boolean isFirstNodeOpen)
       throws Exception {
+    this(directory, nodeCount, isSecure, httpMemoryBytes, isFirstNodeOpen, storage -> storage);
+  }
+
+  HttpCluster(
+      Path directory,
+      int nodeCount,
+      boolean isSecure,
+      long httpMemoryBytes,
+      boolean isFirstNodeOpen,
+      UnaryOperator<StorageSettings> storageEditor)
+      throws Exception {
     this.isSecure = isSecure;
     TlsFiles tls = isSecure ? TestCertificates.issueCertificate(directory.resolve("tls")) : null;
     List<String> addresses = LoopbackAddresses.findFreeAddresses(nodeCount);
@@ -82,17 +95,17 @@ final class HttpCluster implements AutoCloseable {
       NodeSettings node = plain.node();
       servers.add(
           Server.start(
-              !isSecure
-                  ? plain
-                  : new ServerSettings(
-                      plain.dataDirectory(),
-                      plain.continuityDirectory(),
-                      address,
-                      plain.loopCount(),
-                      plain.loopCadence(),
-                      plain.stopTimeout(),
-                      plain.storage(),
-                      new NodeSettings(
+              new ServerSettings(
+                  plain.dataDirectory(),
+                  plain.continuityDirectory(),
+                  address,
+                  plain.loopCount(),
+                  plain.loopCadence(),
+                  plain.stopTimeout(),
+                  storageEditor.apply(plain.storage()),
+                  !isSecure
+                      ? node
+                      : new NodeSettings(
                           address,
                           addresses,
                           node.cluster(),
@@ -104,7 +117,7 @@ final class HttpCluster implements AutoCloseable {
                           node.replication(),
                           node.control(),
                           node.scrub()),
-                      tls),
+                  tls),
               failures::add));
       httpServers.add(
           HttpServer.start(
