@@ -26,7 +26,18 @@ again, and a later page shows them. A `stat` also has cursors, so its client sta
 An answer of a partition may now end early, and name where to resume. That bounds its memory when many streams are newer than the timestamp. It also lets the gateway ask all
 partitions at once, each for about its share of the page. It used to ask eight at a time, each for a whole page.
 
-A restore or a recovery with data loss between two pages is not detected.
+## A restore between two pages
+
+The first version passed only the timestamp, so a later page listed the restored cluster as if it were the same snapshot. These options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Refuse a timestamp between a timeline's last ceiling and the start of the next | It needs no new field, but misses a restore after which cluster time is behind the timestamp. |
+| Each page carries every partition's timeline | 8 bytes per partition do not fit an HTTP header. |
+| A digest of the timelines that covered the timestamp, by their ceilings | It survives a reboot. But a ceiling is up to 100 ms ahead, so it misses a snapshot of running disks from just before the first page. |
+| A digest of the current timelines and recovery numbers (chosen) | It misses only a revert of all machines with their memory. The price is that a reboot of most of a partition's nodes also ends a listing. |
+
+Each partition counts in proportion to its hash range, so a split whose halves keep the timeline leaves the digest unchanged. Every page now asks every partition, also if its range is empty.
 
 ## A wrong first version
 

@@ -61,7 +61,7 @@ async def test_a_listing_continues_after_a_cancelled_wait(cluster, client):
     listing = client.list_streams()
     await cancel_one_wait(listing)
     gateway, request_id = await cluster.requests.get()
-    page = wire.INT64.pack(7) + encode_varints(1) + encode_string("a") + encode_varints(0, 5)
+    page = wire.INT64.pack(7) * 2 + encode_varints(1) + encode_string("a") + encode_varints(0, 5)
     gateway.send_frame(wire.RESPONSE, encode_varints(request_id, 0) + page)
     assert [summary async for summary in listing] == [("a", 0, 5)]
 

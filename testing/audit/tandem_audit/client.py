@@ -249,7 +249,7 @@ class Client(Connection):
         start_time = time.monotonic()
         body = encode_bytes(prefix) + encode_bytes("") + encode_var(LISTING_LIMIT)
         response = await self.send_request(FrameType.LIST_STREAMS, body)
-        timestamp = response.read_i64()
+        timestamp, _history_digest = response.read_i64(), response.read_i64()
         states = [
             StreamState(response.read_string(), response.read_var(), response.read_var(), 0)
             for _ in range(response.read_var())

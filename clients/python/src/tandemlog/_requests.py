@@ -167,9 +167,10 @@ def read_stat_page(reader: Reader) -> tuple[int, list[StreamState]]:
     return reader.read_int64(), [read_state(reader) for _ in range(reader.read_varint())]
 
 
-def read_stream_page(reader: Reader) -> tuple[int, list[StreamSummary]]:
-    """Returns the timestamp and the streams."""
-    return reader.read_int64(), [
+def read_stream_page(reader: Reader) -> tuple[bytes, list[StreamSummary]]:
+    """Returns the encoded snapshot and the streams."""
+    snapshot = wire.INT64.pack(reader.read_int64()) + wire.INT64.pack(reader.read_int64())
+    return snapshot, [
         StreamSummary(reader.read_string(), reader.read_varint(), reader.read_varint())
         for _ in range(reader.read_varint())
     ]

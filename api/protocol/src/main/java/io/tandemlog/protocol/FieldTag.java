@@ -14,7 +14,10 @@ public final class FieldTag {
   /** A {@link HistoryToken}. */
   public static final int FOLLOW_OPEN_HISTORY = 1;
 
-  /** In STAT and LIST_STREAMS, the timestamp of a snapshot that spans several requests. */
+  /**
+   * The snapshot that spans several requests: a timestamp in STAT, and a {@link ListingSnapshot} in
+   * LIST_STREAMS.
+   */
   public static final int SNAPSHOT_TIMESTAMP = 1;
 
   private FieldTag() {}

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.netty.NettyEventLoop;
@@ -160,8 +161,8 @@ final class DefaultClient implements TandemClient {
 
   @Override
   public CompletableFuture<StreamPage> listPage(
-      String prefix, String after, int limit, long timestamp) {
-    return requests.listPage(prefix, after, limit, timestamp);
+      String prefix, String after, int limit, ListingSnapshot snapshot) {
+    return requests.listPage(prefix, after, limit, snapshot);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.TaggedFields;
@@ -84,7 +85,8 @@ final class RequestSubmitter {
             });
   }
 
-  CompletableFuture<StreamPage> listPage(String prefix, String after, int limit, long timestamp) {
+  CompletableFuture<StreamPage> listPage(
+      String prefix, String after, int limit, ListingSnapshot snapshot) {
     ClientBuilder.checkAtLeast("limit", limit, 1);
     if (limit > Limits.MAX_LIST_PAGE_STREAMS) {
       return refuse(ErrorDetail.ofLimit("page size", limit, Limits.MAX_LIST_PAGE_STREAMS));
@@ -96,7 +98,7 @@ final class RequestSubmitter {
     }
     ByteBuf body = encodeStrings(prefix, after);
     Wire.writeVarint(body, limit);
-    TaggedFields.writeField(body, FieldTag.SNAPSHOT_TIMESTAMP, value -> value.writeLong(timestamp));
+    TaggedFields.writeField(body, FieldTag.SNAPSHOT_TIMESTAMP, snapshot::write);
     return submit(FrameType.LIST_STREAMS, body, RequestSubmitter::readStreamPage);
   }
 
@@ -183,14 +185,14 @@ final class RequestSubmitter {
   }
 
   private static StreamPage readStreamPage(ByteBuf input) {
-    long timestamp = Wire.readLong(input);
+    ListingSnapshot snapshot = ListingSnapshot.read(input);
     List<StreamSummary> summaries = new ArrayList<>();
     for (int count = Wire.readLength(input); count > 0; count--) {
       summaries.add(
           new StreamSummary(
               Wire.readString(input), Wire.readVarint(input), Wire.readVarint(input)));
     }
-    return new StreamPage(timestamp, summaries);
+    return new StreamPage(snapshot, summaries);
   }
 
   private static ByteBuf encodeStrings(String... values) {

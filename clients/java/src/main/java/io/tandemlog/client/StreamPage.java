@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.ListingSnapshot;
 import java.util.List;
 
-/** One page of a listing, and the timestamp of its snapshot. */
-public record StreamPage(long timestamp, List<StreamSummary> streams) {}
+/** One page of a listing, and the snapshot that the next page must name. */
+public record StreamPage(ListingSnapshot snapshot, List<StreamSummary> streams) {}

@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,15 +144,18 @@ public interface TandemClient extends AutoCloseable {
    */
   default CompletableFuture<List<StreamSummary>> listStreams(
       String prefix, String after, int limit) {
-    return listPage(prefix, after, limit, 0).thenApply(StreamPage::streams);
+    return listPage(prefix, after, limit, ListingSnapshot.NEW).thenApply(StreamPage::streams);
   }
 
   /**
-   * Like {@link #listStreams}, where each call is a new snapshot, but for several pages of one.
+   * Like {@link #listStreams}, where each call is a new snapshot, but for several pages of one. A
+   * later page fails with {@code HISTORY_CHANGED} if the cluster may have lost records of the
+   * snapshot.
    *
-   * @param timestamp the timestamp of the previous page, or 0 for a new snapshot
+   * @param snapshot that of the previous page, or {@link ListingSnapshot#NEW}
    */
-  CompletableFuture<StreamPage> listPage(String prefix, String after, int limit, long timestamp);
+  CompletableFuture<StreamPage> listPage(
+      String prefix, String after, int limit, ListingSnapshot snapshot);
 
   /** Makes {@code offset} the first offset of {@code stream}. */
   CompletableFuture<StreamState> trim(String stream, long offset);

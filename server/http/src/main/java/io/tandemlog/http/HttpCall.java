@@ -266,7 +266,7 @@ final class HttpCall {
     isKeepAlive &= status.codeClass() != HttpStatusClass.SERVER_ERROR;
   }
 
-  void setResponseHeader(String name, long value) {
+  void setResponseHeader(String name, Object value) {
     responseHeaders.set(name, value);
   }
 

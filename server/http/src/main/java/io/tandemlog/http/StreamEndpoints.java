@@ -7,6 +7,7 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.ListingSnapshot;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,10 +111,10 @@ final class StreamEndpoints {
                 parameters.getString("prefix", ""),
                 parameters.getString("after", ""),
                 limit,
-                parameters.getLong("snapshot", 0, 1, Long.MAX_VALUE)),
+                parseSnapshot(parameters)),
         page -> {
           ResponseLines lines = new ResponseLines(call, limit * BYTES_PER_STREAM);
-          call.setResponseHeader(SNAPSHOT_HEADER, page.timestamp());
+          call.setResponseHeader(SNAPSHOT_HEADER, page.snapshot());
           for (StreamSummary stream : page.streams()) {
             lines.addLine(
                 json ->
@@ -122,6 +123,15 @@ final class StreamEndpoints {
           }
           lines.sendResponse();
         });
+  }
+
+  private static ListingSnapshot parseSnapshot(Parameters parameters) {
+    try {
+      return ListingSnapshot.parse(
+          parameters.getString("snapshot", ListingSnapshot.NEW.toString()));
+    } catch (IllegalArgumentException e) {
+      throw HttpError.ofInvalidRequest(String.valueOf(e.getMessage()));
+    }
   }
 
   static void explainStream(HttpCall call) {

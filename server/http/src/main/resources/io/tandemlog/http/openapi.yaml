@@ -113,7 +113,7 @@ paths:
         - { name: prefix, in: query, schema: { type: string } }
         - { name: after, in: query, description: The last name of the previous page., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
-        - { name: snapshot, in: query, description: The Tandem-Snapshot header of the previous page., schema: { type: integer, format: int64, minimum: 1 } }
+        - { name: snapshot, in: query, description: The Tandem-Snapshot header of the previous page., schema: { type: string } }
       responses: *states
   /v1/explain:
     get:

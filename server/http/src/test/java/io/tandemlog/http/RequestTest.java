@@ -138,8 +138,15 @@ class RequestTest {
     assertThat(cluster.send(path + "&after=paged/a&snapshot=" + snapshot, null).body())
         .contains("\"next_offset\":1");
     assertThat(cluster.send(path + "&after=paged/a", null).body()).contains("\"next_offset\":2");
-    assertThat(cluster.send(path + "&snapshot=" + Long.MAX_VALUE, null).body())
-        .contains("INVALID_REQUEST", "an earlier page");
+    for (String invalid : List.of("1", "7f".repeat(8) + snapshot.substring(16))) {
+      assertThat(cluster.send(path + "&snapshot=" + invalid, null).body())
+          .contains("INVALID_REQUEST", "an earlier page");
+    }
+    assertThat(
+            cluster
+                .send(path + "&snapshot=" + snapshot.substring(0, 16) + "0".repeat(16), null)
+                .body())
+        .contains("HISTORY_CHANGED");
   }
 
   @Test

@@ -51,21 +51,28 @@ public final class ListMessages {
    * @param resumeName the start of the rest of the range, or empty if {@code entries} covers it all
    * @param isExact false if a trim or a delete above the range's timestamp may show
    * @param unconfirmedTerm as in {@link StreamMessages.PastState}
+   * @param branch that of the partition, with history version 0
    */
   public record ListResult(
-      List<ListEntry> entries, byte[] resumeName, boolean isExact, long unconfirmedTerm) {
+      List<ListEntry> entries,
+      byte[] resumeName,
+      boolean isExact,
+      long unconfirmedTerm,
+      HistoryBranch branch) {
     private static ListResult read(ByteBuf input) {
       return new ListResult(
           StreamMessages.readList(input, ListEntry::read),
           Wire.readBytes(input),
           input.readBoolean(),
-          Wire.readVarint(input));
+          Wire.readVarint(input),
+          HistoryBranch.read(input));
     }
 
     private void write(ByteBuf output) {
       StreamMessages.writeList(output, entries, ListEntry::write);
       Wire.writeBytes(output, resumeName);
       Wire.writeVarint(output.writeBoolean(isExact), unconfirmedTerm);
+      branch.write(output);
     }
   }
 

@@ -22,6 +22,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -173,8 +174,9 @@ public final class RecordingClient {
             pageSize,
             pageCount,
             pauseNanos,
-            new ArrayList<>());
-    listPage(listing, "", 0);
+            new ArrayList<>(),
+            countHistoryChanges());
+    listPage(listing, "", ListingSnapshot.NEW);
   }
 
   private record Listing(
@@ -183,13 +185,21 @@ public final class RecordingClient {
       int pageSize,
       int pageCount,
       long pauseNanos,
-      List<SeenState> states) {}
+      List<SeenState> states,
+      long initialHistoryCount) {}
 
-  private void listPage(Listing listing, String after, long timestamp) {
+  private record PageCall(Listing listing, String after, ListingSnapshot snapshot) {
+    @Override
+    public String toString() {
+      return "list %d streams after \"%s\" at %s".formatted(listing.pageSize, after, snapshot);
+    }
+  }
+
+  private void listPage(Listing listing, String after, ListingSnapshot snapshot) {
     List<SeenState> states = listing.states;
     track(
-        "list " + listing.pageSize + " streams after \"" + after + "\" at " + timestamp,
-        client.listPage(listing.prefix, after, listing.pageSize, timestamp),
+        new PageCall(listing, after, snapshot),
+        client.listPage(listing.prefix, after, listing.pageSize, snapshot),
         page -> {
           for (StreamSummary stream : page.streams()) {
             states.add(
@@ -198,11 +208,12 @@ public final class RecordingClient {
           }
           boolean isComplete = page.streams().size() < listing.pageSize;
           if (isComplete || states.size() == listing.pageSize * listing.pageCount) {
-            listing.request.finishListing(page.timestamp(), listing.pageSize, isComplete, states);
+            listing.request.finishListing(
+                page.snapshot().timestamp(), listing.pageSize, isComplete, states);
           } else {
             scheduler.schedule(
                 listing.pauseNanos,
-                () -> listPage(listing, states.getLast().stream(), page.timestamp()));
+                () -> listPage(listing, states.getLast().stream(), page.snapshot()));
           }
         },
         _ -> {});
@@ -346,11 +357,15 @@ public final class RecordingClient {
 
   /**
    * Only a read names a stream. A commit must have several partitions, counting its sender's. An
-   * operator must have recovered one of {@link #getServedEpochs} since its first call.
+   * operator must have recovered one of {@link #getServedEpochs} since its first call. A later page
+   * of a listing needs a new timeline or a recovery in any partition.
    */
   private boolean isAllowedHistoryChange(Object call, TandemException error) {
     if (error.getCode() != ErrorCode.HISTORY_CHANGED) {
       return false;
+    } else if (call instanceof PageCall page) {
+      return !page.snapshot.equals(ListingSnapshot.NEW)
+          && countHistoryChanges() != page.listing.initialHistoryCount;
     } else if (call instanceof Content content) {
       Map<Integer, Integer> epochs = requireNonNull(initialEpochs.get(content));
       return !error.isOutcomeKnown()
@@ -359,6 +374,10 @@ public final class RecordingClient {
               .anyMatch(entry -> cluster.isRecoveredSince(entry.getKey(), entry.getValue()));
     }
     return !error.getStream().isEmpty() && cluster.isHistoryChangeAllowed(error.getStream());
+  }
+
+  private long countHistoryChanges() {
+    return cluster.getCounts().getOrDefault("partition.timeline_started", 0L);
   }
 
   /** Throws outside the client, which would swallow an exception of a handler or a future. */

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamPage;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.HistoryToken;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.messages.HistoryBranch;
@@ -72,6 +74,26 @@ class RestoreTest {
     appendTexts("second", "third");
 
     assertHistoryChanged(resumeFollow(1, convertHistory(history, isFromRelease)));
+  }
+
+  /** A page after the last name is empty, and must not end a listing whose streams are lost. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "z"})
+  void laterPageOfAListingFailsAfterARestore(String after) {
+    startCluster(1, 3, 3);
+    List<MemoryStorage> backup = copyDisks();
+    scenario.commit(client, appendToAll("lost", "a", "b"));
+    StreamPage first = scenario.cluster.waitFor(client.listPage("a", "", 1, ListingSnapshot.NEW));
+    scenario.cluster.getNodes().forEach(scenario::restartNode);
+    assertThat(scenario.cluster.waitFor(client.listPage("", "a", 1, first.snapshot())).streams())
+        .hasSize(1);
+
+    restoreDisks(backup);
+    appendTexts("new");
+
+    assertThat(scenario.awaitError(client.listPage("b", after, 1, first.snapshot())).getCode())
+        .isEqualTo(ErrorCode.HISTORY_CHANGED);
+    assertThat(scenario.cluster.waitFor(client.listStreams("b", "", 1))).isEmpty();
   }
 
   /** The stream ends before, at or after the follow's offset when the client reconnects. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.StreamPage;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ class StateSnapshotTest {
   @ValueSource(ints = {0, 25})
   void laterPageLacksLaterStreamsRecordsTrimsAndDeletes(int delaySeconds) {
     scenario.commit(writer, appendToAll("old", first, second, "deleted", "trimmed", "trimmed"));
-    long timestamp = listPage("", 1, 0).timestamp();
+    ListingSnapshot snapshot = listPage("", 1, ListingSnapshot.NEW).snapshot();
     // These exceed the candidates of one answer, and the chunks of one lookup.
     scenario.commit(
         writer,
@@ -59,7 +60,7 @@ class StateSnapshotTest {
     scenario.runFor(delaySeconds * SECOND);
     cluster.waitFor(writer.delete("deleted"));
 
-    assertThat(listPage(first, 3, timestamp).streams())
+    assertThat(listPage(first, 3, snapshot).streams())
         .containsExactly(
             new StreamSummary(second, 0, 1),
             new StreamSummary("deleted", 0, 1),
@@ -70,23 +71,23 @@ class StateSnapshotTest {
   @Test
   void laterPageOmitsADeletedStreamWhoseIndexIsGone() {
     scenario.commit(writer, appendToAll("old", first, second));
-    long timestamp = listPage("", 1, 0).timestamp();
+    ListingSnapshot snapshot = listPage("", 1, ListingSnapshot.NEW).snapshot();
     scenario.commit(writer, appendToAll("new", first, second));
     cluster.waitFor(writer.delete(second));
     scenario.runFor(25 * SECOND);
 
-    assertThat(listPage(first, 1, timestamp).streams()).isEmpty();
+    assertThat(listPage(first, 1, snapshot).streams()).isEmpty();
   }
 
   @Test
   void laterPageOfANewLeaderHasLaterTrimsButNoLaterRecord() {
     scenario.commit(writer, appendToAll("old", first, second, second));
-    long timestamp = listPage("", 1, 0).timestamp();
+    ListingSnapshot snapshot = listPage("", 1, ListingSnapshot.NEW).snapshot();
     scenario.commit(writer, appendToAll("new", first, second));
     cluster.waitFor(writer.trim(second, 1));
     cluster.getNodes().forEach(scenario::restartNode);
 
-    assertThat(listPage(first, 2, timestamp).streams())
+    assertThat(listPage(first, 2, snapshot).streams())
         .containsExactly(new StreamSummary(second, 1, 2));
   }
 
@@ -99,7 +100,7 @@ class StateSnapshotTest {
             .toList();
     scenario.commit(writer, appendToAll("text", names.toArray(String[]::new)));
 
-    assertThat(listPage("", 200, 0).streams())
+    assertThat(listPage("", 200, ListingSnapshot.NEW).streams())
         .extracting(StreamSummary::name)
         .isEqualTo(names.subList(0, 200));
   }
@@ -140,8 +141,8 @@ class StateSnapshotTest {
                 : List.of("0: 0 {}", "10000: 0 {}"));
   }
 
-  private StreamPage listPage(String after, int limit, long timestamp) {
-    return cluster.waitFor(reader.listPage("", after, limit, timestamp));
+  private StreamPage listPage(String after, int limit, ListingSnapshot snapshot) {
+    return cluster.waitFor(reader.listPage("", after, limit, snapshot));
   }
 
   private <T> T commitDuringRequest(Supplier<CompletableFuture<T>> request) {

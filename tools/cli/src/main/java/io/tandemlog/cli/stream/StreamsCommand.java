@@ -10,6 +10,7 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.ListingSnapshot;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -48,17 +49,17 @@ public final class StreamsCommand implements Callable<Integer> {
     try (TandemClient client = clientOptions.connect();
         ResultWriter writer = ResultWriter.createInterruptible(console)) {
       String lastName = after;
-      long timestamp = 0;
+      ListingSnapshot snapshot = ListingSnapshot.NEW;
       for (long remainingCount = limit; remainingCount > 0; ) {
         int pageSize = (int) Math.min(remainingCount, Limits.MAX_LIST_PAGE_STREAMS);
-        StreamPage page = client.listPage(prefix, lastName, pageSize, timestamp).join();
+        StreamPage page = client.listPage(prefix, lastName, pageSize, snapshot).join();
         page.streams().forEach(summary -> writeSummary(writer, summary));
         if (page.streams().size() < pageSize) {
           break;
         }
         writer.flush();
         lastName = page.streams().getLast().name();
-        timestamp = page.timestamp();
+        snapshot = page.snapshot();
         remainingCount -= pageSize;
       }
     }

@@ -4,26 +4,35 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.ListMessages.ListEntry;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * Merges one page of streams from all partitions, as of one timestamp. The first page of a listing
- * takes the highest of the leaders' clocks, and the later pages name that timestamp.
+ * takes the highest of the leaders' clocks, and the later pages name that timestamp. They also name
+ * a digest of the partitions' branches, because a restore or a recovery changes what a timestamp
+ * stands for.
  */
 final class ListRequest {
   /** Bounds the sum of the limits of the unanswered ranges. */
@@ -31,18 +40,21 @@ final class ListRequest {
 
   private final ClientRequest request;
   private final RequestServices services;
+  private final PartitionMap partitions;
   private final IntList partitionIds;
   private final byte[] after;
 
-  /** The readable prefixes that can have a name of this page, ascending. */
+  /** The readable prefixes that can have a name of this page, ascending, or else any one. */
   private final List<byte[]> prefixes;
 
   private final int limit;
   private final NavigableMap<byte[], Offsets> page = new TreeMap<>(Arrays::compareUnsigned);
   private final ArrayDeque<Scan> waitingScans = new ArrayDeque<>();
 
-  /** The timestamp of an earlier page, or 0. */
-  private final long requestedTimestamp;
+  /** By partition id, the branch in its first answer for this page. */
+  private final Map<Integer, HistoryBranch> branches = new HashMap<>();
+
+  private final ListingSnapshot requested;
 
   private TermConfirmation confirmation = new TermConfirmation();
   private long timestamp;
@@ -50,6 +62,7 @@ final class ListRequest {
   private int missingClockCount;
   private int outstandingStreamCount;
   private boolean isExact;
+  private boolean hasBranchChanged;
 
   private record Offsets(long firstOffset, long nextOffset) {}
 
@@ -61,12 +74,13 @@ final class ListRequest {
       throws InvalidRequestException {
     this.request = request;
     this.services = services;
-    partitionIds = services.context().cluster().getPartitions().getIds();
+    partitions = services.context().cluster().getPartitions();
+    partitionIds = partitions.getIds();
     byte[] prefix = Wire.readBytes(body);
     after = Wire.readBytes(body);
     limit = Wire.readVarintAsInt(body);
-    ByteBuf timestampField = ConnectionRequests.readSnapshotField(body);
-    requestedTimestamp = timestampField == null ? 0 : Wire.readLong(timestampField);
+    ByteBuf snapshotField = ConnectionRequests.readSnapshotField(body);
+    requested = snapshotField == null ? ListingSnapshot.NEW : ListingSnapshot.read(snapshotField);
     InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
     int nameBytes = Math.max(prefix.length, after.length);
     InvalidRequestException.checkLimit(
@@ -78,16 +92,20 @@ final class ListRequest {
     if (readablePrefixes.isEmpty()) {
       InvalidRequestException.throwIfPresent(access.checkStream(Right.READ, prefix));
     }
-    prefixes =
+    List<byte[]> remainingPrefixes =
         readablePrefixes.stream()
             .filter(readable -> Arrays.compareUnsigned(after, getEndName(readable)) < 0)
             .toList();
+    prefixes =
+        remainingPrefixes.isEmpty()
+            ? readablePrefixes.stream().limit(1).toList()
+            : remainingPrefixes;
     request.setWeight(limit);
   }
 
   void start() {
-    if (services.isKnownTimestamp(requestedTimestamp)) {
-      startPage(requestedTimestamp);
+    if (services.isKnownTimestamp(requested.timestamp())) {
+      startPage(requested.timestamp());
       return;
     }
     timestamp = RequestServices.MIN_TIMESTAMP;
@@ -103,22 +121,24 @@ final class ListRequest {
     if (--missingClockCount > 0) {
       return;
     }
-    if (requestedTimestamp < 0 || requestedTimestamp > timestamp) {
+    if (requested.timestamp() < 0 || requested.timestamp() > timestamp) {
       request.fail(
           ErrorDetail.of(
               ErrorCode.INVALID_REQUEST,
               "the snapshot timestamp is "
-                  + requestedTimestamp
+                  + requested.timestamp()
                   + ", expected that of an earlier page, at most "
                   + timestamp));
     } else {
-      startPage(requestedTimestamp == 0 ? timestamp : requestedTimestamp);
+      startPage(requested.timestamp() == 0 ? timestamp : requested.timestamp());
     }
   }
 
   private void startPage(long pageTimestamp) {
     timestamp = pageTimestamp;
     page.clear();
+    branches.clear();
+    hasBranchChanged = false;
     confirmation = new TermConfirmation();
     isExact = true;
     prefixIndex = 0;
@@ -146,9 +166,11 @@ final class ListRequest {
     while (!waitingScans.isEmpty() && outstandingStreamCount < MAX_OUTSTANDING_STREAMS) {
       Scan scan = waitingScans.remove();
       byte[] endName = page.size() < limit ? getEndName(prefixes.get(prefixIndex)) : page.lastKey();
-      if (Arrays.compareUnsigned(scan.startName, endName) < 0) {
+      boolean isEmpty = Arrays.compareUnsigned(scan.startName, endName) >= 0;
+      if (!isEmpty || !branches.containsKey(scan.partitionId)) {
         outstandingStreamCount += scan.limit;
-        ListRange range = new ListRange(scan.startName, endName, scan.limit, timestamp);
+        ListRange range =
+            new ListRange(isEmpty ? endName : scan.startName, endName, scan.limit, timestamp);
         request.sendPartitionRequest(
             scan.partitionId, ListRange.TYPE, () -> range, result -> mergeResult(scan, result));
       }
@@ -167,6 +189,8 @@ final class ListRequest {
       }
     }
     isExact &= result.isExact();
+    hasBranchChanged |=
+        !branches.computeIfAbsent(scan.partitionId, _ -> result.branch()).equals(result.branch());
     confirmation.addTerm(scan.partitionId, result.unconfirmedTerm());
     if (result.resumeName().length > 0) {
       waitingScans.add(
@@ -178,13 +202,39 @@ final class ListRequest {
 
   /** A later page cannot change its timestamp, and so may show later trims and deletes. */
   private void finishPage() {
-    if (isExact || requestedTimestamp != 0) {
+    ListingSnapshot snapshot = new ListingSnapshot(timestamp, computeHistoryDigest());
+    boolean isLaterPage = requested.timestamp() != 0;
+    if (isLaterPage && (hasBranchChanged || !snapshot.equals(requested))) {
+      services.context().counters().increment("gateway.listing_history_changed");
+      request.fail(
+          ErrorDetail.of(
+              ErrorCode.HISTORY_CHANGED,
+              "a partition may have lost records since the first page of snapshot %s, in a restore, a recovery or a reboot of most of its nodes; start the listing again"
+                  .formatted(requested)));
+    } else if (isLaterPage || (isExact && !hasBranchChanged)) {
       confirmation.confirmTerms(
-          request, timestamp, () -> request.succeed(this::writePage), this::start);
+          request,
+          timestamp,
+          () -> request.succeed(output -> writePage(output, snapshot)),
+          this::start);
     } else {
       services.context().counters().increment("gateway.listing_restarted");
       start();
     }
+  }
+
+  /** Weights each branch by its count of hashes, so that the division into ranges has no effect. */
+  private long computeHistoryDigest() {
+    long digest = services.context().cluster().getCluster().clusterId();
+    for (Map.Entry<Integer, HistoryBranch> entry : branches.entrySet()) {
+      HashRange range = partitions.getRange(entry.getKey());
+      HistoryBranch branch = entry.getValue();
+      long branchHash =
+          HashCommon.murmurHash3(
+              HashCommon.murmurHash3(branch.timelineId()) + branch.recoveryNumber());
+      digest += (range.end() - range.start()) * branchHash;
+    }
+    return digest;
   }
 
   /** UTF-8 has no byte 0xFF, so the result is above every name with the prefix. */
@@ -194,8 +244,9 @@ final class ListRequest {
     return endName;
   }
 
-  private void writePage(ByteBuf output) {
-    Wire.writeVarint(output.writeLong(timestamp), page.size());
+  private void writePage(ByteBuf output, ListingSnapshot snapshot) {
+    snapshot.write(output);
+    Wire.writeVarint(output, page.size());
     page.forEach(
         (name, offsets) -> {
           Wire.writeBytes(output, name);

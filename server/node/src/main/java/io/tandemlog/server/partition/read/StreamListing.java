@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.StreamValue;
+import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.messages.ListMessages.ListEntry;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
@@ -11,6 +12,7 @@ import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
+import io.tandemlog.server.partition.state.Timelines;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,7 +149,13 @@ final class StreamListing {
       }
     }
     byte[] resumeName = Arrays.equals(endName, range.endName()) ? new byte[0] : endName;
-    return new ListResult(entries, resumeName, isExact, unconfirmedTerm);
+    Timelines timelines = state.getTimelines();
+    return new ListResult(
+        entries,
+        resumeName,
+        isExact,
+        unconfirmedTerm,
+        new HistoryBranch(timelines.epoch(), 0, timelines.id()));
   }
 
   /** Returns whether the current source may add another. */
