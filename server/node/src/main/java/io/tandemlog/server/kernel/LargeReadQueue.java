@@ -23,8 +23,13 @@ public final class LargeReadQueue {
     return reads.getLimitBytes();
   }
 
+  /** Returns the size of the largest read that is not counted. */
+  public long getMaxSmallBytes() {
+    return reads.getLimitBytes() / 4;
+  }
+
   public boolean isLarge(long bytes) {
-    return bytes > reads.getLimitBytes() / 4;
+    return bytes > getMaxSmallBytes();
   }
 
   /** Like {@link NodeLoop#runBlocking}, for {@code work} that allocates {@code bytes}. */

@@ -33,8 +33,8 @@ public interface NodeLoop extends EventLoop {
 
   /**
    * Runs {@code work} on the node's one store worker, in submission order, then {@code completion}
-   * on this loop. Checkpoints, imports, loads and the cleaner are correct only in that order, so
-   * these jobs have no priority.
+   * on this loop. Checkpoints, imports, loads and changes of the index are correct only in that
+   * order, so these jobs have no priority.
    */
   <T> void runInStoreOrder(Supplier<T> work, Consumer<T> completion);
 

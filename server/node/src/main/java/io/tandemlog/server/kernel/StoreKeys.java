@@ -20,6 +20,9 @@ public final class StoreKeys {
   /** In the node's group: the end of the record copies in the log. A store's repair omits it. */
   public static final int COPY_END_TABLE = FIRST_STATE_MACHINE_TABLE - 1;
 
+  /** In the node's group: the cleaner's temporary lists of records. No later run reads them. */
+  public static final int MOVE_PLAN_TABLE = COPY_END_TABLE - 1;
+
   private StoreKeys() {}
 
   /** Returns a buffer that holds the prefix and has room for {@code suffixBytes} more. */

@@ -83,9 +83,8 @@ public final class DataPlane implements PartitionMetrics {
   public void startCleaner(Cleaner.LogOwner logOwner) {
     LoopContext context = requireNonNull(partitions).context;
     // The admission budget grows with the node's memory, and so with its rate of writes.
-    long maxCopyBytes = 4 * settings.admissionBytes();
-    new Cleaner(
-            context, logOwner, recentTrims, settings.maintenanceInterval().toNanos(), maxCopyBytes)
+    long stepBytes = settings.admissionBytes() / 2;
+    new Cleaner(context, logOwner, recentTrims, settings.maintenanceInterval().toNanos(), stepBytes)
         .start();
   }
 

@@ -42,6 +42,7 @@ public final class MemoryDirectory implements BlockDirectory {
   private long capacityBytes = 1L << 40;
   private long operationsUntilFailure = Long.MAX_VALUE;
   private long readBytes;
+  private long readCount;
   private boolean failsNextSync;
   private Runnable discardListener = () -> {};
 
@@ -116,6 +117,10 @@ public final class MemoryDirectory implements BlockDirectory {
     copy.durableFiles.putAll(copy.files);
     copy.capacityBytes = capacityBytes;
     return copy;
+  }
+
+  public synchronized long getReadCount() {
+    return readCount;
   }
 
   /** Returns the total size of all reads so far. */
@@ -243,6 +248,7 @@ public final class MemoryDirectory implements BlockDirectory {
     @Override
     public void read(long offset, ByteBuffer buffer) {
       synchronized (MemoryDirectory.this) {
+        readCount++;
         readBytes += buffer.remaining();
         file.read(offset, buffer);
       }

@@ -42,6 +42,11 @@ public final class MemoryStorage implements NodeStorage {
     this.random = new SplittableRandom(seed);
   }
 
+  /** Returns the number of reads from the log's files so far. */
+  public long getLogReadCount() {
+    return directory.getReadCount();
+  }
+
   /** Sets what runs, inside {@link SharedLog#requestSync}, when a {@link #writeBatch} is needed. */
   public void setSyncRequestListener(Runnable listener) {
     syncRequestListener = listener;

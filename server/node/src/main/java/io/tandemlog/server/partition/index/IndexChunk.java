@@ -82,6 +82,10 @@ public final class IndexChunk {
     return firstOffset + fields.length / 3;
   }
 
+  public boolean containsOffset(long offset) {
+    return offset >= firstOffset && offset < getEndOffset();
+  }
+
   public long getPosition(long offset) {
     return fields[getIndex(offset)];
   }

@@ -4,8 +4,11 @@ import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The tables of a partition in the node's store, and their keys. */
 public final class PartitionKeys {
@@ -92,6 +95,14 @@ public final class PartitionKeys {
         getChunkKey(partitionId, name, offset + 1),
         getChunkKey(partitionId, name, Long.MAX_VALUE),
         (key, value) -> visitor.test(IndexChunk.decode(getChunkEndOffset(key), value)));
+  }
+
+  /** Returns the stored chunk that has the record at {@code offset}, if any. */
+  public static @Nullable IndexChunk findChunk(
+      KeyValueReader store, int partitionId, StreamName name, long offset) {
+    List<IndexChunk> found = new ArrayList<>(1);
+    scanChunks(store, partitionId, name, offset, chunk -> !found.add(chunk));
+    return !found.isEmpty() && found.getFirst().containsOffset(offset) ? found.getFirst() : null;
   }
 
   /** Returns the stream's first offset as of its last checkpoint. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * thread adds the records, and any workers run the jobs.
  */
 public final class RecordBatch {
-  private static final int MAX_SPAN_BYTES = 256 << 10;
+  public static final int MAX_SPAN_BYTES = 256 << 10;
 
   /** Reading this many unneeded bytes costs less than another read. */
   private static final int MAX_GAP_BYTES = 16 << 10;

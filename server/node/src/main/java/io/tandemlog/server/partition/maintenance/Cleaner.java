@@ -28,13 +28,16 @@ public final class Cleaner {
   /** A pause in proportion to a run's work keeps its share of one core at a few percent. */
   private static final long PAUSE_NANOS_PER_CHUNK = 10_000;
 
+  /** Writes during a pause must leave most of the headroom to those during the next run. */
+  private static final int HEADROOM_BYTES_PER_PAUSE_BYTE = 4;
+
   private static final int STREAMS_PER_PAGE = 16_384;
 
   private final LoopContext context;
   private final LogOwner logOwner;
   private final RecentTrims recentTrims;
   private final long intervalNanos;
-  private final long maxCopyBytes;
+  private final long stepBytes;
   private final LogReleaser releaser;
 
   /** Space below this position may be free. Runs repeat until recovery no longer needs it. */
@@ -42,6 +45,11 @@ public final class Cleaner {
 
   private long scannedPosition;
   private boolean hasNewGarbage;
+
+  /** The pause after a run ends at this time, or earlier at this end position of the log. */
+  private long pauseEndNanos;
+
+  private long pauseEndPosition;
 
   /**
    * The damaged records that the last run has met. Runs repeat until they are repaired or trimmed.
@@ -77,18 +85,18 @@ public final class Cleaner {
     void checkpointNode(Runnable onDurable);
   }
 
-  /** {@code maxCopyBytes} bounds what one run moves. So does the free space. */
+  /** {@code stepBytes} is about what a run copies for each release of segments. */
   public Cleaner(
       LoopContext context,
       LogOwner logOwner,
       RecentTrims recentTrims,
       long intervalNanos,
-      long maxCopyBytes) {
+      long stepBytes) {
     this.context = context;
     this.logOwner = logOwner;
     this.recentTrims = recentTrims;
     this.intervalNanos = intervalNanos;
-    this.maxCopyBytes = maxCopyBytes;
+    this.stepBytes = stepBytes;
     this.releaser = new LogReleaser(context, logOwner, intervalNanos);
   }
 
@@ -103,7 +111,7 @@ public final class Cleaner {
       // A new node has no checkpoint yet, and so no stored trim.
       searchStoredTrim(0, StoreKeys.getTableStart(0, PartitionKeys.STREAM_TABLE));
     }
-    scheduleCheck(0);
+    scheduleCheck();
   }
 
   /** Notes garbage if a stream from {@code startKey} on, or in a later partition, is trimmed. */
@@ -166,13 +174,17 @@ public final class Cleaner {
     garbageEndPosition = context.log().getEndPosition();
   }
 
-  private void scheduleCheck(long pauseNanos) {
+  private void scheduleCheck() {
     logOwner.onLogCleaned();
-    context.loop().schedule(intervalNanos + pauseNanos, this::runIfDue);
+    context.loop().schedule(intervalNanos, this::runIfDue);
   }
 
   private void runIfDue() {
     SharedLog log = context.log();
+    if (context.loop().getNanos() - pauseEndNanos < 0 && log.getEndPosition() < pauseEndPosition) {
+      context.loop().schedule(intervalNanos, this::runIfDue);
+      return;
+    }
     // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
     // But only a whole log can rebuild a damaged store, so it stays whole down to the reserve.
     boolean keepsWholeLog = garbageEndPosition == 0 && !log.hasReleasedRecords();
@@ -188,7 +200,7 @@ public final class Cleaner {
             && logOwner.getLowestNeededPosition() > scannedPosition)) {
       run();
     } else {
-      scheduleCheck(0);
+      scheduleCheck();
     }
   }
 
@@ -201,7 +213,7 @@ public final class Cleaner {
             recentTrims,
             releaser,
             scannedPosition,
-            maxCopyBytes,
+            stepBytes,
             damagePositions,
             this::finishRun)
         .start();
@@ -214,10 +226,19 @@ public final class Cleaner {
       Long2LongMap newDamagePositions) {
     damagePositions = newDamagePositions;
     hasNewGarbage |= needsRepeat || hasMoreToFree;
-    if (hasMoreToFree && context.log().getSpacePressure() > 0) {
+    SharedLog log = context.log();
+    pauseEndNanos =
+        context.loop().getNanos() + (hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
+    pauseEndPosition = log.getEndPosition() + getPauseBytes(log);
+    if (hasMoreToFree && log.getSpacePressure() > 0) {
       runIfDue();
     } else {
-      scheduleCheck(hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
+      scheduleCheck();
     }
+  }
+
+  /** On a full disk the log does not grow by a segment, so idle runs keep their pauses. */
+  private static long getPauseBytes(SharedLog log) {
+    return Math.max(log.getHeadroomBytes() / HEADROOM_BYTES_PER_PAUSE_BYTE, log.getSegmentBytes());
   }
 }

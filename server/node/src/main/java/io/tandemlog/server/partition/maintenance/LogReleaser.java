@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
@@ -75,7 +76,8 @@ final class LogReleaser {
     SharedLog log = context.log();
     context
         .loop()
-        .runInStoreOrder(
+        .runBlocking(
+            Priority.MAINTENANCE,
             () -> {
               boolean hasFreedSegment = false;
               for (LogRange range : ranges) {

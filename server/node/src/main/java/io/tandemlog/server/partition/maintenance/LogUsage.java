@@ -62,14 +62,22 @@ final class LogUsage {
     return pins.overlaps(start, end);
   }
 
+  /** Returns the live fraction up to which a segment is worth freeing by itself. */
+  static double getMaxLiveFraction(double spacePressure) {
+    return MIN_LIVE_FRACTION + spacePressure * (MAX_LIVE_FRACTION - MIN_LIVE_FRACTION);
+  }
+
+  double getLiveFraction(long segment) {
+    return (double) getLiveBytes(segment) / segmentBytes;
+  }
+
   /**
    * Returns the segments that are worth freeing, those with the fewest live bytes first.
    *
    * @param spacePressure see {@link io.tandemlog.storage.SharedLog#getSpacePressure}
    */
   List<Long> listCandidates(double spacePressure) {
-    double maxLiveFraction =
-        MIN_LIVE_FRACTION + spacePressure * (MAX_LIVE_FRACTION - MIN_LIVE_FRACTION);
+    double maxLiveFraction = getMaxLiveFraction(spacePressure);
     List<Long> candidates = new ArrayList<>();
     long skippedLiveBytes = 0;
     long retainedCount = 0;

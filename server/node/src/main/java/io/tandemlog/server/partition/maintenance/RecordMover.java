@@ -11,26 +11,35 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Gives stored records a new position in the log: appends the copies, then updates the index. */
 public final class RecordMover {
 
   private static final long SYNC_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** A checkpoint waits for at most this many lookups, which take a few milliseconds. */
+  private static final int MAX_CHUNKS_PER_JOB = 1024;
+
   private final LoopContext context;
-  private final int partitionId;
-  private final List<Move> moves = new ArrayList<>();
+  private final ArrayDeque<Copy> copies = new ArrayDeque<>();
 
-  private record Move(StreamName name, RecordLocation source, long newPosition, int checksum) {}
+  private record Copy(RecordMove move, long position, int checksum) {}
 
-  private record ChangedChunk(StreamName name, IndexChunk chunk) {}
+  private record ChangedChunk(int partitionId, StreamName name, IndexChunk chunk) {
+    boolean containsRecord(RecordMove move) {
+      return partitionId == move.partitionId()
+          && name.equals(move.name())
+          && chunk.containsOffset(move.source().offset());
+    }
+  }
 
-  RecordMover(LoopContext context, int partitionId) {
+  RecordMover(LoopContext context) {
     this.context = context;
-    this.partitionId = partitionId;
   }
 
   /**
@@ -45,66 +54,91 @@ public final class RecordMover {
 
   /**
    * Appends a copy of the verified {@code record}, on any thread. Returns false if the log's buffer
-   * is full.
+   * is full. The records of a stream must come together and in order.
    */
-  boolean appendCopy(StreamName name, RecordLocation source, ByteBuf record) {
+  boolean appendCopy(RecordMove move, ByteBuf record) {
     long position =
         context
             .log()
             .append(Unpooled.wrappedBuffer(new byte[] {(byte) RecordType.RECORD_COPY}), record);
     if (position != SharedLog.BUFFER_FULL) {
-      moves.add(new Move(name, source, position + 1, record.getInt(record.readerIndex())));
+      copies.add(new Copy(move, position + 1, record.getInt(record.readerIndex())));
     }
     return position != SharedLog.BUFFER_FULL;
   }
 
+  boolean hasCopies() {
+    return !copies.isEmpty();
+  }
+
+  /** Runs {@code task} once the copies so far are durable, and at the earliest after one poll. */
+  void runWhenSynced(Runnable task) {
+    context.log().requestSync();
+    context
+        .loop()
+        .schedule(
+            SYNC_POLL_NANOS,
+            () -> {
+              if (copies.isEmpty()
+                  || context.log().getSyncedPosition() > copies.getLast().position) {
+                task.run();
+              } else {
+                runWhenSynced(task);
+              }
+            });
+  }
+
   /** Points the index at the copies once they are durable, and then runs {@code onDone}. */
   void commit(Runnable onDone) {
-    if (moves.isEmpty()) {
-      onDone.run();
-    } else if (context.log().getSyncedPosition() > moves.getLast().newPosition) {
+    runWhenSynced(() -> updatePages(onDone));
+  }
 
-      // This worker also writes checkpoints, so nothing changes a chunk between its read and write.
-      context.loop().runInStoreOrder(this::updateIndex, _ -> onDone.run());
+  private void updatePages(Runnable onDone) {
+    if (copies.isEmpty()) {
+      onDone.run();
     } else {
-      context.log().requestSync();
-      context.loop().schedule(SYNC_POLL_NANOS, () -> commit(onDone));
+      // This worker also writes checkpoints, so nothing changes a chunk between its read and write.
+      context.loop().runInStoreOrder(this::updatePage, _ -> updatePages(onDone));
     }
   }
 
-  private int updateIndex() {
+  private int updatePage() {
     List<ChangedChunk> changed = new ArrayList<>();
-    for (Move move : moves) {
-      if (!isInLastChunk(move, changed)) {
-        PartitionKeys.scanChunks(
-            context.store(),
-            partitionId,
-            move.name,
-            move.source.offset(),
-            chunk -> !changed.add(new ChangedChunk(move.name, chunk)));
+    for (int count = 0; count < MAX_CHUNKS_PER_JOB && !copies.isEmpty(); count++) {
+      RecordMove first = copies.element().move;
+      IndexChunk chunk = findChunk(first);
+      if (chunk == null) {
+        copies.remove();
+        continue;
       }
-      if (isInLastChunk(move, changed)) {
-        IndexChunk chunk = changed.getLast().chunk;
-        if (move.source.position() == chunk.getPosition(move.source.offset())) {
-          chunk.setLocation(move.source.offset(), move.newPosition, move.checksum);
+      ChangedChunk current = new ChangedChunk(first.partitionId(), first.name(), chunk);
+      changed.add(current);
+      while (!copies.isEmpty() && current.containsRecord(copies.element().move)) {
+        Copy copy = copies.remove();
+        RecordLocation source = copy.move.source();
+        if (source.position() == chunk.getPosition(source.offset())) {
+          chunk.setLocation(source.offset(), copy.position, copy.checksum);
         }
       }
     }
-    moves.clear();
     // A crash keeps a prefix of the store's writes, so this one comes first.
     CopyEndPosition.raisePosition(context.store(), context.log().getSyncedPosition());
-
     context
         .store()
-        .write(batch -> changed.forEach(next -> next.chunk.store(batch, partitionId, next.name)));
+        .write(
+            batch -> changed.forEach(next -> next.chunk.store(batch, next.partitionId, next.name)));
     return changed.size();
   }
 
-  private static boolean isInLastChunk(Move move, List<ChangedChunk> chunks) {
-    ChangedChunk last = chunks.isEmpty() ? null : chunks.getLast();
-    return last != null
-        && last.name.equals(move.name)
-        && move.source.offset() >= last.chunk.getFirstOffset()
-        && move.source.offset() < last.chunk.getEndOffset();
+  private @Nullable IndexChunk findChunk(RecordMove move) {
+    long offset = move.source().offset();
+    byte[] value =
+        context
+            .store()
+            .get(PartitionKeys.getChunkKey(move.partitionId(), move.name(), move.chunkEndOffset()));
+    IndexChunk chunk = value == null ? null : IndexChunk.decode(move.chunkEndOffset(), value);
+    return chunk != null && chunk.containsOffset(offset)
+        ? chunk
+        : PartitionKeys.findChunk(context.store(), move.partitionId(), move.name(), offset);
   }
 }

@@ -241,9 +241,14 @@ public final class RecordRepair {
   }
 
   private boolean storeRecord(RepairAttempt attempt, ByteBuf record) {
-    RecordMover mover = new RecordMover(context, attempt.replica.getGroupId());
-    if (!attempt.location.matchesRecord(record)
-        || !mover.appendCopy(attempt.address.name, attempt.location, record)) {
+    RecordMover mover = new RecordMover(context);
+    RecordMove move =
+        new RecordMove(
+            attempt.replica.getGroupId(),
+            attempt.address.name,
+            attempt.location.offset() + 1,
+            attempt.location);
+    if (!attempt.location.matchesRecord(record) || !mover.appendCopy(move, record)) {
       return false;
     }
     mover.commit(

@@ -1,147 +1,175 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.partition.index.IndexChunk;
-import io.tandemlog.server.partition.index.IndexWalk;
+import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.partition.index.RecordBatch;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Moves the untrimmed records of all partitions out of some ranges of the log. */
+/**
+ * Moves the records of one {@link CleaningStep}, a batch at a time. It reads a batch in log order
+ * and appends it in index order, so the records of a stream become neighbors.
+ */
 final class SegmentCompaction {
-  /** Each commit pads a batch of the log, so the copies of several partitions share one. */
-  private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
+  /** The heap of a record in a batch, without its bytes. */
+  private static final int COPY_OVERHEAD_BYTES = 224;
+
+  /** The most that the copies add to one group commit, unless a single record is larger. */
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   private final LoopContext context;
-  private final LogRanges ranges;
+  private final MovePlan.StepMoves moves;
+  private final CleanerReader reader;
+  private final long maxBatchBytes;
+  private final Consumer<List<LogRange>> onDone;
 
-  /** The same without the positions of damaged records, which stay. */
+  /** The step's ranges without the positions of damaged records, which stay. */
   private final LogRanges compactedRanges;
 
-  private final RetentionRule retentionRule;
-  private final BiPredicate<RecordLocation, ByteBuf> recordReader;
+  private final ArrayDeque<RecordMove> nextMoves = new ArrayDeque<>();
+  private final ArrayDeque<Copy> batch = new ArrayDeque<>();
+  private long batchBytes;
 
-  private final ArrayDeque<RecordMover> movers = new ArrayDeque<>();
+  private static final class Copy {
+    final RecordMove move;
 
-  private long uncommittedBytes;
-  private boolean needsCommit;
+    /** Null until the record is read, and if it is damaged. */
+    byte @Nullable [] bytes;
 
-  /** The heap that the running page has reserved for a large record. */
-  private int reservedBytes;
-
-  /** The length of the record at which the last page stopped, or 0. */
-  private int nextRecordBytes;
-
-  interface RetentionRule {
-    /** Returns the first offset of {@code chunk} to move, which is at most {@code liveOffset}. */
-    long getRetainedOffset(StreamName name, IndexChunk chunk, long liveOffset);
+    Copy(RecordMove move) {
+      this.move = move;
+    }
   }
 
-  /** {@code recordReader} reads a record on a worker, and returns whether it is intact. */
+  /** {@code onDone} gets the ranges to which the store, once it is flushed, no longer refers. */
   SegmentCompaction(
       LoopContext context,
-      List<LogRange> ranges,
-      RetentionRule retentionRule,
-      BiPredicate<RecordLocation, ByteBuf> recordReader) {
+      CleaningStep step,
+      MovePlan.StepMoves moves,
+      CleanerReader reader,
+      long maxBatchBytes,
+      Consumer<List<LogRange>> onDone) {
     this.context = context;
-    this.ranges = LogRanges.copyOf(ranges);
-    this.compactedRanges = LogRanges.copyOf(ranges);
-    this.retentionRule = retentionRule;
-    this.recordReader = recordReader;
+    this.moves = moves;
+    this.reader = reader;
+    this.maxBatchBytes = maxBatchBytes;
+    this.onDone = onDone;
+    compactedRanges = LogRanges.copyOf(step.ranges());
   }
 
-  List<LogRange> listCompactedRanges() {
-    return compactedRanges.listRanges();
+  void moveNextBatch() {
+    context.loop().runBlocking(Priority.MAINTENANCE, this::fillBatch, this::moveBatch);
   }
 
-  /** Runs {@code onDone} once the store has the new positions, which it has not flushed yet. */
-  void moveRecords(Runnable onDone) {
-    movePartition(0, onDone);
+  /** Returns the jobs that read the new batch. */
+  private List<Runnable> fillBatch() {
+    RecordBatch records = new RecordBatch(context.log());
+    List<Copy> separateCopies = new ArrayList<>();
+    batchBytes = 0;
+    while (!nextMoves.isEmpty() || moves.readPage(nextMoves)) {
+      RecordLocation source = nextMoves.element().source();
+      if (!batch.isEmpty() && batchBytes + source.length() + COPY_OVERHEAD_BYTES > maxBatchBytes) {
+        break;
+      }
+      Copy copy = new Copy(nextMoves.remove());
+      batch.add(copy);
+      batchBytes += source.length() + COPY_OVERHEAD_BYTES;
+      // A large record would be on the heap twice, and one without a checksum needs its own frame.
+      if (source.hasChecksum() && source.length() <= RecordBatch.MAX_SPAN_BYTES) {
+        records.addRecord(source, record -> keepRecord(copy, record));
+      } else {
+        separateCopies.add(copy);
+      }
+    }
+    List<Runnable> jobs = new ArrayList<>(records.takeJobs());
+    if (!separateCopies.isEmpty()) {
+      separateCopies.sort(Comparator.comparingLong(copy -> copy.move.source().position()));
+      jobs.add(() -> separateCopies.forEach(this::readSeparately));
+    }
+    return jobs;
   }
 
-  private void movePartition(int partitionId, Runnable onDone) {
-    if (partitionId == context.cluster().getPartitions().getIdLimit()) {
-      commitMoves(onDone);
+  private void keepRecord(Copy copy, @Nullable ByteBuf record) {
+    if (record != null) {
+      copy.bytes = ByteBufUtil.getBytes(record);
+    } else {
+      readSeparately(copy);
+    }
+  }
+
+  private void readSeparately(Copy copy) {
+    RecordLocation source = copy.move.source();
+    byte[] bytes = new byte[source.length()];
+    if (!context.log().isReleased(source.position())
+        && reader.readRecord(source, Unpooled.wrappedBuffer(bytes))) {
+      copy.bytes = bytes;
+    }
+  }
+
+  private void moveBatch(List<Runnable> readJobs) {
+    if (batch.isEmpty()) {
+      onDone.accept(compactedRanges.listRanges());
       return;
     }
-    RecordMover mover = new RecordMover(context, partitionId);
-    movePages(
-        new IndexWalk(
-            context.store(),
-            partitionId,
-            (name, chunk, live) ->
-                moveChunk(mover, name, chunk, retentionRule.getRetainedOffset(name, chunk, live))),
-        () -> movePartition(partitionId + 1, onDone));
-  }
-
-  private void movePages(IndexWalk walk, Runnable onDone) {
-    reservedBytes = nextRecordBytes;
-    nextRecordBytes = 0;
     context
         .largeReads()
-        .runInStoreOrder(
-            reservedBytes,
-            walk::visitPage,
+        .submitJob(
+            batchBytes,
+            releaseHeap ->
+                context
+                    .readPacer()
+                    .runJobs(
+                        readJobs,
+                        failure -> {
+                          if (failure.isPresent()) {
+                            throw failure.get();
+                          }
+                          appendBatch(new RecordMover(context), releaseHeap);
+                        }));
+  }
+
+  private void appendBatch(RecordMover mover, Runnable releaseHeap) {
+    context
+        .loop()
+        .runBlocking(
+            Priority.MAINTENANCE,
+            () -> appendCopies(mover),
             hasMore -> {
-              Runnable next = hasMore ? () -> movePages(walk, onDone) : onDone;
-              if (needsCommit) {
-                commitMoves(next);
+              if (hasMore) {
+                mover.runWhenSynced(() -> appendBatch(mover, releaseHeap));
               } else {
-                next.run();
+                releaseHeap.run();
+                if (mover.hasCopies()) {
+                  context.counters().increment("cleaner.moved_records");
+                }
+                mover.commit(this::moveNextBatch);
               }
             });
   }
 
-  private boolean moveChunk(RecordMover mover, StreamName name, IndexChunk chunk, long liveOffset) {
-    for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
-      long position = chunk.getPosition(offset);
-      if (ranges.findRange(position) == null || context.log().isReleased(position)) {
-        continue;
+  /** Appends the batch's next copies, and returns whether any are left. */
+  private boolean appendCopies(RecordMover mover) {
+    for (int byteCount = 0; !batch.isEmpty() && byteCount < MAX_UNSYNCED_BYTES; ) {
+      Copy copy = batch.element();
+      RecordLocation source = copy.move.source();
+      if (copy.bytes == null) {
+        compactedRanges.removeRange(source.position(), source.position() + source.length());
+      } else if (!mover.appendCopy(copy.move, Unpooled.wrappedBuffer(copy.bytes))) {
+        break;
       }
-      RecordLocation location = chunk.getLocation(offset);
-      int length = location.length();
-      if (uncommittedBytes >= MAX_UNCOMMITTED_BYTES
-          || (length > reservedBytes && context.largeReads().isLarge(length))) {
-        return stopPage(length);
-      }
-      ByteBuf record = Unpooled.buffer(length);
-      if (!recordReader.test(location, record)) {
-        compactedRanges.removeRange(position, position + length);
-        continue;
-      }
-      if (!mover.appendCopy(name, location, record)) {
-        return stopPage(length);
-      }
-      if (!mover.equals(movers.peekLast())) {
-        movers.add(mover);
-      }
-      uncommittedBytes += length;
+      byteCount += source.length();
+      batch.remove().bytes = null; // The finished read jobs may still refer to the copy.
     }
-    return true;
-  }
-
-  /** Returns false, which makes the walk visit the chunk again after a commit. */
-  private boolean stopPage(int recordBytes) {
-    nextRecordBytes = recordBytes;
-    needsCommit = true;
-    return false;
-  }
-
-  private void commitMoves(Runnable onDone) {
-    RecordMover mover = movers.poll();
-    if (mover == null) {
-      uncommittedBytes = 0;
-      needsCommit = false;
-      onDone.run();
-    } else {
-      context.counters().increment("cleaner.moved_records");
-      mover.commit(() -> commitMoves(onDone));
-    }
+    return !batch.isEmpty();
   }
 }

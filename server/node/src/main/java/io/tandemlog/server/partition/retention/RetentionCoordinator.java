@@ -117,13 +117,15 @@ public final class RetentionCoordinator {
         confirmedPartitions.clear();
         sizeCutoffs.clear();
       }
-      nextRoundNanos =
-          nowNanos
-              + Math.max(minIntervalNanos, getPartitionIds().size() * INTERVAL_NANOS_PER_PARTITION);
+      nextRoundNanos = nowNanos + getIntervalNanos();
       pollTotals(policy);
     } else if (pendingPoll != null && nowNanos - pendingPoll.deadlineNanos >= 0) {
       finishPoll(pendingPoll);
     }
+  }
+
+  private long getIntervalNanos() {
+    return Math.max(minIntervalNanos, getPartitionIds().size() * INTERVAL_NANOS_PER_PARTITION);
   }
 
   private IntList getPartitionIds() {
@@ -214,6 +216,7 @@ public final class RetentionCoordinator {
     return selected;
   }
 
+  /** Spreads the permits over the interval, because simultaneous trims would delay commits. */
   private void sendPermits(RetentionPolicy policy, Map<Integer, Report> reports) {
     Map<String, Long> cutoffs = new LinkedHashMap<>(sizeCutoffs);
     store.readPolicy(
@@ -221,17 +224,22 @@ public final class RetentionCoordinator {
           if (current.version() != policy.version()) {
             return;
           }
+          long delayNanos = 0;
           for (Report report : reports.values()) {
-            int leaderId = context.cluster().getLeader(report.partitionId());
-            if (leaderId != ClusterView.NO_NODE) {
-              RetentionMessages.Permit permit =
-                  new RetentionMessages.Permit(report.epoch(), cutoffs);
-              context
-                  .messenger()
-                  .send(leaderId, report.partitionId(), RetentionMessages.Permit.TYPE, permit);
-            }
+            context.loop().schedule(delayNanos, () -> sendPermit(report, cutoffs));
+            delayNanos += getIntervalNanos() / reports.size();
           }
         });
+  }
+
+  private void sendPermit(Report report, Map<String, Long> cutoffs) {
+    int leaderId = context.cluster().getLeader(report.partitionId());
+    if (leaderId != ClusterView.NO_NODE) {
+      RetentionMessages.Permit permit = new RetentionMessages.Permit(report.epoch(), cutoffs);
+      context
+          .messenger()
+          .send(leaderId, report.partitionId(), RetentionMessages.Permit.TYPE, permit);
+    }
   }
 
   private void pollPartitions(

@@ -11,8 +11,6 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.api.LogReleasedException;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,19 +47,15 @@ public record ExportReader(
   private @Nullable ByteBuf readMovedRecord(
       StreamName name, RecordLocation location, long timestamp) {
     long offset = location.offset();
-    List<IndexChunk> found = new ArrayList<>();
-    PartitionKeys.scanChunks(
-        currentStore, partitionId, name, offset, current -> !found.add(current));
+    IndexChunk current = PartitionKeys.findChunk(currentStore, partitionId, name, offset);
     ByteBuf record = Unpooled.buffer(location.length());
-    for (IndexChunk current : found) {
-      if (offset >= current.getFirstOffset()
-          && current.getTimestamp(offset) == timestamp
-          && current.getLength(offset) == location.length()
-          && current.getPosition(offset) != location.position()
-          && current.getLocation(offset).readRecord(log, record)
-          && location.matchesRecord(record)) {
-        return record;
-      }
+    if (current != null
+        && current.getTimestamp(offset) == timestamp
+        && current.getLength(offset) == location.length()
+        && current.getPosition(offset) != location.position()
+        && current.getLocation(offset).readRecord(log, record)
+        && location.matchesRecord(record)) {
+      return record;
     }
     checkNotReleased(location.position());
     damageListener.onDamagedRecord(partitionId, name, location);

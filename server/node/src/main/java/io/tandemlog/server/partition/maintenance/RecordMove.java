@@ -1,0 +1,11 @@
+package io.tandemlog.server.partition.maintenance;
+
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.RecordLocation;
+
+/**
+ * A stored record that is to get a new position in the log.
+ *
+ * @param chunkEndOffset the end offset that its index chunk probably has, which saves a search
+ */
+record RecordMove(int partitionId, StreamName name, long chunkEndOffset, RecordLocation source) {}

@@ -1,0 +1,112 @@
+package io.tandemlog.server.partition.maintenance;
+
+import io.tandemlog.storage.LogRange;
+import io.tandemlog.storage.LogRanges;
+import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Divides the segments that are worth freeing into steps, the emptiest first. A step consists of
+ * whole batches, because a checksum needs all of its frame.
+ */
+final class StepSelector {
+  /** Copies take space before any is freed, and the log buffer needs the rest of the reserve. */
+  private static final int FREE_BYTES_PER_TARGET_BYTE = 8;
+
+  /** The hard limit, for a single segment or for large batches at the edges of the segments. */
+  static final int FREE_BYTES_PER_COPIED_BYTE = 2;
+
+  /** The selected ranges that have no record to move. */
+  final LogRanges emptyRanges = new LogRanges();
+
+  final List<CleaningStep> steps = new ArrayList<>();
+
+  /** Whether the limits of one run have left segments that are worth freeing. */
+  boolean hasMoreToFree;
+
+  boolean hasPinnedGarbage;
+
+  private final SharedLog log;
+  private final LogUsage usage;
+  private final LogRanges storedRanges;
+  private final LogRanges selectedRanges = new LogRanges();
+
+  /** What the run may still copy. That also bounds the size of its {@link MovePlan}. */
+  private long remainingBytes;
+
+  StepSelector(SharedLog log, LogUsage usage) {
+    this.log = log;
+    this.usage = usage;
+    storedRanges = LogRanges.copyOf(log.listStoredRanges());
+    remainingBytes = log.getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE;
+  }
+
+  /** Selects steps of about {@code stepBytes} to copy, outside {@code pinnedRanges}. Blocks. */
+  void selectSteps(LogRanges pinnedRanges, double spacePressure, long stepBytes, int maxStepCount) {
+    long targetBytes = Math.min(stepBytes, log.getFreeBytes() / FREE_BYTES_PER_TARGET_BYTE);
+    int candidateCount = usage.listCandidates(spacePressure).size();
+    pinnedRanges.listRanges().forEach(range -> usage.pinRange(range.start(), range.end()));
+    List<Long> candidates = usage.listCandidates(spacePressure);
+    hasPinnedGarbage = candidates.size() < candidateCount;
+    while (!candidates.isEmpty() && steps.size() < maxStepCount) {
+      List<Long> segments = usage.limitCandidates(candidates, targetBytes, remainingBytes);
+      if (segments.isEmpty()) {
+        break;
+      }
+      addStep(segments);
+      candidates = candidates.subList(segments.size(), candidates.size());
+    }
+    hasMoreToFree |= !candidates.isEmpty();
+  }
+
+  private void addStep(List<Long> segments) {
+    LogRanges ranges = new LogRanges();
+    long bytesBefore = remainingBytes;
+    usage.mergeSegments(segments).forEach(range -> addBatches(range, ranges));
+    selectedRanges.listRanges().forEach(range -> ranges.removeRange(range.start(), range.end()));
+    List<LogRange> liveRanges = new ArrayList<>();
+    for (LogRange range : ranges.listRanges()) {
+      selectedRanges.addRange(range.start(), range.end());
+      if (usage.estimateLiveBytes(range) == 0) {
+        emptyRanges.addRange(range.start(), range.end());
+      } else {
+        liveRanges.add(range);
+      }
+    }
+    if (!liveRanges.isEmpty()) {
+      steps.add(
+          new CleaningStep(
+              liveRanges,
+              bytesBefore - remainingBytes,
+              usage.getLiveFraction(segments.getFirst())));
+    }
+  }
+
+  /** Drops segments from {@code segments} until their batches are unpinned and worth copying. */
+  private void addBatches(LogRange segments, LogRanges ranges) {
+    for (long start = segments.start(), end = segments.end(); start < end; ) {
+      LogRange batches = log.extendToBatches(start, end);
+      long liveBytes = usage.estimateLiveBytes(batches);
+      if (liveBytes <= remainingBytes
+          && !usage.isPinned(batches.start(), batches.end())
+          && usage.isWorthCompacting(batches, storedRanges)) {
+        ranges.addRange(batches.start(), batches.end());
+        remainingBytes -= liveBytes;
+        return;
+      }
+      hasMoreToFree |= liveBytes > remainingBytes;
+      if (getEdgeCost(batches.start(), start) > getEdgeCost(end, batches.end())) {
+        start += log.getSegmentBytes();
+      } else {
+        end -= log.getSegmentBytes();
+      }
+    }
+  }
+
+  private long getEdgeCost(long start, long end) {
+    return start < end && usage.isPinned(start, end)
+        ? Long.MAX_VALUE
+        : usage.estimateLiveBytes(new LogRange(start, end));
+  }
+}
