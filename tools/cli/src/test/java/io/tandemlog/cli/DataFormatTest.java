@@ -280,6 +280,7 @@ class DataFormatTest {
         checkCommits(prefix, origins);
         assertThat(runCommand("retention list").output()).contains(prefix);
       }
+      assertThat(runCommand("placement-keys --count 2").output()).hasLineCount(2);
     }
     assertThat(fixture.resolve("data/tandem.quarantined")).doesNotExist();
   }

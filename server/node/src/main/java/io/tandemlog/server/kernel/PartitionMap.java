@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.Names;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
@@ -134,6 +135,18 @@ public final class PartitionMap {
         "the gateway sent stream \"%s\" to partition %d, but it belongs to partition %d"
             .formatted(stream, partitionId, ownerId);
     return new ErrorDetail(ErrorCode.UNAVAILABLE, message, stream, "", partitionId);
+  }
+
+  /** Returns the retryable error for a stream whose partition is not decided yet, or null. */
+  public @Nullable ErrorDetail checkRoutable(byte[] streamName) {
+    if (hashRule != HashRule.UNDECIDED || !Names.hasPlacementKey(streamName)) {
+      return null;
+    }
+    String stream = new String(streamName, StandardCharsets.UTF_8);
+    String message =
+        "stream \"%s\" has a placement key, and not every partition has checked its names since the upgrade"
+            .formatted(stream);
+    return new ErrorDetail(ErrorCode.UNAVAILABLE, message, stream, "", getPartitionId(streamName));
   }
 
   public int getCount() {

@@ -3,7 +3,7 @@ package io.tandemlog.server.kernel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The controller's replica on this node, as retention sees it. Called on loop 0. */
+/** The controller's replica on this node, as the data plane sees it. Called on loop 0. */
 public interface PolicyStore {
   /** Returns the committed policy if this node leads the controller, and otherwise null. */
   @Nullable RetentionPolicy getLeaderPolicy();
@@ -16,4 +16,7 @@ public interface PolicyStore {
 
   /** Tries to commit {@code replacement}, unless the policy differs from {@code expected}. */
   void replacePolicy(RetentionPolicy expected, RetentionPolicy replacement);
+
+  /** Tries to commit {@code replacement}, unless the rule differs from {@code expected}. */
+  void replaceHashRule(HashRule expected, HashRule replacement);
 }

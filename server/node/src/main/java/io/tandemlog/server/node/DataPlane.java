@@ -28,6 +28,7 @@ import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.partition.retention.RetentionCoordinator;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
+import io.tandemlog.server.partition.upgrade.HashRuleDecider;
 import io.tandemlog.server.replication.api.StateMachine;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class DataPlane implements PartitionMetrics {
   private final FollowMemory followMemory;
   private final RecentTrims recentTrims;
   private @Nullable PartitionHost partitions;
+  private @Nullable UpstreamRequests upstream;
 
   public DataPlane(
       NodeLoop loop,
@@ -65,7 +67,7 @@ public final class DataPlane implements PartitionMetrics {
    * Returns the factory for the state machines of this loop's partitions.
    */
   public StateMachine.Factory start(LoopContext context) {
-    UpstreamRequests upstream = new UpstreamRequests(context);
+    upstream = new UpstreamRequests(context);
     gateway.start(context, upstream, followMemory, new KeyParser(context.cluster()));
     partitions =
         new PartitionHost(
@@ -88,9 +90,10 @@ public final class DataPlane implements PartitionMetrics {
         .start();
   }
 
-  /** Starts to drive retention whenever this node leads the controller. Called on loop 0. */
-  public void startRetentionCoordinator(PolicyStore policies) {
+  /** Starts the tasks that run whenever this node leads the controller. Called on loop 0. */
+  public void startControllerTasks(PolicyStore policies) {
     LoopContext context = requireNonNull(partitions).context;
+    new HashRuleDecider(context, requireNonNull(upstream), policies).start();
     new RetentionCoordinator(
             context,
             policies,

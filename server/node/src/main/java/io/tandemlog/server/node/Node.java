@@ -26,6 +26,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.Authenticator;
@@ -204,6 +205,11 @@ public final class Node {
   /** Returns a loop's view of the cluster, or null while the node has no id. Called on loop 0. */
   public @Nullable ClusterView getClusterView(int loopIndex) {
     return controlPlane == null ? null : controlPlane.getView(loopIndex);
+  }
+
+  /** Returns null while the node has no id. Called on loop 0. */
+  public @Nullable PolicyStore getPolicyStore() {
+    return controlPlane == null ? null : controlPlane.getPolicyStore();
   }
 
   /** The result belongs to that loop. */
@@ -427,7 +433,7 @@ public final class Node {
         control.openReplicas(context, replication, dataPlane, dataPlane.start(context));
     hosts[index] = host;
     if (index == 0) {
-      dataPlane.startRetentionCoordinator(control.getPolicyStore());
+      dataPlane.startControllerTasks(control.getPolicyStore());
       dataPlane.startCleaner(new LogOwner(replication, host));
       scrubber =
           new Scrubber(

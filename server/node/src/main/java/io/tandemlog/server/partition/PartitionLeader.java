@@ -2,6 +2,7 @@ package io.tandemlog.server.partition;
 
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BudgetQueue;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.FollowMessages;
@@ -40,6 +41,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
+import io.tandemlog.server.partition.upgrade.MisplacedNameFinder;
 import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -58,6 +60,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   private final FollowStarter followStarter;
   private final ListingQueue listings;
   private final RetentionEnforcer retention;
+  private boolean isClosed;
 
   public PartitionLeader(
       LoopContext context,
@@ -96,6 +99,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   }
 
   public void close() {
+    isClosed = true;
     state.setObserver(PartitionObserver.NONE);
     commits.close();
     publisher.close();
@@ -147,6 +151,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         ListMessages.READ_CLOCK,
         leader -> (responder, _) -> leader.listings.onReadClock(responder));
     router.registerRequest(ListRange.TYPE, leader -> leader.listings::onList);
+    router.registerRequest(MisplacedNameFinder.REQUEST, leader -> leader::onFindMisplacedName);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
     router.registerRequest(
         CommitProtocol.CHECK_DISKS,
@@ -206,6 +211,10 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   boolean refuseIfLoadsAreFull(RequestResponder<?> responder) {
     return LoadAdmission.refuseIfFull(
         context, state.getStreams().isReadQueueFull() || stampFinder.isFull(), responder);
+  }
+
+  private void onFindMisplacedName(RequestResponder<String> responder, HashRange range) {
+    MisplacedNameFinder.answerRequest(context, state, () -> !isClosed, responder, range);
   }
 
   private void onExplain(RequestResponder<ExplainResult> responder, StreamName name) {

@@ -10,7 +10,10 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.kernel.HashRange;
+import io.tandemlog.server.kernel.HashRule;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.node.NodeSettings;
@@ -272,6 +275,24 @@ public final class SimulatedCluster {
     List<SimulatedHost> otherHosts =
         nodes.stream().filter(node -> !side.contains(node)).map(SimulatedNode::getHost).toList();
     network.partition(side.stream().map(SimulatedNode::getHost).toList(), otherHosts);
+  }
+
+  /** Has the controller replace the hash rule, as if the cluster had been created with another. */
+  public void replaceHashRule(HashRule expected, HashRule replacement) {
+    waitUntil(
+        "the controller",
+        () -> {
+          SimulatedNode leader = findLeader(MessageTargets.CONTROLLER_GROUP);
+          PolicyStore store = leader == null ? null : leader.getNode().getPolicyStore();
+          if (leader == null || store == null || store.getLeaderPolicy() == null) {
+            return false;
+          }
+          leader
+              .getProcess()
+              .getLoop(0)
+              .execute(() -> store.replaceHashRule(expected, replacement));
+          return true;
+        });
   }
 
   /** Declares that an operator starts a new history of the group. */

@@ -7,6 +7,7 @@ import io.tandemlog.checker.history.HistoryChecker;
 import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
+import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.RandomPartitions;
@@ -120,6 +121,11 @@ public final class SeedRun {
     }
     ExpiryWorkload expiry =
         random.nextBoolean() ? ExpiryWorkload.startWorkload(cluster, counts) : null;
+    if (workloadSettings.features().contains(WorkloadSettings.Feature.PLACEMENT_KEYS)
+        && random.nextInt(3) == 0) {
+      // As after an upgrade, the controller decides the rule under the workload and the faults.
+      cluster.replaceHashRule(HashRule.PLACEMENT_KEY, HashRule.UNDECIDED);
+    }
     Workload workload = new Workload(cluster, workloadSettings);
     FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
     workload.start(workloadSettings.burstSize() * ((5 * MILLISECOND) << random.nextInt(3)));

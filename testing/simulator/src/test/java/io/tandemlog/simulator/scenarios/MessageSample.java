@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.operation.CommitProtocol;
+import io.tandemlog.server.partition.upgrade.MisplacedNameFinder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           ListMessages.READ_CLOCK,
           ListMessages.ListRange.TYPE,
           StreamMessages.EXPLAIN,
+          MisplacedNameFinder.REQUEST,
           CommitProtocol.CHECK_DISKS);
 
   private static final byte[] EDGE_BYTES = {0, 1, 0x7F, (byte) 0x80, (byte) 0xFF};

@@ -7,6 +7,7 @@ import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.placement.NodeHealth;
+import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
@@ -139,6 +140,10 @@ public final class Controller implements StateMachine {
   public void replaceWindows(WindowPolicy expected, WindowPolicy replacement) {
     addEdit(
         "windows " + replacement.version(), editor -> editor.replaceWindows(expected, replacement));
+  }
+
+  void replaceHashRule(HashRule expected, HashRule replacement) {
+    addEdit("hash rule", editor -> editor.replaceHashRule(expected, replacement));
   }
 
   /** Retires nodes whose data is gone for good. */

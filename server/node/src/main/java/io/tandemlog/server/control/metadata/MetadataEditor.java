@@ -3,6 +3,8 @@ package io.tandemlog.server.control.metadata;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.HashRule;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
@@ -23,6 +25,7 @@ public final class MetadataEditor {
   private final TreeMap<Integer, NodeRecord> nodes;
   private final TreeMap<Integer, String> lostAddresses;
   private final List<Placement> placements;
+  private PartitionMap partitions;
   private TokenTable tokens;
   private RetentionPolicy retention;
   private WindowPolicy windows;
@@ -42,6 +45,7 @@ public final class MetadataEditor {
     lostAddresses = new TreeMap<>(base.lostAddresses());
     placements = new ArrayList<>(base.placements());
     nextNodeId = base.nextNodeId();
+    partitions = base.partitions();
     tokens = base.tokens();
     retention = base.retention();
     windows = base.windows();
@@ -58,7 +62,7 @@ public final class MetadataEditor {
             nextNodeId,
             nodes,
             lostAddresses,
-            base.partitions(),
+            partitions,
             placements,
             tokens,
             formatLevel,
@@ -181,6 +185,14 @@ public final class MetadataEditor {
   public void replaceWindows(WindowPolicy expected, WindowPolicy replacement) {
     if (windows.equals(expected)) {
       windows = replacement;
+      isChanged = true;
+    }
+  }
+
+  /** Replaces the hash rule, unless it differs from {@code expected}. */
+  public void replaceHashRule(HashRule expected, HashRule replacement) {
+    if (partitions.getHashRule() == expected) {
+      partitions = partitions.withHashRule(replacement);
       isChanged = true;
     }
   }

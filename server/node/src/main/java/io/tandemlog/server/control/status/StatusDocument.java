@@ -17,6 +17,7 @@ import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,7 @@ public final class StatusDocument {
                 .put("leader", status.getLeader(MessageTargets.CONTROLLER_GROUP))
                 .put("members", metadata.getPlacement(MessageTargets.CONTROLLER_GROUP).target()))
         .put("partition_count", metadata.partitions().getCount())
+        .put("hash_rule", metadata.partitions().getHashRule().name().toLowerCase(Locale.ROOT))
         .put("replication_factor", metadata.replicationFactor())
         .put("in_doubt", inDoubtCount)
         .put("nodes", nodes)

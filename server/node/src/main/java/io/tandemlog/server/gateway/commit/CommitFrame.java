@@ -243,6 +243,7 @@ public final class CommitFrame {
   private byte[] readStreamName() throws InvalidRequestException {
     byte[] name = Wire.readBytes(body);
     throwIfPresent(Names.checkStreamName(name));
+    throwIfPresent(cluster.getPartitions().checkRoutable(name));
     return name;
   }
 

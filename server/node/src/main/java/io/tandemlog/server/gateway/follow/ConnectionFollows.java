@@ -328,6 +328,10 @@ public final class ConnectionFollows {
     }
     ErrorDetail error = Names.checkStreamName(name.getBytes());
     error = error == null ? access.checkStream(Right.READ, name.getBytes()) : error;
+    error =
+        error == null
+            ? service.context.cluster().getPartitions().checkRoutable(name.getBytes())
+            : error;
     return error == null && startKind == StartKind.CURSOR
         ? Names.checkName("cursor name", cursorName)
         : error;

@@ -3,12 +3,8 @@ package io.tandemlog.server.gateway.output;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.server.kernel.ClusterView;
-import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.StreamName;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,20 +37,6 @@ public final class InvalidRequestException extends Exception {
     if (actualValue > limit) {
       throw new InvalidRequestException(ErrorDetail.ofLimit(quantity, actualValue, limit));
     }
-  }
-
-  public static StreamName readStreamName(ByteBuf body) throws InvalidRequestException {
-    StreamName name = StreamName.read(body);
-    throwIfPresent(Names.checkStreamName(name.getBytes()));
-    return name;
-  }
-
-  /** Reads the name of a stream on which {@code access} must have {@code right}. */
-  public static StreamName readStreamName(ByteBuf body, Access access, Right right)
-      throws InvalidRequestException {
-    StreamName name = readStreamName(body);
-    throwIfPresent(access.checkStream(right, name.getBytes()));
-    return name;
   }
 
   /** Reads the rest of a request, and refuses a required field that is not in {@code knownTags}. */

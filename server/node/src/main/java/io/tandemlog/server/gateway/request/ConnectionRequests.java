@@ -1,6 +1,5 @@
 package io.tandemlog.server.gateway.request;
 
-import static io.tandemlog.server.gateway.output.InvalidRequestException.readStreamName;
 import static io.tandemlog.server.gateway.output.InvalidRequestException.readTaggedFields;
 import static java.util.Objects.requireNonNull;
 
@@ -240,18 +239,18 @@ public final class ConnectionRequests {
       case FrameType.STAT -> new StatRequest(request, services, body, access).start();
       case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
       case FrameType.EXPLAIN -> {
-        StreamName name = readStreamName(body, access, Right.READ);
+        StreamName name = services.readStreamName(body, access, Right.READ);
         readTaggedFields(body, Set.of());
         services.explains().explain(request, name);
       }
       case FrameType.DELETE -> {
-        StreamName name = readStreamName(body, access, Right.MANAGE);
+        StreamName name = services.readStreamName(body, access, Right.MANAGE);
         long seenTimestamp = Wire.readLong(body);
         readTaggedFields(body, Set.of());
         deleteStream(request, name, seenTimestamp);
       }
       case FrameType.TRIM -> {
-        StreamName name = readStreamName(body, access, Right.MANAGE);
+        StreamName name = services.readStreamName(body, access, Right.MANAGE);
         long offset = Wire.readVarint(body);
         long seenTimestamp = Wire.readLong(body);
         readTaggedFields(body, Set.of());

@@ -15,12 +15,13 @@ final class EncodedNames {
   private final int heldBytes;
 
   /** Reads {@code count} names that {@code access} may read. The caller calls {@link #release}. */
-  EncodedNames(ByteBuf body, int count, Access access) throws InvalidRequestException {
+  EncodedNames(ByteBuf body, int count, RequestServices services, Access access)
+      throws InvalidRequestException {
     int firstIndex = body.readerIndex();
     startIndexes = new int[count];
     for (int i = 0; i < count; i++) {
       startIndexes[i] = body.readerIndex() - firstIndex;
-      InvalidRequestException.readStreamName(body, access, Right.READ);
+      services.readStreamName(body, access, Right.READ);
     }
     int length = body.readerIndex() - firstIndex;
     // A slice holds the whole buffer, which a small frame shares with others.

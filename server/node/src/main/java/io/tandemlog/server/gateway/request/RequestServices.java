@@ -1,6 +1,13 @@
 package io.tandemlog.server.gateway.request;
 
+import static io.tandemlog.server.gateway.output.InvalidRequestException.throwIfPresent;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
 
@@ -17,6 +24,16 @@ public record RequestServices(
   boolean isKnownTimestamp(long timestamp) {
     return timestamp == MIN_TIMESTAMP
         || (timestamp > 0 && timestamp <= upstream.getSeenTimestamp());
+  }
+
+  /** Reads the name of a stream on which {@code access} must have {@code right}. */
+  StreamName readStreamName(ByteBuf body, Access access, Right right)
+      throws InvalidRequestException {
+    StreamName name = StreamName.read(body);
+    throwIfPresent(Names.checkStreamName(name.getBytes()));
+    throwIfPresent(access.checkStream(right, name.getBytes()));
+    throwIfPresent(context.cluster().getPartitions().checkRoutable(name.getBytes()));
+    return name;
   }
 
   int getPartition(StreamName name) {

@@ -73,7 +73,7 @@ final class StatRequest {
     int count = Wire.readLength(body);
     InvalidRequestException.checkLimit(
         "the request's stream count", count, Limits.MAX_STAT_STREAMS);
-    names = new EncodedNames(body, count, access);
+    names = new EncodedNames(body, count, services, access);
     request.setEndListener(names::release);
     ByteBuf timestampField = ConnectionRequests.readSnapshotField(body);
     if (timestampField == null) {

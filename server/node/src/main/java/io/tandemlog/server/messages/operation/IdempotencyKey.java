@@ -3,6 +3,7 @@ package io.tandemlog.server.messages.operation;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * An idempotency key and the content that it is bound to.
@@ -27,6 +28,14 @@ public record IdempotencyKey(
   public static byte[] createScopedName(byte[] sender, byte[] key) {
     ByteBuffer name = ByteBuffer.allocate(sender.length + 1 + key.length);
     return name.put(sender).put((byte) 0).put(key).array();
+  }
+
+  public static byte[] getSender(byte[] scopedName) {
+    int length = 0;
+    while (length < scopedName.length && scopedName[length] != 0) {
+      length++;
+    }
+    return Arrays.copyOf(scopedName, length);
   }
 
   public static IdempotencyKey read(ArrayReader input) {

@@ -7,6 +7,7 @@ import io.tandemlog.server.partition.index.Varints;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,14 @@ final class KeyEntries {
       next = Varints.put(array, next, value);
     }
     return next;
+  }
+
+  /** Passes the scoped name of each entry of {@code entries} to {@code visitor}. */
+  static void visitNames(ByteBuf entries, Consumer<byte[]> visitor) {
+    while (entries.isReadable()) {
+      ByteBuf entry = entries.readSlice(entries.getIntLE(entries.readerIndex()));
+      visitor.accept(Wire.readBytes(entry.skipBytes(Integer.BYTES)));
+    }
   }
 
   /** Returns the result of the last entry for {@code scopedName} in a range of whole entries. */

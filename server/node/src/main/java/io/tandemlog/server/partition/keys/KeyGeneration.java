@@ -12,6 +12,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +110,27 @@ record KeyGeneration(
           return result == null || results.add(result);
         });
     return results.isEmpty() ? null : results.getLast();
+  }
+
+  /** Passes the scoped name of each key to {@code visitor}. Blocks. */
+  void visitNames(KeyValueReader store, Consumer<byte[]> visitor) {
+    if (capacity == 0) {
+      store.scan(
+          StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE),
+          StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE + 1),
+          (key, _) -> {
+            visitor.accept(PartitionKeys.getSuffix(key));
+            return true;
+          });
+    } else {
+      store.scan(
+          getKey(PartitionKeys.KEY_PAGE_TABLE, id, 0, 0),
+          getKey(PartitionKeys.KEY_PAGE_TABLE, id + 1, 0, 0),
+          (_, page) -> {
+            KeyEntries.visitNames(Unpooled.wrappedBuffer(page), visitor);
+            return true;
+          });
+    }
   }
 
   /** Adds the keys to the batch and to the filter, and returns the generation that has them. */

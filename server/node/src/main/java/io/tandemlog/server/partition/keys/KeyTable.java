@@ -76,6 +76,14 @@ public final class KeyTable {
     return result != null || storing == null ? result : storing.find(scopedName, hash);
   }
 
+  /** Passes the scoped names of the keys that may be missing from the store to {@code visitor}. */
+  public void visitRecentNames(Consumer<byte[]> visitor) {
+    recent.visitNames(visitor);
+    if (storing != null) {
+      storing.visitNames(visitor);
+    }
+  }
+
   /** Returns the write, for the store worker, of the keys that are in memory now. */
   public Consumer<KeyValueStore.Batch> startCheckpoint(KeyPolicy policy) {
     RecentKeys keys = recent;

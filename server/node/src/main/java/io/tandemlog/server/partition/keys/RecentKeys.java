@@ -1,12 +1,14 @@
 package io.tandemlog.server.partition.keys;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.server.partition.index.BlockPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,14 @@ final class RecentKeys {
     ByteBuffer block = getBlock(keyIndex);
     int offset = getBlockOffset(keyIndex) + Long.BYTES;
     output.writeBytes(block.array(), block.arrayOffset() + offset, block.getInt(offset));
+  }
+
+  void visitNames(Consumer<byte[]> visitor) {
+    ByteBuf entry = Unpooled.buffer();
+    for (int keyIndex = 0; keyIndex < getKeyCount(); keyIndex++) {
+      copyEntry(keyIndex, entry.clear());
+      KeyEntries.visitNames(entry, visitor);
+    }
   }
 
   /** Returns the latest result for the key. */

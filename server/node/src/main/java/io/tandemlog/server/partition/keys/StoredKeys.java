@@ -9,6 +9,7 @@ import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,13 @@ public final class StoredKeys {
       }
     }
     return null;
+  }
+
+  /**
+   * Passes the scoped name of every stored key, even an expired one, to {@code visitor}. Blocks.
+   */
+  public void visitNames(KeyValueReader store, Consumer<byte[]> visitor) {
+    generations.forEach(generation -> generation.visitNames(store, visitor));
   }
 
   /** Returns whether a checkpoint would delete keys. */
