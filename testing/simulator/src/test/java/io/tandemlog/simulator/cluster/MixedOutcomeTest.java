@@ -425,6 +425,46 @@ class MixedOutcomeTest {
         .isEqualTo(ErrorCode.HISTORY_CHANGED);
   }
 
+  /** The participant forgets its offsets while the coordinator's partition has no leader. */
+  @Test
+  void recoveryBeforeACommitDoesNotReportItsRecordsAsMissing() {
+    List<SimulatedNode> stoppedNodes = cluster.getNodes().subList(3, 5);
+    SimulatedNode gateway = cluster.getNode(0);
+    String receiver = findStream("receiver", findPartitionOn(cluster.getNodes().subList(0, 3)));
+    trustRebootedNode(cluster.getNode(1), gateway);
+    TandemClient client = connectClient(gateway).client();
+    cluster.waitFor(client.admin("windows", "{\"retry_window_ms\":10000}"));
+    // Lets the leaderships return, and the leaders' timers adopt the retry window.
+    fixture.runFor(60 * SECOND);
+    String sender = findStream("sender", findPartitionLedBy(stoppedNodes));
+    SimulatedClient writer = connectClient(gateway);
+    cluster.waitFor(writer.client().stat(sender));
+    cluster.getNetwork().cutOneWay(gateway.getHost(), writer.process().getHost());
+    var pending =
+        writer
+            .client()
+            .commit(Transaction.builder().append(sender, "x").append(receiver, "x").build());
+    fixture.runFor(SECOND / 10);
+    writer.process().pause();
+    // Its vote carries the coordinator's watermark, which settles the first commit.
+    cluster.waitFor(
+        client.commit(Transaction.builder().append(sender, "y").append(receiver, "y").build()));
+    stoppedNodes.forEach(SimulatedNode::kill);
+    fixture.runFor(30 * SECOND);
+    cluster.getNetwork().resetConnections(writer.process().getHost(), gateway.getHost());
+    cluster.getNetwork().heal();
+    writer.process().resume();
+    stoppedNodes.forEach(SimulatedNode::start);
+    cluster.waitUntil("the pending commit", pending::isDone);
+
+    assertThat(pending).isCompletedExceptionally();
+    assertThat(TandemException.unwrap(pending.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.EXPIRED);
+    assertThat(cluster.waitFor(client.readAll(List.of(sender, receiver), Position.earliest())))
+        .map(StreamRecord::getText)
+        .containsExactlyInAnyOrder("x", "x", "y", "y");
+  }
+
   /** Starts a new history in the partitions that both nodes share. */
   private void trustRebootedNode(SimulatedNode rebooted, SimulatedNode stopped) {
     fixture.runFor(SECOND);

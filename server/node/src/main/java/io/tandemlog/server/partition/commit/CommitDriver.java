@@ -340,7 +340,7 @@ public final class CommitDriver {
           vote.value(),
           result.offsets(),
           vote.reason(),
-          overlay.isPeerRecoveredSince(prepare, 0));
+          overlay.isPeerRecoveredSince(prepare, vote.recoveryNumber()));
     } else if (prepare.isCoordinator()) {
       messages.sendExpired(gatewayNodeId, gatewayLoopIndex, id, prepare.contentDigest);
     }
@@ -352,7 +352,7 @@ public final class CommitDriver {
   private boolean mayBePartlyLost(Prepare prepare, TransactionResult result) {
     return result.offsets().length > 0
         && result.vote().contentDigest() != 0
-        && overlay.isPeerRecoveredSince(prepare, Math.max(0, result.vote().recoveryNumber()));
+        && overlay.isPeerRecoveredSince(prepare, result.vote().recoveryNumber());
   }
 
   /**

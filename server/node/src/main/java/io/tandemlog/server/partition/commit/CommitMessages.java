@@ -133,7 +133,8 @@ final class CommitMessages {
     boolean isPeerRecovered =
         offsets.length == 0
             && overlay.isAnyRecoveredSince(
-                IntStream.range(0, attempt.votes.getCount()).map(attempt.votes::getPartition), 0);
+                IntStream.range(0, attempt.votes.getCount()).map(attempt.votes::getPartition),
+                attempt.recoveryNumber);
     boolean isExpired = !attempt.isAborted() && offsets.length == 0 && !isPeerRecovered;
     if (attempt.gatewayNodeId != ClusterView.NO_NODE && (!isExpired || attempt.isPrepareRepeated)) {
       sendResult(

@@ -148,8 +148,9 @@ final class Forgetter {
   }
 
   private void logResult(Attempt attempt) {
-    if (attempt.isCoordinator() && !attempt.isAborted()) {
-      // No peer needs the PREPARE's number any more. A later recovery may void the offsets.
+    if (attempt.isCoordinator() && attempt.getResultOffsets().length > 0) {
+      // A later recovery may void the offsets. A result without offsets keeps the PREPARE's number,
+      // which tells whether a recovery can be the reason for their absence.
       attempt.recoveryNumber = attempt.getCompletionNumber(overlay.entries.getRecoveryNumber());
     }
     Rows.writeResult(

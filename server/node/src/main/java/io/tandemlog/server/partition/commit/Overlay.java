@@ -214,9 +214,13 @@ final class Overlay {
     }
   }
 
-  /** Returns whether any of the partitions has been recovered under a higher number. */
+  /**
+   * Returns whether any of the partitions has been recovered under a higher number. Every recovery
+   * is higher than {@code Vote.MIXED}.
+   */
   boolean isAnyRecoveredSince(IntStream partitionIds, int recoveryNumber) {
-    return partitionIds.anyMatch(id -> context.cluster().getRecoveryNumber(id) > recoveryNumber);
+    return partitionIds.anyMatch(
+        id -> context.cluster().getRecoveryNumber(id) > Math.max(0, recoveryNumber));
   }
 
   int getOwnEpoch() {
