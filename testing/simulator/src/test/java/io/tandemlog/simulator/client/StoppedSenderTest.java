@@ -57,6 +57,24 @@ class StoppedSenderTest extends ScriptedClientFixture {
   }
 
   @Test
+  void keyedSuccessorIsDroppedWithATimeoutOfUnknownOutcome() {
+    Transaction keyed = createAppend("s", "b").idempotencyKey("key").build();
+    setCommitWindow(0);
+    client.commit(first, SHORT_TIMEOUT);
+    assertThat(awaitError(client.commit(keyed)))
+        .returns(ErrorCode.TIMEOUT, TandemException::getCode)
+        .returns(false, TandemException::isOutcomeKnown);
+    assertThat(keyed.isPending()).isFalse();
+    setCommitWindow(1 << 20);
+    expectCommits();
+
+    client.commit(first);
+    assertStopped(client.commit(third));
+    client.commit(keyed);
+    expectCommits("a:1<0", "b:2<1");
+  }
+
+  @Test
   void discardResumesTheSender() {
     dropFirstAndSecond();
     client.discardFailed("s");
