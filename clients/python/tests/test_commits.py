@@ -263,6 +263,24 @@ async def test_leaves_half_of_the_buffer_to_available_partitions(
     await asyncio.gather(client.commit(create_transaction("x", "b")), *futures[:4])
 
 
+async def test_detects_an_outage_while_its_only_probe_is_in_flight(
+    cluster, create_client, monkeypatch
+):
+    """The client probes at least every 32 ms, so each refusal takes several ticks."""
+    monkeypatch.setattr(_retries, "_OUTAGE_SECONDS", 0.2)
+    client = await create_client(submission_buffer_bytes=5000)
+    refusal = encode_error(ErrorCode.UNAVAILABLE, 3)
+    loop = asyncio.get_running_loop()
+    cluster.on_commit = lambda commit: loop.call_later(0.1, commit.answer, REFUSED, refusal)
+    futures = commit_texts(client, "0123456789")
+    await assert_error(client.commit(create_transaction("x", "b")), ErrorCode.OVERLOADED)
+
+    await wait_until(futures[-1].done, timeout=10)
+    await assert_error(futures[-1], ErrorCode.UNAVAILABLE)
+    await client.abort()
+    await asyncio.gather(*futures, return_exceptions=True)
+
+
 async def test_retries_a_keyed_transaction_that_left_the_buffer(
     cluster, create_client, monkeypatch
 ):

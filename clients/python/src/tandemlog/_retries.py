@@ -37,6 +37,8 @@ class RetryScheduler:
         self._loop = asyncio.get_running_loop()
         self._on_ready = on_ready
         self._queues: dict[_Cause, deque[SenderChain]] = {}
+        # The chain that each queue has released last. The queue outlives that probe.
+        self._last_probes: dict[_Cause, SenderChain] = {}
         # When each queue for an unavailable partition was created, oldest first.
         self._outage_start_times: dict[_Cause, float] = {}
 
@@ -67,8 +69,12 @@ class RetryScheduler:
 
     def list_outage_chains(self) -> list[SenderChain]:
         """Returns the chains that wait for partitions that are unavailable beyond a failover."""
-        causes = filter(self._is_outage, self._outage_start_times)
-        return [chain for cause in causes for chain in self._queues[cause]]
+        chains: list[SenderChain] = []
+        for cause in filter(self._is_outage, self._outage_start_times):
+            chains += self._queues[cause]
+            if probe := self._find_probe(cause):
+                chains.append(probe)
+        return chains
 
     def has_outage(self) -> bool:
         """Returns whether a partition is unavailable for longer than its last answers take."""
@@ -89,14 +95,21 @@ class RetryScheduler:
         self._loop.call_later(get_backoff_seconds(backoff_level), self._send_probes, cause)
 
     def _send_probes(self, cause: _Cause) -> None:
-        if waiting_count := len(self._queues[cause]):
+        waiting_count = len(self._queues[cause])
+        if waiting_count or self._find_probe(cause):
             if self._is_outage(cause) and cause == next(iter(self._outage_start_times)):
                 self._on_outage()
             self._release_chains(cause, 1 + math.isqrt(waiting_count) // 8)
             self._schedule_probes(cause, _PROBE_BACKOFF_LEVEL)
         else:
             del self._queues[cause]
+            self._last_probes.pop(cause, None)
             self._outage_start_times.pop(cause, None)
+
+    def _find_probe(self, cause: _Cause) -> SenderChain | None:
+        """Returns the chain released last for `cause`, or None if it awaits no answer."""
+        probe = self._last_probes.get(cause)
+        return probe if probe and probe.head and probe.probed_cause == cause else None
 
     def _release_chains(self, cause: _Cause, chain_count: int) -> None:
         queue = self._queues.get(cause)
@@ -105,6 +118,7 @@ class RetryScheduler:
             if chain.head:
                 chain_count -= 1
                 chain.probed_cause = cause
+                self._last_probes[cause] = chain
                 self._resume_chain(chain)
 
     def _resume_chain(self, chain: SenderChain) -> None:

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ final class RetryScheduler {
   private final Consumer<SenderChain> onReady;
   private final Runnable onOutage;
   private final Map<Cause, ArrayDeque<SenderChain>> queues = new HashMap<>();
+
+  /** The chain that each queue has released last. The queue outlives that probe. */
+  private final Map<Cause, SenderChain> lastProbes = new HashMap<>();
 
   /** When each queue for an unavailable partition was created, oldest first. */
   private final Map<Cause, Long> outageStartNanos = new LinkedHashMap<>();
@@ -91,7 +95,11 @@ final class RetryScheduler {
   List<SenderChain> listOutageChains() {
     return outageStartNanos.keySet().stream()
         .filter(this::isOutage)
-        .flatMap(cause -> requireNonNull(queues.get(cause)).stream())
+        .flatMap(
+            cause ->
+                Stream.concat(
+                    requireNonNull(queues.get(cause)).stream(),
+                    Stream.ofNullable(findProbe(cause))))
         .toList();
   }
 
@@ -132,8 +140,9 @@ final class RetryScheduler {
 
   private void sendProbes(Cause cause) {
     int waitingCount = requireNonNull(queues.get(cause)).size();
-    if (waitingCount == 0) {
+    if (waitingCount == 0 && findProbe(cause) == null) {
       queues.remove(cause);
+      lastProbes.remove(cause);
       outageStartNanos.remove(cause);
     } else {
       if (isOutage(cause) && cause.equals(outageStartNanos.keySet().iterator().next())) {
@@ -144,6 +153,14 @@ final class RetryScheduler {
     }
   }
 
+  /** Returns the chain released last for {@code cause}, or null if it awaits no answer. */
+  private @Nullable SenderChain findProbe(Cause cause) {
+    SenderChain probe = lastProbes.get(cause);
+    return probe != null && probe.getHead() != null && cause.equals(probe.probedCause)
+        ? probe
+        : null;
+  }
+
   private void release(Cause cause, int chainCount) {
     ArrayDeque<SenderChain> queue = queues.get(cause);
     while (queue != null && chainCount > 0 && !queue.isEmpty()) {
@@ -151,6 +168,7 @@ final class RetryScheduler {
       if (chain.getHead() != null) {
         chainCount--;
         chain.probedCause = cause;
+        lastProbes.put(cause, chain);
         resume(chain);
       }
     }

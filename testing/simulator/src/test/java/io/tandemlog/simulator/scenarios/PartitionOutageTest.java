@@ -50,6 +50,9 @@ class PartitionOutageTest extends TwoPartitionFixture {
     }
     Transaction keyed = appendToAll("keyed", receiver).idempotencyKey("key").build();
     var firstAttempt = shared.commit(keyed);
+    // Only an answer during the outage shows other demand. A PREPARE that is lost with the leader
+    // delays the client's detection of the outage by the gateway's resend timeout of 3 s.
+    scenario.runFor(2 * SECOND);
     scenario.commit(shared, appendToAll(DATA, thirdStream));
     assertThat(scenario.awaitError(firstAttempt).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
 
