@@ -164,6 +164,12 @@
         <version>${protobuf.version}</version>
       </dependency>
       <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <!-- Later versions use the foreign function API, whose first call takes 240 ms and 30 MB. -->
+        <version>1.5.7-18</version>
+      </dependency>
+      <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>

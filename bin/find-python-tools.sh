@@ -5,6 +5,7 @@
 has_python_tools() {
   command -v ruff >/dev/null && python3 -c '
 import sys, hatchling, mypy, pytest, pytest_asyncio, pytest_timeout
+__import__("compression.zstd" if sys.version_info >= (3, 14) else "backports.zstd")
 sys.exit(sys.version_info < (3, 11))' 2>/dev/null
 }
 

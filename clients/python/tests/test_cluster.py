@@ -82,6 +82,40 @@ async def test_shares_idempotency_keys_with_the_java_client(nodes, client, tmp_p
     await assert_error(client.commit(other), ErrorCode.KEY_MISMATCH)
 
 
+async def test_shares_compressed_records_and_their_keys_with_other_clients(nodes, client):
+    text = "result " * 100
+    options = ["--servers", nodes.addresses[0], "--idempotency-key", "k"]
+    await asyncio.to_thread(run_tandem, "append", "zstd", text, *options)
+    await client.commit(Transaction().append("zstd", text))
+    async with connect(nodes.addresses[0], compression="none") as other_client:
+        for reader in (client, other_client):
+            repeat = Transaction(idempotency_key="k").append("zstd", text)
+            assert (await reader.commit(repeat)).is_duplicate
+            records = [record async for record in reader.read(["zstd"])]
+            is_compressed = [not isinstance(record._data, bytes) for record in records]
+            assert is_compressed == [reader is client] * 2
+            assert [(record.data_length, record.text) for record in records] == [(700, text)] * 2
+
+
+async def test_a_runtime_without_zstd_reads_compressed_records(nodes, client):
+    await client.commit(Transaction().append("without-zstd", bytes(999)))
+    program = f"""
+import asyncio, sys
+sys.modules["backports"] = sys.modules["compression.zstd"] = None
+import tandemlog
+async def main():
+    async with tandemlog.connect("{nodes.addresses[0]}") as client:
+        await client.commit(tandemlog.Transaction().append("without-zstd", bytes(999)))
+        assert [record.data async for record in client.read(["without-zstd"])] == [bytes(999)] * 2
+asyncio.run(main())
+"""
+    source_directory = Path(tandemlog.__file__).parents[1]
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", program, cwd=source_directory
+    )
+    assert await process.wait() == 0
+
+
 async def test_the_pages_of_a_listing_are_one_snapshot(client):
     await client.commit(Transaction().append("paged-a", "x").append("paged-b", "x"))
     listing = client.list_streams("paged-", page_size=1)

@@ -9,6 +9,7 @@ from tandemlog import ErrorCode, Record, StreamState, TandemError, Transaction
 from tandemlog import _wire as wire
 from tandemlog._history import History, parse_history
 from tandemlog._requests import read_state
+from tandemlog._zstd import Compressor
 
 VECTORS_FILE = Path(__file__).parents[3] / "api/protocol/test-vectors/wire.json"
 
@@ -94,6 +95,13 @@ def test_encodes_transactions(vector):
     content = build_transaction(vector)._encode_content()
     assert content.body.hex() == vector["hex"]
     assert content.convert_offsets(vector["stream_offsets"]) == vector["append_offsets"]
+
+
+@parametrize_vectors("compressed_transactions")
+def test_compresses_transactions(vector):
+    content = build_transaction(vector)._encode_content(Compressor())
+    assert (content.body + content.tagged_fields).hex() == vector["hex"]
+    assert content.saved_bytes == vector["saved_bytes"]
 
 
 @parametrize_vectors("invalid_transactions")

@@ -13,6 +13,7 @@ from ._retries import RetryScheduler
 from ._sequences import SequenceTable
 from ._stopped_senders import StoppedSenders
 from ._wire import MalformedFrameError, Reader
+from ._zstd import Compressor
 from .errors import ErrorCode, TandemError, copy_error, create_timeout_message
 from .transaction import EncodedTransaction, Transaction
 from .values import CommitResult
@@ -27,7 +28,9 @@ _SCAN_SPACING_SECONDS_PER_COMMIT = 20e-6
 
 
 class CommitPipeline:
-    def __init__(self, gateway: GatewayConnection, buffer_limit_bytes: int) -> None:
+    def __init__(
+        self, gateway: GatewayConnection, buffer_limit_bytes: int, compressor: Compressor | None
+    ) -> None:
         self.window_bytes = 0
         # Set while the submission buffer is below its limit, so that any valid transaction fits.
         self.writable = asyncio.Event()
@@ -38,6 +41,7 @@ class CommitPipeline:
         self._calls_ended.set()
         self._waiter_count = 0
         self._gateway = gateway
+        self._compressor = compressor
         self._loop = gateway.loop
         self._sequences = SequenceTable(gateway)
         self._retries = RetryScheduler(self._queue_to_send, self._limit_outage_share)
@@ -75,7 +79,7 @@ class CommitPipeline:
 
     def _get_submission(self, transaction: Transaction) -> PendingCommit:
         """Returns the earlier submission that this call retries, or else starts a new one."""
-        content = transaction._encode_content()
+        content = transaction._encode_content(self._compressor)
         earlier = transaction._pending
         error = earlier.outcome if earlier and isinstance(earlier.outcome, TandemError) else None
         if content.series and error and error.is_retryable:
@@ -386,8 +390,11 @@ class CommitPipeline:
             body += wire.encode_varints(
                 commit.pending_millis, repeat_millis, len(streams), *streams
             )
+        body += commit.content.tagged_fields
         self._gateway.send_frame(wire.COMMIT, fields, body)
-        commit.charged_bytes = len(fields) + len(body) + COMMIT_OVERHEAD_BYTES
+        commit.charged_bytes = (
+            len(fields) + len(body) + commit.content.saved_bytes + COMMIT_OVERHEAD_BYTES
+        )
         self._charged_bytes += commit.charged_bytes
         if commit.is_retransmitted:
             self._gateway.statistics.resends += 1
@@ -464,7 +471,7 @@ class CommitPipeline:
 
 
 def _get_buffer_bytes(content: EncodedTransaction) -> int:
-    return len(content.body) + COMMIT_OVERHEAD_BYTES
+    return len(content.body) + content.saved_bytes + COMMIT_OVERHEAD_BYTES
 
 
 def _notify_waiters(waiters: list[Waiter], outcome: CommitResult | TandemError) -> None:

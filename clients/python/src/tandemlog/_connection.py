@@ -29,6 +29,7 @@ _CLOSE_TIMEOUT_SECONDS = 1
 _FAILURES_WITHOUT_BACKOFF = 2
 _ACCEPTS_MOVE_FEATURE = 1
 _ACCEPTS_ADDRESSES_FEATURE = 2
+_ACCEPTS_ZSTD_FEATURE = 4
 _MAX_BATCH_BYTES = 256 << 10
 
 
@@ -274,6 +275,8 @@ class GatewayConnection:
         features = (
             0 if self._settings.pin_gateway else _ACCEPTS_MOVE_FEATURE | _ACCEPTS_ADDRESSES_FEATURE
         )
+        if self._settings.compression == "zstd":
+            features |= _ACCEPTS_ZSTD_FEATURE
         credential = self._settings.credential
         hello = wire.encode_hello(
             self.cluster_id, credential, self._identity, features, self._incarnation_id

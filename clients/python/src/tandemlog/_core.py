@@ -9,6 +9,7 @@ from ._connection import GatewayConnection
 from ._follows import FollowTable
 from ._requests import RequestTable
 from ._wire import MalformedFrameError, Reader
+from ._zstd import Compressor
 from .errors import TandemError
 from .settings import Settings
 
@@ -16,7 +17,8 @@ from .settings import Settings
 class ClientCore:
     def __init__(self, servers: str | Iterable[str], settings: Settings) -> None:
         self.gateway = GatewayConnection(servers, settings, self)
-        self.commits = CommitPipeline(self.gateway, settings.submission_buffer_bytes)
+        compressor = Compressor() if settings.compression == "zstd" else None
+        self.commits = CommitPipeline(self.gateway, settings.submission_buffer_bytes, compressor)
         self.follows = FollowTable(self.gateway, settings.delivery_budget_bytes)
         self.requests = RequestTable(self.gateway, settings.request_timeout)
         self.connected_or_closed = asyncio.Event()

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import TypeAlias, TypedDict
 
 from ._limits import check_placement_key, check_range, check_timeout
+from ._zstd import DEFAULT_COMPRESSION, Compression, get_library
 
 TlsOption: TypeAlias = ssl.SSLContext | str | os.PathLike[str] | None
 
@@ -23,6 +24,7 @@ class SettingsArguments(TypedDict, total=False):
     silence_timeout: float
     submission_buffer_bytes: int
     delivery_budget_bytes: int
+    compression: Compression
     pin_gateway: bool
     placement_key: str | None
 
@@ -42,6 +44,7 @@ class Settings:
     silence_timeout: float = 1
     submission_buffer_bytes: int = 64 << 20
     delivery_budget_bytes: int = 32 << 20
+    compression: Compression = DEFAULT_COMPRESSION
     # Avoids advertised addresses that the client cannot reach. It is off because it limits
     # failover; turn it on behind a proxy, or to address one node
     # (journal/decisions/client-connection.md).
@@ -55,6 +58,10 @@ class Settings:
         check_range("delivery_budget_bytes", self.delivery_budget_bytes, 1024, 1 << 30)
         if self.placement_key is not None:
             check_placement_key(self.placement_key)
+        if self.compression == "zstd":
+            get_library()
+        elif self.compression != "none":
+            raise ValueError(f'compression is {self.compression!r}; expected "zstd" or "none"')
         if isinstance(self.tls, str | os.PathLike):
             # The file is read for each connection, and the working directory may change.
             object.__setattr__(self, "tls", os.path.abspath(self.tls))

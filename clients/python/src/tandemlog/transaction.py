@@ -7,7 +7,16 @@ from typing import TYPE_CHECKING, NamedTuple, Self
 
 from . import _limits as limits
 from ._limits import check_limit, check_range, encode_name, encode_stream_name
-from ._wire import INT64_PAIR, encode_bytes, encode_string, encode_varint
+from ._wire import (
+    COMMIT_COMPRESSED_RECORDS_TAG,
+    INT64_PAIR,
+    encode_bytes,
+    encode_string,
+    encode_tagged_field,
+    encode_varint,
+    encode_varints,
+)
+from ._zstd import CODEC, Compressor
 from .errors import ErrorCode, TandemError
 
 if TYPE_CHECKING:
@@ -17,6 +26,9 @@ if TYPE_CHECKING:
 class EncodedTransaction(NamedTuple):
     # The fields of COMMIT from `key` to `streams`.
     body: bytes
+    tagged_fields: bytes
+    # How much longer the records' data is uncompressed.
+    saved_bytes: int
     sender: str
     is_ordered: bool
     is_keyed: bool
@@ -177,17 +189,16 @@ class Transaction:
             raise RuntimeError("the transaction cannot be changed after Client.commit")
         return self._parts.get(stream) or _StreamPart(encode_stream_name(stream), len(self._parts))
 
-    def _encode_content(self) -> EncodedTransaction:
+    def _encode_content(self, compressor: Compressor | None = None) -> EncodedTransaction:
+        """The first call decides, because all transmissions must have the same bytes."""
         if self._content is not None:
             return self._content
         parts = list(self._parts.values())
         if not parts:
             raise TandemError(ErrorCode.INVALID_REQUEST, "transaction has no append and no cursor")
         sender = self._sender or parts[0].name
-        fields = [encode_bytes(self._key), encode_bytes(sender), encode_varint(len(parts))]
         payload_bytes = cursor_count = 0
         for part in parts:
-            part.write_fields(fields)
             cursor_count += len(part.cursors)
             for headers, data in part.records:
                 payload_bytes += len(headers) + len(data)
@@ -195,8 +206,16 @@ class Transaction:
         check_limit("stream count", len(parts), limits.MAX_TRANSACTION_STREAMS)
         check_limit("record count", len(self._locations), limits.MAX_TRANSACTION_RECORDS)
         check_limit("cursor count", cursor_count, limits.MAX_TRANSACTION_CURSORS)
+        tagged_fields, saved_bytes = (
+            _compress_records(parts, compressor) if compressor else (b"", 0)
+        )
+        fields = [encode_bytes(self._key), encode_bytes(sender), encode_varint(len(parts))]
+        for part in parts:
+            part.write_fields(fields)
         self._content = EncodedTransaction(
             b"".join(fields),
+            tagged_fields,
+            saved_bytes,
             sender.decode(),
             self._is_ordered,
             bool(self._key),
@@ -234,6 +253,23 @@ class TransactionSeries:
         transaction = Transaction(idempotency_key=idempotency_key, sender=self._sender)
         transaction._series = self
         return transaction
+
+
+def _compress_records(parts: list[_StreamPart], compressor: Compressor) -> tuple[bytes, int]:
+    """Replaces data by frames. Returns the tagged field that lists those, and the saved bytes."""
+    entries = []
+    record_index = saved_bytes = 0
+    for part in parts:
+        for index, (headers, data) in enumerate(part.records):
+            if frame := compressor.compress_data(data):
+                part.records[index] = (headers, frame)
+                entries.append(encode_varints(record_index, CODEC, len(data)))
+                saved_bytes += len(data) - len(frame)
+            record_index += 1
+    if not entries:
+        return b"", 0
+    value = encode_varint(len(entries)) + b"".join(entries)
+    return encode_tagged_field(COMMIT_COMPRESSED_RECORDS_TAG, value), saved_bytes
 
 
 def _encode_headers(headers: Mapping[str, str]) -> bytes:

@@ -7,9 +7,10 @@ from enum import IntEnum
 from typing import NamedTuple, TypeAlias
 
 from ._history import UNKNOWN_TIMESTAMP, History, parse_history
-from ._limits import check_range, encode_name
-from ._wire import INT64_PAIR, Reader
-from .errors import TandemError
+from ._limits import MAX_RECORD_DATA_BYTES, check_range, encode_name
+from ._wire import INT64_PAIR, MalformedFrameError, Reader
+from ._zstd import CODEC, decompress_frame
+from .errors import ErrorCode, TandemError
 
 
 class StartKind(IntEnum):
@@ -99,18 +100,24 @@ class CommitResult(NamedTuple):
     is_duplicate: bool
 
 
+class _Frame(NamedTuple):
+    """Compressed data that has not been accessed."""
+
+    encoded: bytes
+
+
 class Record:
     """A committed record. With headers only, `data` is empty and `data_length` is its real size."""
 
     __slots__ = (
         "_checksum",
         "_client_id",
+        "_data",
         "_headers",
         "_history",
         "_ordinal",
         "_sender",
         "_sequence",
-        "data",
         "data_length",
         "offset",
         "stream",
@@ -140,10 +147,42 @@ class Record:
         self._client_id: int = client_id
         self._sequence = reader.read_varint()
         self._sender = reader.read_bytes()
+        uncompressed_length = None
+        if not self._sender:
+            codec, uncompressed_length = reader.read_byte(), reader.read_varint()
+            if codec != CODEC or uncompressed_length > MAX_RECORD_DATA_BYTES or is_headers_only:
+                raise MalformedFrameError(
+                    f"RECORD has the unexpected codec {codec}"
+                    f" with uncompressed_length {uncompressed_length}"
+                )
+            self._sender = reader.read_bytes()
         self._headers = reader.read_bytes()
-        self.data = b"" if is_headers_only else reader.read_bytes()
-        self.data_length = reader.read_varint() if is_headers_only else len(self.data)
+        stored_data = b"" if is_headers_only else reader.read_bytes()
+        self._data: bytes | _Frame
+        if uncompressed_length is None:
+            self._data = stored_data
+            self.data_length = reader.read_varint() if is_headers_only else len(stored_data)
+        else:
+            self._data = _Frame(stored_data)
+            self.data_length = uncompressed_length
         self._checksum = reader.read_int32()
+
+    @property
+    def data(self) -> bytes:
+        """The original bytes. The first access decompresses a compressed record."""
+        data = self._data
+        if isinstance(data, _Frame):
+            try:
+                data = self._data = decompress_frame(data.encoded, self.data_length)
+            except ValueError as error:
+                message = (
+                    f'the zstd frame at offset {self.offset} of stream "{self.stream}"'
+                    f" is invalid: {error}"
+                )
+                raise TandemError(
+                    ErrorCode.RECORD_DAMAGED, message, self.stream, actual_value=self.offset
+                ) from None
+        return data
 
     @property
     def next_position(self) -> Position:

@@ -42,6 +42,13 @@ public record ErrorDetail(
     return new ErrorDetail(ErrorCode.RECORD_DAMAGED, message, stream, "", offset);
   }
 
+  public static ErrorDetail ofInvalidZstdFrame(String stream, long offset, Exception cause) {
+    String message =
+        "the zstd frame at offset %d of stream \"%s\" is invalid: %s"
+            .formatted(offset, stream, cause.getMessage());
+    return new ErrorDetail(ErrorCode.RECORD_DAMAGED, message, stream, "", offset);
+  }
+
   public static ErrorDetail ofDeleted(String stream) {
     return new ErrorDetail(
         ErrorCode.STREAM_DELETED, "stream \"" + stream + "\" is deleted", stream, "", 0);

@@ -7,6 +7,8 @@ public final class FieldTag {
 
   /** The client's placement key, in UTF-8. */
   public static final int HELLO_PLACEMENT_KEY = 2;
+  /** The records whose data is a {@link ZstdFrames zstd frame}, with their uncompressed lengths. */
+  public static final int COMMIT_COMPRESSED_RECORDS = 1;
 
   /** A partition that was refused as unavailable, and now has a leader. */
   public static final int COMMIT_WINDOW_PARTITION = 2;

@@ -38,6 +38,9 @@ public record Hello(
   /** The feature bit of a client that takes ADDRESSES frames. */
   public static final long ACCEPTS_ADDRESSES = 2;
 
+  /** The feature bit of a client that takes RECORD frames with compressed data. */
+  public static final long ACCEPTS_ZSTD = 4;
+
   public static final int ROLE_CLIENT = 0;
   public static final int ROLE_PEER = 1;
 

@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.ZstdFrames;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.netty.Addresses;
@@ -31,6 +32,7 @@ public final class ClientBuilder {
   boolean isGatewayPinned;
   boolean restartsTimeoutOnProgress;
   private boolean isPlaintextCredentialAllowed;
+  private @Nullable Compression compression;
   private @Nullable TlsContexts tls;
   @Nullable EventLoop eventLoop;
   @Nullable Executor handlerExecutor;
@@ -108,6 +110,22 @@ public final class ClientBuilder {
   /** Sets how long a gateway may be silent before the client moves to another. Default 1 s. */
   public ClientBuilder silenceTimeout(Duration timeout) {
     silenceTimeout = checkPositive("silenceTimeout", timeout);
+    return this;
+  }
+
+  /**
+   * Sets whether the client compresses records. The default is {@link Compression#ZSTD} if the
+   * runtime can load zstd-jni. A {@link Transaction} keeps the encoding of its first commit call.
+   *
+   * @throws IllegalArgumentException for {@code ZSTD} if the runtime cannot load zstd-jni
+   */
+  public ClientBuilder compression(Compression compression) {
+    LinkageError error = compression == Compression.ZSTD ? ZstdFrames.findLoadError() : null;
+    if (error != null) {
+      throw new IllegalArgumentException(
+          "compression is ZSTD, but com.github.luben:zstd-jni cannot be loaded: " + error, error);
+    }
+    this.compression = compression;
     return this;
   }
 
@@ -231,6 +249,13 @@ public final class ClientBuilder {
       client.close();
       throw TandemException.unwrap(e);
     }
+  }
+
+  Compression getCompression() {
+    if (compression != null) {
+      return compression;
+    }
+    return ZstdFrames.findLoadError() == null ? Compression.ZSTD : Compression.NONE;
   }
 
   /** Returns what opens the connections of a client that runs on {@code loop}. */

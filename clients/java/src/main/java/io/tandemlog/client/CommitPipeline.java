@@ -463,14 +463,17 @@ final class CommitPipeline {
     Wire.writeVarint(output, previousSequence == 0 ? 0 : sequence - previousSequence);
     Wire.writeVarint(output, sequence - sequences.getWatermark());
     output.writeLong(commit.submitMicros).writeLong(context.getSeenTimestamp());
-    output.writeBytes(commit.content.body);
+    CommitBody body = commit.content.body;
+    output.writeBytes(body.fields);
     if (commit.callTime != null) {
       Wire.writeVarint(output, commit.pendingMillis);
       Wire.writeVarint(
           output, commit.callTime.getMillisSince(requireNonNull(commit.firstCallTime)));
       Wire.writeVarints(output, commit.content.listAppendStreams());
     }
-    commit.chargedBytes = Wire.endFrame(output, startIndex) - 1 + Limits.COMMIT_OVERHEAD_BYTES;
+    body.taggedFields.write(output);
+    commit.chargedBytes =
+        Wire.endFrame(output, startIndex) - 1 + body.savedBytes + Limits.COMMIT_OVERHEAD_BYTES;
     chargedBytes += commit.chargedBytes;
     if (commit.isRetransmitted) {
       context.statistics.increment(Counter.RESENDS);

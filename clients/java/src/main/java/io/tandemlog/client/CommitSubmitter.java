@@ -20,9 +20,15 @@ final class CommitSubmitter {
   private final ClientContext context;
   private final SubmissionBuffer buffer;
   private final CommitPipeline pipeline;
+  private final Compression compression;
 
   CommitSubmitter(
-      long clientId, ClientContext context, SubmissionBuffer buffer, CommitPipeline pipeline) {
+      long clientId,
+      ClientContext context,
+      SubmissionBuffer buffer,
+      CommitPipeline pipeline,
+      Compression compression) {
+    this.compression = compression;
     this.clientId = clientId;
     this.context = context;
     this.buffer = buffer;
@@ -38,6 +44,7 @@ final class CommitSubmitter {
     Waiter waiter = new Waiter(timeoutNanos);
     // Posting under the lock puts a concurrent retry behind the submission that it joins.
     synchronized (content) {
+      content.selectCompression(compression);
       PendingCommit earlier = transaction.submission;
       TandemException earlierError = earlier == null ? null : earlier.error;
       if (content.series != null && earlierError != null && earlierError.isRetryable()) {

@@ -58,7 +58,12 @@ final class DefaultClient implements TandemClient {
             context, settings.submissionBufferBytes, settings.sharedSubmissionBytes);
     core = new ClientCore(context, settings, identity, buffer, this::releaseLoop);
     commits =
-        new CommitSubmitter(ClientIds.deriveClientId(identity), context, buffer, core.commits);
+        new CommitSubmitter(
+            ClientIds.deriveClientId(identity),
+            context,
+            buffer,
+            core.commits,
+            settings.getCompression());
     requests = new RequestSubmitter(context, core.requests);
     context.post(core.gateway::start);
   }

@@ -7,12 +7,15 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction's immutable content: the end of its COMMIT frame, or why it is invalid. */
+/** A transaction's content: the end of its COMMIT frame, or why it is invalid. */
 final class EncodedTransaction {
   final String sender;
 
-  /** The fields from {@code key} to {@code streams}; empty if {@link #error} is set. */
-  final byte[] body;
+  /** Empty if {@link #error} is set. It changes only in the first {@link #selectCompression}. */
+  CommitBody body;
+
+  private boolean isCompressionSelected;
+  private final int bufferBytes;
 
   final @Nullable ErrorDetail error;
   final boolean isOrdered;
@@ -34,7 +37,8 @@ final class EncodedTransaction {
   EncodedTransaction(
       TransactionEncoder source, byte[] body, int[] appendLocations, @Nullable ErrorDetail error) {
     this.sender = source.getSender();
-    this.body = body;
+    this.body = new CommitBody(body);
+    this.bufferBytes = body.length + Limits.COMMIT_OVERHEAD_BYTES;
     this.error = error;
     this.isOrdered = source.isOrdered;
     this.isKeyed = source.key != null;
@@ -50,9 +54,20 @@ final class EncodedTransaction {
     return isOrdered && series == null;
   }
 
-  /** Returns what it is charged against the submission buffer. */
+  /**
+   * Must precede each submission, with this object's monitor held. The first call decides, because
+   * all transmissions of a sequence must have the same bytes.
+   */
+  void selectCompression(Compression compression) {
+    if (!isCompressionSelected && compression == Compression.ZSTD) {
+      body = body.compressRecords();
+    }
+    isCompressionSelected = true;
+  }
+
+  /** Returns what it is charged against the submission buffer, whatever its compression. */
   int getBufferBytes() {
-    return body.length + Limits.COMMIT_OVERHEAD_BYTES;
+    return bufferBytes;
   }
 
   /** Returns the index of each append's stream, or nothing if they are ascending. */

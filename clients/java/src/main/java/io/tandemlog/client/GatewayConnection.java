@@ -94,6 +94,7 @@ final class GatewayConnection {
   private final GatewayMoves moves;
   private final String secret;
   private final @Nullable String placementKey;
+  private final long features;
   private final byte[] identity;
   private final long tickNanos;
   private final ClusterClock clock;
@@ -127,6 +128,9 @@ final class GatewayConnection {
     this.addresses = new GatewayAddresses(settings.servers, settings.isGatewayPinned);
     this.connector = settings.createConnector(loop);
     this.secret = settings.secret;
+    this.features =
+        (settings.isGatewayPinned ? 0 : Hello.ACCEPTS_MOVE | Hello.ACCEPTS_ADDRESSES)
+            | (settings.getCompression() == Compression.ZSTD ? Hello.ACCEPTS_ZSTD : 0);
     this.identity = identity;
     this.clientId = ClientIds.deriveClientId(identity);
     this.placementKey = settings.placementKey;
@@ -374,7 +378,7 @@ final class GatewayConnection {
       Hello.ofClient(cluster.clusterId(), secret, identity)
           .withIncarnation(cluster.incarnationId())
           .withPlacementKey(placementKey)
-          .withFeatures(addresses.isPinned() ? 0 : Hello.ACCEPTS_MOVE | Hello.ACCEPTS_ADDRESSES)
+          .withFeatures(features)
           .writeFrame(getOutput());
     }
 

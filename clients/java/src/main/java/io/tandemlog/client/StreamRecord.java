@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.HistoryToken;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.ZstdFrames;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.zip.DataFormatException;
 import org.jspecify.annotations.Nullable;
 
 /** A committed record. */
@@ -24,7 +30,12 @@ public final class StreamRecord {
   private final byte[] sender;
   private final byte[] headers;
   private final int dataLength;
-  private final byte[] data;
+
+  /** The data as it was received, and so a zstd frame if {@link #isCompressed}. */
+  private final byte[] storedData;
+
+  private final boolean isCompressed;
+  private volatile byte @Nullable [] decompressedData;
   private final int ordinal;
   private final int checksum;
 
@@ -54,11 +65,25 @@ public final class StreamRecord {
     ordinal = RecordStamp.getNextOrdinal(previousTimestamp, previousOrdinal, timestamp);
     clientId = Wire.readLong(input);
     sequence = Wire.readVarint(input);
-    sender = Wire.readBytes(input);
+    int senderLength = Wire.readLength(input);
+    isCompressed = senderLength == 0;
+    int uncompressedLength = isCompressed ? readUncompressedLength(input, isHeadersOnly) : 0;
+    sender = readArray(input, isCompressed ? Wire.readLength(input) : senderLength);
     headers = readArray(input, Wire.readLength(input));
-    dataLength = isHeadersOnly ? Wire.readVarintAsInt(input) : Wire.readLength(input);
-    data = readArray(input, isHeadersOnly ? 0 : dataLength);
+    int storedLength = isHeadersOnly ? Wire.readVarintAsInt(input) : Wire.readLength(input);
+    dataLength = isCompressed ? uncompressedLength : storedLength;
+    storedData = readArray(input, isHeadersOnly ? 0 : storedLength);
     checksum = Wire.readInt(input);
+  }
+
+  private static int readUncompressedLength(ByteBuf input, boolean isHeadersOnly) {
+    int codec = Wire.readUnsignedByte(input);
+    int length = Wire.readVarintAsInt(input);
+    if (codec != ZstdFrames.CODEC || length > Limits.MAX_RECORD_DATA_BYTES || isHeadersOnly) {
+      throw new MalformedFrameException(
+          "RECORD has the unexpected codec " + codec + " with uncompressed_length " + length);
+    }
+    return length;
   }
 
   private static byte[] readArray(ByteBuf input, int length) {
@@ -132,17 +157,41 @@ public final class StreamRecord {
     return decoded;
   }
 
-  /** Returns the data without copying it. It is empty if the follow asked for headers only. */
+  /**
+   * Returns the data without copying it. It is empty if the follow asked for headers only. The
+   * first call decompresses a compressed record.
+   *
+   * @throws TandemException with {@code RECORD_DAMAGED} if compressed data was damaged in transit
+   */
   public byte[] getData() {
+    if (!isCompressed) {
+      return storedData;
+    }
+    byte[] data = decompressedData;
+    if (data == null) {
+      data = decompressData();
+      decompressedData = data;
+    }
     return data;
+  }
+
+  private byte[] decompressData() {
+    ByteBuffer output = ByteBuffer.allocate(dataLength);
+    try {
+      ZstdFrames.decompress(
+          Unpooled.wrappedBuffer(storedData), 0, storedData.length, dataLength, output::put);
+    } catch (DataFormatException e) {
+      throw TandemException.ofFailure(ErrorDetail.ofInvalidZstdFrame(stream, offset, e));
+    }
+    return output.array();
   }
 
   /** Returns the data decoded as UTF-8. */
   public String getText() {
-    return new String(data, UTF_8);
+    return new String(getData(), UTF_8);
   }
 
-  /** Returns the length of the stored data, also if the follow asked for headers only. */
+  /** Returns the length of the uncompressed data, also if the follow asked for headers only. */
   public int getDataLength() {
     return dataLength;
   }

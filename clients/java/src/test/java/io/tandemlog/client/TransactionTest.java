@@ -31,7 +31,7 @@ class TransactionTest {
     String streamA = "0161" + "06" + "00" + "02" + "00012a" + "00012a";
     String cursor = "0163" + "02" + "0000000000000000" + "0000000000000003";
     String streamB = "0162" + "00" + "01" + cursor + "01" + "080178013101790132" + "012a";
-    assertThat(ByteBufUtil.hexDump(transaction.content.body))
+    assertThat(ByteBufUtil.hexDump(transaction.content.body.fields))
         .isEqualTo(keySenderAndCount + streamA + streamB);
     assertThat(transaction.content.toAppendOffsets(new long[] {5, 20})).containsExactly(5, 20, 6);
   }
@@ -83,7 +83,8 @@ class TransactionTest {
     data[0] = 'y';
     builder.append("a", data);
     data[0] = 'z';
-    assertThat(builder.build().content.body)
-        .isEqualTo(Transaction.builder().append("a", "x").append("a", "y").build().content.body);
+    assertThat(builder.build().content.body.fields)
+        .isEqualTo(
+            Transaction.builder().append("a", "x").append("a", "y").build().content.body.fields);
   }
 }

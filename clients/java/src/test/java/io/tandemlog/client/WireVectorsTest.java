@@ -158,11 +158,22 @@ class WireVectorsTest {
   void encodesTransactions() {
     for (JsonNode vector : getVectors("transactions")) {
       EncodedTransaction content = buildTransaction(vector).content;
-      assertThat(ByteBufUtil.hexDump(content.body))
+      assertThat(ByteBufUtil.hexDump(content.body.fields))
           .as(vector.get("name").asString())
           .isEqualTo(vector.get("hex").asString());
       assertThat(content.toAppendOffsets(convertToLongs(vector.get("stream_offsets"))))
           .isEqualTo(convertToLongs(vector.get("append_offsets")));
+    }
+  }
+
+  @Test
+  void compressesTransactions() {
+    for (JsonNode vector : getVectors("compressed_transactions")) {
+      CommitBody body = buildTransaction(vector).content.body.compressRecords();
+      ByteBuf output = Unpooled.buffer().writeBytes(body.fields);
+      body.taggedFields.write(output);
+      assertThat(ByteBufUtil.hexDump(output)).isEqualTo(vector.get("hex").asString());
+      assertThat(body.savedBytes).isEqualTo(vector.get("saved_bytes").asInt());
     }
   }
 

@@ -206,7 +206,8 @@ public final class HttpServer implements AutoCloseable {
                       services.sharedClients(),
                       services.largeRecordBytes(),
                       services.seenTimestamp().micros,
-                      services.commitBytes()));
+                      services.commitBytes(),
+                      services.settings().compression()));
       TlsContexts tls = services.server().getTls();
       if (tls != null) {
         channel.pipeline().addLast(tls.getHttpsContext().newHandler(channel.alloc()));

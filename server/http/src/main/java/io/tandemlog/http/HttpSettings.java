@@ -1,5 +1,6 @@
 package io.tandemlog.http;
 
+import io.tandemlog.client.Compression;
 import java.util.Set;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Set;
  * @param allowedOrigins the origins of other sites whose pages may call the API
  * @param maxClientCount bounds the running reads and follow connections, and separately the shared
  *     clients: one for each credential and thread in recent use
+ * @param compression applies to the records of commits
  * @param memoryBytes the heap size from which the other limits derive
  */
 public record HttpSettings(
@@ -18,6 +20,7 @@ public record HttpSettings(
     Set<String> allowedOrigins,
     int threadCount,
     int maxClientCount,
+    Compression compression,
     long memoryBytes) {
   /** The distance of the default port from the node's port for clients and peers. */
   public static final int PORT_OFFSET = 1000;
@@ -36,6 +39,7 @@ public record HttpSettings(
         Set.of(),
         threadCount,
         Math.clamp(memoryBytes / (4 << 20), 16, 4096),
+        Compression.ZSTD,
         memoryBytes);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.Compression;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
@@ -128,6 +129,7 @@ final class HttpCluster implements AutoCloseable {
                   Set.of(ALLOWED_ORIGIN),
                   1,
                   16,
+                  Compression.ZSTD,
                   httpMemoryBytes)));
     }
     ClientBuilder clientBuilder =

@@ -1,6 +1,7 @@
 package io.tandemlog.http.bridge;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.client.Compression;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
@@ -62,6 +63,7 @@ public final class BridgedClient {
       AtomicLong seenTimestamp,
       Quota commitQuota,
       Quota recordQuota,
+      Compression compression,
       boolean isExclusive) {
     this.recordQuota = recordQuota;
     this.server = server;
@@ -79,6 +81,8 @@ public final class BridgedClient {
             .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
             .submissionBufferBytes(commitQuota.getLimit())
             .sharedSubmissionBytes(commitQuota::getUsedAmount)
+            // The quotas count received bytes, so the gateway decompresses for reads and follows.
+            .compression(isExclusive ? Compression.NONE : compression)
             .eventLoop(loop)
             .handlerExecutor(Runnable::run)
             .build();

@@ -1,5 +1,6 @@
 package io.tandemlog.http.bridge;
 
+import io.tandemlog.client.Compression;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.node.runtime.Server;
@@ -30,6 +31,7 @@ public final class ClientPool {
   private final Quota recordQuota;
   private final AtomicLong seenTimestamp;
   private final Quota commitQuota;
+  private final Compression compression;
   private final Map<String, BridgedClient> sharedClients = new HashMap<>();
   private final Set<BridgedClient> openClients = new HashSet<>();
 
@@ -45,7 +47,9 @@ public final class ClientPool {
       Quota sharedQuota,
       Quota recordQuota,
       AtomicLong seenTimestamp,
-      Quota commitQuota) {
+      Quota commitQuota,
+      Compression compression) {
+    this.compression = compression;
     this.server = server;
     this.executor = executor;
     this.exclusiveQuota = exclusiveQuota;
@@ -115,7 +119,14 @@ public final class ClientPool {
   private BridgedClient createClient(String credential, boolean isExclusive) {
     BridgedClient client =
         new BridgedClient(
-            server, executor, credential, seenTimestamp, commitQuota, recordQuota, isExclusive);
+            server,
+            executor,
+            credential,
+            seenTimestamp,
+            commitQuota,
+            recordQuota,
+            compression,
+            isExclusive);
     openClients.add(client);
     if (isExclusive) {
       preemptibleClients.add(client);

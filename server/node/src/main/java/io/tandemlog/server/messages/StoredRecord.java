@@ -1,15 +1,21 @@
 package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.protocol.ZstdFrames;
 import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record as it is in the log: {@code crc32c:u32 client_id:i64 sequence sender:string
  * headers:bytes data:bytes}. The bytes after the checksum are the end of a RECORD frame, unchanged.
+ *
+ * <p>If the data is compressed, {@code 0:u8 codec:u8 uncompressed_length} precede the sender, which
+ * is never empty.
  */
 public final class StoredRecord {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -20,11 +26,29 @@ public final class StoredRecord {
    */
   public static final int UNKNOWN_CHECKSUM = 0;
 
+  /**
+   * The parts of a compressed record, as indexes in its buffer. Its {@code sender} and {@code
+   * headers} extend from {@code senderIndex} to {@code dataFieldIndex}, and the data ends it.
+   */
+  public record CompressedLayout(
+      int markerIndex,
+      int uncompressedLength,
+      int senderIndex,
+      int dataFieldIndex,
+      int dataIndex) {}
+
   private StoredRecord() {}
 
   /** Writes the bytes between the checksum and the headers, which a transaction's records share. */
   public static void writePrefix(ArrayWriter output, long clientId, long sequence, byte[] sender) {
     output.writeLong(clientId).writeVarint(sequence).writeBytes(sender);
+  }
+
+  /** Like {@link #writePrefix}, for a record whose data is a zstd frame. */
+  public static void writeCompressedPrefix(
+      ArrayWriter output, long clientId, long sequence, byte[] sender, int uncompressedLength) {
+    output.writeLong(clientId).writeVarint(sequence).writeByte(0).writeByte(ZstdFrames.CODEC);
+    output.writeVarint(uncompressedLength).writeBytes(sender);
   }
 
   /** Returns the checksum of a record whose encoded headers and data are {@code content}. */
@@ -90,16 +114,54 @@ public final class StoredRecord {
     return (int) checksum.getValue();
   }
 
-  /** Returns the length of the data in the record at {@code index}. The data ends the record. */
+  /** Returns the length of the stored data in the record at {@code index}, which it ends. */
   public static int getDataLength(ByteBuf buffer, int index) {
     return skipToData(buffer.duplicate().readerIndex(index));
   }
 
+  /** Returns null if the record at the reader index is not compressed. Consumes nothing. */
+  public static @Nullable CompressedLayout findCompressedLayout(ByteBuf record) {
+    int startIndex = record.readerIndex();
+    int markerIndex = skipTransactionId(record).readerIndex();
+    CompressedLayout layout = null;
+    if (Wire.readLength(record) == 0) {
+      int uncompressedLength = readUncompressedLength(record);
+      int senderIndex = record.readerIndex();
+      Wire.skipBytes(record);
+      Wire.skipBytes(record);
+      int dataFieldIndex = record.readerIndex();
+      Wire.readVarint(record);
+      layout =
+          new CompressedLayout(
+              markerIndex, uncompressedLength, senderIndex, dataFieldIndex, record.readerIndex());
+    }
+    record.readerIndex(startIndex);
+    return layout;
+  }
+
   /** Moves from the start of a record to its data, and returns the data's length. */
   private static int skipToData(ByteBuf record) {
-    Wire.readVarint(record.skipBytes(CHECKSUM_BYTES + Long.BYTES));
-    Wire.skipBytes(record);
-    Wire.skipBytes(record);
+    int senderLength = Wire.readLength(skipTransactionId(record));
+    if (senderLength == 0) {
+      readUncompressedLength(record);
+      senderLength = Wire.readLength(record);
+    }
+    Wire.skipBytes(record.skipBytes(senderLength));
     return Wire.readVarintAsInt(record);
+  }
+
+  private static ByteBuf skipTransactionId(ByteBuf record) {
+    Wire.readVarint(record.skipBytes(CHECKSUM_BYTES + Long.BYTES));
+    return record;
+  }
+
+  private static int readUncompressedLength(ByteBuf record) {
+    int codec = Wire.readUnsignedByte(record);
+    int length = Wire.readVarintAsInt(record);
+    if (codec != ZstdFrames.CODEC || length > Limits.MAX_RECORD_DATA_BYTES) {
+      throw new MalformedFrameException(
+          "a record has codec " + codec + " and uncompressed_length " + length);
+    }
+    return length;
   }
 }

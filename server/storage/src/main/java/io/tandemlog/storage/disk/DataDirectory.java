@@ -112,7 +112,7 @@ public final class DataDirectory implements NodeStorage {
       if (version == 0) {
         checkNoForeignFiles(realPath.resolve(CURRENT));
       }
-      RocksLibrary.load(realPath.resolve("native"));
+      RocksLibrary.load(realPath);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;

@@ -25,7 +25,7 @@ class TableVerifierTest {
 
   @BeforeEach
   void createStore() throws IOException {
-    RocksLibrary.load(directory.resolve("native"));
+    RocksLibrary.load(directory);
     store =
         new RocksStore(
             Files.createDirectory(directory.resolve("store")), 16 << 20, RocksStore.Mode.CREATE);

@@ -5,6 +5,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.Compression;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ClusterIdentity;
@@ -202,13 +203,17 @@ public final class SimulatedCluster {
     return addClient(_ -> {});
   }
 
-  /** Starts a client on a new host. By default it knows the address of every node. */
+  /**
+   * Starts a client on a new host. By default it knows the address of every node, and does not
+   * compress, so that a record has the size that a test gives it.
+   */
   public SimulatedClient addClient(Consumer<ClientBuilder> configurer) {
     SimulatedProcess process =
         network.addHost(hostPrefix + "client" + clientCount++).startProcess(1);
     ClientBuilder builder =
         TandemClient.builder()
             .token(secret)
+            .compression(Compression.NONE)
             .eventLoop(process.getLoop(0))
             .handlerExecutor(process.getLoop(0)::execute);
     if (!nodes.isEmpty()) {

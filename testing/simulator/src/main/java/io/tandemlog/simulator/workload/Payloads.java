@@ -7,6 +7,7 @@ import io.tandemlog.client.Transaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /**
  * Converts between the checker's types and the client's. A record's marker, its content id and
@@ -15,13 +16,17 @@ import java.util.Map;
 final class Payloads {
   static final int MARKER_BYTES = 2 * Integer.BYTES;
   private static final String MARKER_HEADER = "marker";
+  private static final int[] VALUE_MASKS = {0xFF, 0x0F, 0};
 
   private Payloads() {}
 
+  /** A third of the records each is incompressible, compressible and constant. */
   static byte[] createData(int contentId, int appendIndex, int length) {
     byte[] data = new byte[length];
+    new SplittableRandom(contentId * 131L + appendIndex).nextBytes(data);
+    int mask = VALUE_MASKS[Math.floorMod(contentId + appendIndex, VALUE_MASKS.length)];
     for (int i = 0; i < length; i++) {
-      data[i] = (byte) (((contentId * 131 + appendIndex + i) * 0x9E3779B9) >>> 24);
+      data[i] = (byte) (data[i] & mask);
     }
     if (length >= MARKER_BYTES) {
       ByteBuffer.wrap(data).putInt(contentId).putInt(appendIndex);

@@ -10,6 +10,7 @@ import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Start;
 import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.Compression;
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
@@ -289,6 +290,9 @@ public final class Workload {
 
   private void configureClient(ClientBuilder builder) {
     builder.requestTimeout(LONG_TIMEOUT).placementKey(generator.pickPlacementKey());
+    if (generator.isChosen(Feature.COMPRESSION, 2)) {
+      builder.compression(Compression.ZSTD);
+    }
     if (generator.isChosen(Feature.SMALL_BUFFERS, 2)) {
       builder.submissionBufferBytes(8 << 10).deliveryBudgetBytes(1 << 10 << random.nextInt(5));
     }

@@ -69,7 +69,9 @@ public record WorkloadSettings(
     /** All small records have one length, so that one can pass for another on a faulty disk. */
     EQUAL_LENGTHS(20),
     /** Most streams and clients have one of a few placement keys. */
-    PLACEMENT_KEYS(35);
+    PLACEMENT_KEYS(35),
+    /** Half of the clients use zstd, and so repeat the keys and read the records of the others. */
+    COMPRESSION(60);
 
     private final int percent;
 

@@ -14,6 +14,7 @@ import java.util.List;
 /** Collects the events of a follow as text. */
 final class FollowEvents implements FollowHandler {
   final List<String> texts = new ArrayList<>();
+  StreamRecord lastRecord;
   long openedOffset = -1;
   long caughtUpOffset = -1;
   int historyUpdateCount;
@@ -27,6 +28,7 @@ final class FollowEvents implements FollowHandler {
 
   @Override
   public void onRecord(StreamRecord record) {
+    lastRecord = record;
     texts.add(record.getText());
   }
 

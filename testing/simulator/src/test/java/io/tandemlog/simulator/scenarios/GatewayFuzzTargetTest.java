@@ -75,7 +75,7 @@ class GatewayFuzzTargetTest {
 
   /** Returns the frame's type. */
   private int writeRandomBody(ByteBuf body) {
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(22)) {
       case 0 -> writeFields(body, FrameType.FINISHED, "vl0");
       case 1, 2 -> writeFields(body, FrameType.FOLLOW_OPEN, "isbbvsvv");
       case 3 -> writeFields(body, FrameType.FOLLOW_CREDIT, "ivv");
@@ -95,6 +95,21 @@ class GatewayFuzzTargetTest {
       }
       case 11, 12 ->
           writeFields(body, FrameType.COMMIT, "ibblls" + "s2" + "sb1sbll10s" + "s0020s0s" + "vv0t");
+      case 13, 14 -> {
+        byte[] frame = CompressedCommit.compressZeros(300);
+        if (random.nextBoolean()) {
+          frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+        }
+        new CompressedCommit(
+                1L + random.nextInt(8),
+                random.nextBoolean() ? "k" : "",
+                List.of(pickElement(GatewayFuzzTarget.STREAMS)),
+                frame,
+                random.nextInt(8) == 0 ? random.nextInt(3) : 1,
+                random.nextInt(4) == 0 ? pickEdgeValue() : 300)
+            .writeBody(body, pickEdgeValue());
+        yield FrameType.COMMIT;
+      }
       default -> {
         long sequence = 1L + random.nextInt(8);
         List<String> streams =

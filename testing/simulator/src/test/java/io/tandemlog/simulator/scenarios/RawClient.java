@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -74,6 +75,10 @@ final class RawClient {
     }
 
     void writeBody(ByteBuf output, long submitMicros) {
+      writeBody(output, submitMicros, text.getBytes(UTF_8));
+    }
+
+    void writeBody(ByteBuf output, long submitMicros, byte[] data) {
       Wire.writeVarint(output, sequence);
       Wire.writeVarint(output, previousDistance);
       Wire.writeVarint(output, watermarkDistance);
@@ -83,7 +88,7 @@ final class RawClient {
       for (String stream : streams) {
         Wire.writeString(output, stream);
         // No expected offset, no cursor, one record, no header.
-        Wire.writeString(output.writeBytes(new byte[] {0, 0, 1, 0}), text);
+        Wire.writeBytes(output.writeBytes(new byte[] {0, 0, 1, 0}), data);
       }
       if (!key.isEmpty()) {
         output.writeZero(3); // pending_millis, repeat_millis and append_streams
@@ -125,6 +130,10 @@ final class RawClient {
 
   void sendCommit(Commit commit) {
     results.remove(commit.sequence);
+    sendFrame(FrameType.COMMIT, output -> commit.writeBody(output, submitMicros));
+  }
+
+  void sendCommit(CompressedCommit commit) {
     sendFrame(FrameType.COMMIT, output -> commit.writeBody(output, submitMicros));
   }
 

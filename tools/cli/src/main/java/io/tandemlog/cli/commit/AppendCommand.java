@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.CompressionOption;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.StreamNames;
@@ -52,6 +53,7 @@ public final class AppendCommand implements Callable<Integer> {
   private List<String> headerArguments = new ArrayList<>();
 
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final CompressionOption compression = new CompressionOption();
 
   AppendCommand(Console console) {
     this.console = console;
@@ -60,7 +62,7 @@ public final class AppendCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Transaction transaction = createTransaction();
-    try (TandemClient client = clientOptions.connect();
+    try (TandemClient client = compression.createBuilder(clientOptions).connect();
         var _ = new InterruptHook(console, client, () -> {});
         ResultWriter writer = new ResultWriter(console)) {
       try {

@@ -1,6 +1,7 @@
 package io.tandemlog.cli.commit;
 
 import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.CompressionOption;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.OutputClosedException;
 import io.tandemlog.cli.io.OutputLoop;
@@ -41,6 +42,7 @@ public final class CommitCommand implements Callable<Integer> {
   private Path file = Path.of("-");
 
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final CompressionOption compression = new CompressionOption();
 
   CommitCommand(Console console) {
     this.console = console;
@@ -49,8 +51,8 @@ public final class CommitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClientBuilder builder =
-        clientOptions
-            .createBuilder()
+        compression
+            .createBuilder(clientOptions)
             .connectTimeout(Duration.ofSeconds(3))
             .restartCommitTimeoutOnProgress(true);
     // Completions only enqueue their result, so they can run on the client's event loop.

@@ -1,6 +1,7 @@
 package io.tandemlog.cli.io;
 
 import io.tandemlog.client.ClientBuilder;
+import io.tandemlog.client.Compression;
 import io.tandemlog.client.TandemClient;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,12 @@ public final class ClientOptions {
     return timeout;
   }
 
+  /** For a command that transfers no record, and so saves the time to load zstd. */
   public ClientBuilder createBuilder() {
+    return createRecordBuilder().compression(Compression.NONE);
+  }
+
+  ClientBuilder createRecordBuilder() {
     return BadInputException.checkInput(
         () ->
             credentialOptions

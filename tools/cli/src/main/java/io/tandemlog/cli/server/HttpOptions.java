@@ -1,6 +1,7 @@
 package io.tandemlog.cli.server;
 
 import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.client.Compression;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import java.net.InetSocketAddress;
@@ -47,6 +48,12 @@ final class HttpOptions {
       description = "Concurrent HTTP reads and follow connections. Default: one per 4 MiB of heap.")
   @Nullable Long maxClientCount;
 
+  @Option(
+      names = "--http-compression",
+      paramLabel = "zstd|none",
+      description = "How the records of HTTP commits are stored. Default: zstd.")
+  Compression compression = Compression.ZSTD;
+
   /** Returns the address for HTTP, or null if HTTP is off. */
   @Nullable String selectAddress(String nodeAddress) {
     if (listenAddress != null) {
@@ -81,6 +88,7 @@ final class HttpOptions {
         origins,
         (int) Ranges.selectLong("--http-threads", threadCount, defaults.threadCount(), 1, 64),
         Ranges.selectInt("--http-max-clients", maxClientCount, defaults.maxClientCount(), 1),
+        compression,
         heapBytes);
   }
 

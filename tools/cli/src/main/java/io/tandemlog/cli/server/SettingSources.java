@@ -21,7 +21,8 @@ final class SettingSources {
 
   static ServerOptions merge(ParseResult flags, Map<String, String> environment) {
     ServerOptions options = new ServerOptions();
-    CommandLine parser = new CommandLine(options).setExpandAtFiles(false);
+    CommandLine parser =
+        new CommandLine(options).setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
     Set<String> keys = new TreeSet<>();
     parser
         .getCommandSpec()

@@ -3,6 +3,7 @@ package io.tandemlog.cli.stream;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.ClosedPipeWatcher;
+import io.tandemlog.cli.io.CompressionOption;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.StreamNames;
 import io.tandemlog.client.Follow;
@@ -42,6 +43,7 @@ public final class FollowCommand implements Callable<Integer> {
   private long maxRecordCount = Long.MAX_VALUE;
 
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final CompressionOption compression = new CompressionOption();
 
   FollowCommand(Console console) {
     this.console = console;
@@ -59,7 +61,7 @@ public final class FollowCommand implements Callable<Integer> {
     }
     RecordPrinter.printRecords(
         console,
-        clientOptions,
+        compression.createBuilder(clientOptions),
         recordOptions,
         maxRecordCount,
         (client, printer) -> {

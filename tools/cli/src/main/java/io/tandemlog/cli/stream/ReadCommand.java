@@ -2,6 +2,7 @@ package io.tandemlog.cli.stream;
 
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.cli.io.CompressionOption;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.StreamNames;
 import io.tandemlog.client.Position;
@@ -30,6 +31,7 @@ public final class ReadCommand implements Callable<Integer> {
   private long limit = Long.MAX_VALUE;
 
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final CompressionOption compression = new CompressionOption();
 
   ReadCommand(Console console) {
     this.console = console;
@@ -47,7 +49,7 @@ public final class ReadCommand implements Callable<Integer> {
     }
     RecordPrinter.printRecords(
         console,
-        clientOptions,
+        compression.createBuilder(clientOptions),
         recordOptions,
         Long.MAX_VALUE,
         (client, printer) -> {

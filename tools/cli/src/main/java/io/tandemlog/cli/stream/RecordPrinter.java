@@ -1,9 +1,9 @@
 package io.tandemlog.cli.stream;
 
-import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.OutputLoop;
 import io.tandemlog.cli.io.ResultWriter;
+import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import java.io.IOException;
@@ -29,14 +29,14 @@ final class RecordPrinter {
    */
   static void printRecords(
       Console console,
-      ClientOptions clientOptions,
+      ClientBuilder builder,
       RecordOptions recordOptions,
       long maxRecordCount,
       BiConsumer<TandemClient, RecordPrinter> startSource)
       throws IOException, InterruptedException {
     try (ResultWriter writer = ResultWriter.createInterruptible(console)) {
       OutputLoop loop = new OutputLoop(writer);
-      try (TandemClient client = clientOptions.createBuilder().handlerExecutor(loop).build()) {
+      try (TandemClient client = builder.handlerExecutor(loop).build()) {
         loop.runUntilDone(client.whenConnected());
         RecordPrinter printer = new RecordPrinter(recordOptions, writer, maxRecordCount);
         startSource.accept(client, printer);

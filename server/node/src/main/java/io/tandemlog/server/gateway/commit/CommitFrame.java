@@ -6,15 +6,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.ArrayWriter;
-import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
@@ -24,8 +25,6 @@ import io.tandemlog.server.messages.operation.StreamWrite;
 import io.tandemlog.server.messages.operation.TransactionHeap;
 import io.tandemlog.server.messages.operation.WriteConditions;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -33,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +39,12 @@ import org.jspecify.annotations.Nullable;
  * one instance for all frames.
  */
 public final class CommitFrame {
+  private static final Set<Integer> KNOWN_TAGS = Set.of(FieldTag.COMMIT_COMPRESSED_RECORDS);
+
   private final ClusterView cluster;
   private final KeyParser keyParser;
   private final PrepareHeader header = new PrepareHeader();
-  private final CRC32C recordChecksum = new CRC32C();
-  private final ArrayWriter recordPrefix = new ArrayWriter();
+  private final FrameRecords records = new FrameRecords();
   private final ArrayWriter encodedWrites = new ArrayWriter();
   private final ArrayWriter encodedPrepare = new ArrayWriter();
 
@@ -57,20 +56,17 @@ public final class CommitFrame {
 
   private final int[] routingHashes = new int[Limits.MAX_TRANSACTION_STREAMS];
 
-  // By record, in the order of the frame.
-  private final IntArrayList recordLengths = new IntArrayList();
-  private final IntArrayList checksums = new IntArrayList();
-
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private long previousDistance;
   private long seenTimestamp;
+  private KeyParser.@Nullable KeyFields keyFields;
   private @Nullable IdempotencyKey key;
+  private boolean isContentValidated;
   private int senderHash;
   private int coordinator;
   private int participantCount;
   private int streamCount;
   private int cursorCount;
-  private long recordBytes;
   private int payloadBytes;
 
   /** Covers all that the transmissions of one id must share. Payloads enter by their checksums. */
@@ -84,16 +80,14 @@ public final class CommitFrame {
     int startIndex;
     int endIndex;
 
-    // Its range in recordLengths and checksums.
+    // Its range in records.
     int firstRecord;
     int endRecord;
 
     /** Where it starts in the frame. */
     int nameIndex;
 
-    /** Where its records start in the frame. */
-    int recordsIndex;
-
+    @Nullable WriteConditions conditions;
     int payloadBytes;
   }
 
@@ -104,6 +98,7 @@ public final class CommitFrame {
 
   /**
    * Parses {@code frameBody} from the field after the sequence. It must stay valid while in use.
+   * {@link #validateContent} completes the validation.
    */
   void parseBody(long clientId, long sequence, ByteBuf frameBody, Access access)
       throws InvalidRequestException {
@@ -118,21 +113,47 @@ public final class CommitFrame {
     int contentIndex = body.readerIndex();
     byte[] sender = readStreamName();
     throwIfPresent(access.checkStream(Right.SENDER, sender));
-    StoredRecord.writePrefix(recordPrefix.clear(), clientId, sequence, sender);
+    records.startFrame(body, clientId, sequence, sender);
+    isContentValidated = false;
     contentDigest = 0;
     addToDigest(header.submitMicros);
     addToDigest(Arrays.hashCode(keyName));
     senderHash = hashStreamName(sender);
     coordinator = getPartitionId(senderHash);
     readParts(access);
-    header.contentDigest = Long.hashCode(contentDigest);
-    key = null;
+    keyFields = null;
     if (keyName.length > 0) {
       throwIfPresent(Names.checkName("idempotency key", keyName));
       byte[] scopedName = IdempotencyKey.createScopedName(sender, keyName);
-      key = keyParser.parseKey(body, scopedName, contentIndex, listStreamRanges(), cursorCount > 0);
+      keyFields =
+          keyParser.readFields(body, scopedName, contentIndex, listStreamRanges(), cursorCount > 0);
     }
-    InvalidRequestException.readTaggedFields(body, Set.of());
+    TaggedFields fields = InvalidRequestException.readTaggedFields(body, KNOWN_TAGS);
+    ByteBuf compressedRecords = fields.findValue(FieldTag.COMMIT_COMPRESSED_RECORDS);
+    if (compressedRecords != null) {
+      records.readCompressedRecords(compressedRecords);
+    }
+    encodeWrites();
+    header.contentDigest = Long.hashCode(contentDigest);
+  }
+
+  /**
+   * Decompresses the compressed records, and computes the key's digests. Its time depends on the
+   * uncompressed size, so it follows the admission of the transaction.
+   */
+  void validateContent() throws InvalidRequestException {
+    if (keyFields == null) {
+      key = null;
+      records.validateCompressedData();
+    } else {
+      key = KeyParser.createKey(keyFields, records);
+    }
+    isContentValidated = true;
+  }
+
+  /** Returns how much longer the records' data is uncompressed. */
+  int getSavedBytes() {
+    return records.getSavedBytes();
   }
 
   int getContentDigest() {
@@ -166,6 +187,9 @@ public final class CommitFrame {
 
   /** Writes the PREPARE message for one of the partitions from {@link #listPartitions}. */
   void writePrepare(ByteBuf output, int partitionId) {
+    if (!isContentValidated) {
+      throw new IllegalStateException("validateContent must precede writePrepare");
+    }
     int start = findFirstPart(partitionId);
     int end = findFirstPart(partitionId + 1);
     header.writeCount = end - start;
@@ -193,10 +217,8 @@ public final class CommitFrame {
     Wire.reserveBytes(output, header.payloadBytes);
     for (int i = start; i < end; i++) {
       Part part = getSortedPart(i);
-      body.readerIndex(part.recordsIndex);
       for (int j = part.firstRecord; j < part.endRecord; j++) {
-        StoredRecord.write(
-            output, checksums.getInt(j), recordPrefix, body, recordLengths.getInt(j));
+        records.writeStoredRecord(output, j);
       }
     }
   }
@@ -271,12 +293,7 @@ public final class CommitFrame {
     if (streamCount == 0) {
       throw new InvalidRequestException("the transaction has no append and no cursor");
     }
-    encodedWrites.clear();
-    recordLengths.clear();
-    checksums.clear();
     cursorCount = 0;
-    recordBytes = 0;
-    payloadBytes = 0;
     for (int i = 0; i < streamCount; i++) {
       if (i == parts.size()) {
         parts.add(new Part());
@@ -300,7 +317,7 @@ public final class CommitFrame {
     int count = Wire.readLength(body);
     checkLimit(
         "the transaction's record count",
-        (long) recordLengths.size() + count,
+        (long) records.getCount() + count,
         Limits.MAX_TRANSACTION_RECORDS);
     if (expectedOffset < WriteConditions.ANY_OFFSET) {
       throw new InvalidRequestException(
@@ -319,35 +336,43 @@ public final class CommitFrame {
     addToDigest(expectedOffset);
     Part part = parts.get(streamIndex);
     part.name = name;
-    part.startIndex = encodedWrites.getSize();
     boolean hasConditions = expectedOffset != WriteConditions.ANY_OFFSET || !cursors.isEmpty();
-    StreamWrite.writeStart(
-        encodedWrites, name, streamIndex, count, hasConditions, /* hasChecksums= */ true);
-    readRecords(part, count);
-    if (hasConditions) {
-      new WriteConditions(expectedOffset, cursors).write(encodedWrites);
+    part.conditions = hasConditions ? new WriteConditions(expectedOffset, cursors) : null;
+    part.firstRecord = records.getCount();
+    part.endRecord = part.firstRecord + count;
+    for (int i = 0; i < count; i++) {
+      records.readRecord();
     }
-    part.endIndex = encodedWrites.getSize();
   }
 
-  private void readRecords(Part part, int count) throws InvalidRequestException {
-    part.recordsIndex = body.readerIndex();
-    part.firstRecord = recordLengths.size();
-    part.endRecord = part.firstRecord + count;
-    part.payloadBytes = 0;
-    for (int i = 0; i < count; i++) {
-      int index = body.readerIndex();
-      int length = skipRecord();
-      int checksum =
-          StoredRecord.computeChecksum(
-              recordChecksum, recordPrefix, viewRange(body, index, length));
-      int storedLength = StoredRecord.CHECKSUM_BYTES + recordPrefix.getSize() + length;
-      addToDigest(checksum);
-      checksums.add(checksum);
-      recordLengths.add(storedLength);
-      encodedWrites.writeVarint(storedLength).writeInt(checksum);
-      part.payloadBytes += storedLength;
-      payloadBytes += storedLength;
+  /** A stored record depends on its compression, which the end of the frame states. */
+  private void encodeWrites() {
+    encodedWrites.clear();
+    payloadBytes = 0;
+    for (int streamIndex = 0; streamIndex < streamCount; streamIndex++) {
+      Part part = parts.get(streamIndex);
+      WriteConditions conditions = part.conditions;
+      int count = part.endRecord - part.firstRecord;
+      part.startIndex = encodedWrites.getSize();
+      StreamWrite.writeStart(
+          encodedWrites,
+          part.name,
+          streamIndex,
+          count,
+          conditions != null,
+          /* hasChecksums= */ true);
+      addToDigest(count);
+      part.payloadBytes = 0;
+      for (int i = part.firstRecord; i < part.endRecord; i++) {
+        part.payloadBytes += records.writeLocation(encodedWrites, i);
+        addToDigest(records.getChecksum(i));
+      }
+      payloadBytes += part.payloadBytes;
+      if (conditions != null) {
+        conditions.write(encodedWrites);
+        part.conditions = null;
+      }
+      part.endIndex = encodedWrites.getSize();
     }
   }
 
@@ -378,25 +403,6 @@ public final class CommitFrame {
     return List.copyOf(cursors.values());
   }
 
-  /** Checks a record's structure and size, and returns its encoded length. */
-  private int skipRecord() throws InvalidRequestException {
-    int startIndex = body.readerIndex();
-    int headerBytes = Wire.readLength(body);
-    checkLimit("a record's header size in bytes", headerBytes, Limits.MAX_RECORD_HEADER_BYTES);
-    if (headerBytes > 0) {
-      ByteBuf headers = body.readSlice(headerBytes);
-      while (headers.isReadable()) {
-        Wire.skipBytes(headers);
-        Wire.skipBytes(headers);
-      }
-    }
-    int dataBytes = Wire.readLength(body);
-    checkLimit("a record's size in bytes", dataBytes, Limits.MAX_RECORD_DATA_BYTES);
-    recordBytes += headerBytes + dataBytes;
-    checkLimit("the transaction's size in bytes", recordBytes, Limits.MAX_TRANSACTION_BYTES);
-    return body.skipBytes(dataBytes).readerIndex() - startIndex;
-  }
-
   private void checkDistinctStreams() throws InvalidRequestException {
     if (streamCount == 1
         || (streamCount == 2 && !Arrays.equals(parts.get(0).name, parts.get(1).name))) {
@@ -418,15 +424,13 @@ public final class CommitFrame {
       int endIndex = i + 1 < streamCount ? parts.get(i + 1).nameIndex : body.readerIndex();
       ranges.add(
           new KeyParser.StreamRange(
-              i, part.name, part.endRecord - part.firstRecord, part.nameIndex, endIndex));
+              i,
+              part.name,
+              part.firstRecord,
+              part.endRecord - part.firstRecord,
+              part.nameIndex,
+              endIndex));
     }
     return ranges;
-  }
-
-  /** Returns a view that is valid until the next access to the frame. */
-  static ByteBuffer viewRange(ByteBuf body, int index, int length) {
-    return body.nioBufferCount() == 1
-        ? body.internalNioBuffer(index, length)
-        : body.nioBuffer(index, length);
   }
 }

@@ -67,6 +67,7 @@ public final class ConnectionCommits {
 
   private @Nullable Finish unforwardedFinish;
   private long highestSequence;
+  private long invalidCompressedBytes;
   private long highestResentSequence;
   private long inFlightBytes;
   private long grantedWindowBytes;
@@ -113,6 +114,7 @@ public final class ConnectionCommits {
     activeUntilNanos = nowNanos + ACTIVE_NANOS;
     try {
       frame.parseBody(clientId, sequence, body, access);
+      frameBytes += frame.getSavedBytes();
       int[] partitions = frame.listPartitions();
       int chargedBytes = Math.max(frameBytes, frame.estimateMemoryBytes());
       sampledFrameBytes += frameBytes;
@@ -126,6 +128,7 @@ public final class ConnectionCommits {
         output.endFrame();
         return;
       }
+      validateContent();
       inFlight.put(
           sequence,
           new InFlight(sequence, frame.getContentDigest(), chargedBytes, partitions, nowNanos));
@@ -263,6 +266,19 @@ public final class ConnectionCommits {
     addInFlightBytes(-inFlightBytes);
     inFlight.clear();
     forwardFinish();
+  }
+
+  /** No budget counts a refused transaction, so a connection gets only a limited number. */
+  private void validateContent() throws InvalidRequestException {
+    try {
+      frame.validateContent();
+    } catch (InvalidRequestException e) {
+      invalidCompressedBytes += frame.getSavedBytes();
+      if (invalidCompressedBytes > Limits.MAX_TRANSACTION_BYTES) {
+        throw new MalformedFrameException("too much invalid compressed data: " + e.getMessage());
+      }
+      throw e;
+    }
   }
 
   /** Returns the connection's window in the client's unit, which is the size of frames. */

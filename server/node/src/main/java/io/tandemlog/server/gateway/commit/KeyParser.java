@@ -10,9 +10,11 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.KeyLayout;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -23,14 +25,25 @@ public final class KeyParser {
 
   /** The stream {@code index} of a frame, and its range in the frame. */
   @SuppressWarnings("ArrayRecordComponent")
-  record StreamRange(int index, byte[] name, int recordCount, int startIndex, int endIndex) {}
+  record StreamRange(
+      int index, byte[] name, int firstRecord, int recordCount, int startIndex, int endIndex) {}
+
+  /** All that a key depends on. The content starts at {@code contentIndex} in the frame. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record KeyFields(
+      byte[] scopedName,
+      int contentIndex,
+      List<StreamRange> streams,
+      boolean hasCursors,
+      long pendingMillis,
+      long[] appendStreams) {}
 
   public KeyParser(ClusterView cluster) {
     this.cluster = cluster;
   }
 
   /** Reads the key's fields after the streams. The content starts at {@code contentIndex}. */
-  IdempotencyKey parseKey(
+  KeyFields readFields(
       ByteBuf body,
       byte[] scopedName,
       int contentIndex,
@@ -40,15 +53,22 @@ public final class KeyParser {
     Windows accepted = cluster.getWindowPolicy().accepted();
     long pendingMillis = readAge(body, accepted.getKeyGraceMicros() / 1000, "has been pending for");
     readAge(body, accepted.keyMicros() / 1000, "was committed again after");
-    long[] appendStreams = readAppendStreams(body);
-    long frameDigest = computeDigest(body, contentIndex, streams, streams);
-    if (!hasCursors && streams.stream().allMatch(stream -> stream.recordCount == 1)) {
+    return new KeyFields(
+        scopedName, contentIndex, streams, hasCursors, pendingMillis, readAppendStreams(body));
+  }
+
+  /** Also validates the compressed {@code records}, whose uncompressed data the digests cover. */
+  static IdempotencyKey createKey(KeyFields fields, FrameRecords records)
+      throws InvalidRequestException {
+    List<StreamRange> streams = fields.streams;
+    long frameDigest = computeDigest(fields, records, streams);
+    if (!fields.hasCursors && streams.stream().allMatch(stream -> stream.recordCount == 1)) {
       return new IdempotencyKey(
-          scopedName, frameDigest, frameDigest, KeyLayout.IDENTITY, pendingMillis);
+          fields.scopedName, frameDigest, frameDigest, KeyLayout.IDENTITY, fields.pendingMillis);
     }
     // Without cursors the frame's order is that of the appends, and so part of the content.
     List<StreamRange> canonical = new ArrayList<>(streams);
-    if (hasCursors) {
+    if (fields.hasCursors) {
       canonical.sort((first, second) -> Arrays.compareUnsigned(first.name, second.name));
     }
     long[] streamRanks = new long[streams.size()];
@@ -56,17 +76,15 @@ public final class KeyParser {
       streamRanks[canonical.get(rank).index] = rank;
     }
     long[] appendRanks =
-        Arrays.stream(resolveAppendOrder(appendStreams, streams))
+        Arrays.stream(resolveAppendOrder(fields.appendStreams, streams))
             .map(index -> streamRanks[(int) index])
             .toArray();
     return new IdempotencyKey(
-        scopedName,
-        canonical.equals(streams)
-            ? frameDigest
-            : computeDigest(body, contentIndex, streams, canonical),
+        fields.scopedName,
+        canonical.equals(streams) ? frameDigest : computeDigest(fields, records, canonical),
         frameDigest,
         new KeyLayout(streamRanks, appendRanks),
-        pendingMillis);
+        fields.pendingMillis);
   }
 
   private static long readAge(ByteBuf body, long limitMillis, String description)
@@ -108,16 +126,22 @@ public final class KeyParser {
 
   /** Two checksums with different polynomials make 64 bits. Both are hardware-accelerated. */
   private static long computeDigest(
-      ByteBuf body, int contentIndex, List<StreamRange> streams, List<StreamRange> digestOrder) {
+      KeyFields fields, FrameRecords records, List<StreamRange> digestOrder)
+      throws InvalidRequestException {
     CRC32C upperHalf = new CRC32C();
     CRC32 lowerHalf = new CRC32();
-    int prefixBytes = streams.getFirst().startIndex - contentIndex;
-    upperHalf.update(CommitFrame.viewRange(body, contentIndex, prefixBytes));
-    lowerHalf.update(CommitFrame.viewRange(body, contentIndex, prefixBytes));
+    Consumer<ByteBuffer> digest =
+        bytes -> {
+          int position = bytes.position();
+          upperHalf.update(bytes);
+          lowerHalf.update(bytes.position(position));
+        };
+    records.scanUncompressed(
+        fields.contentIndex, fields.streams.getFirst().startIndex, 0, 0, digest);
     for (StreamRange stream : digestOrder) {
-      int length = stream.endIndex - stream.startIndex;
-      upperHalf.update(CommitFrame.viewRange(body, stream.startIndex, length));
-      lowerHalf.update(CommitFrame.viewRange(body, stream.startIndex, length));
+      int endRecord = stream.firstRecord + stream.recordCount;
+      records.scanUncompressed(
+          stream.startIndex, stream.endIndex, stream.firstRecord, endRecord, digest);
     }
     return upperHalf.getValue() << Integer.SIZE | lowerHalf.getValue();
   }

@@ -102,7 +102,12 @@ final class ClientConnection implements ConnectionHandler {
                 gateway.budget,
                 clientId,
                 access);
-    follows = services == null ? null : services.follows().createConnectionFollows(output, access);
+    follows =
+        services == null
+            ? null
+            : services
+                .follows()
+                .createConnectionFollows(output, access, hello.hasFeature(Hello.ACCEPTS_ZSTD));
     lastHeardNanos = gateway.loop.getNanos();
     startNanos = lastHeardNanos;
     isNew = hello.clusterId() == 0;

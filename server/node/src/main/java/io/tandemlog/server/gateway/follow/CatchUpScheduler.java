@@ -305,6 +305,7 @@ final class CatchUpScheduler {
       int recordCount = 0;
       long totalBytes = 0;
       int length = 0;
+      int refusedBytes = 0;
       for (FetchResult.RecordCursor cursor = result.openCursor(); cursor.advance(); recordCount++) {
         length = cursor.getLength();
         totalBytes += length;
@@ -312,9 +313,13 @@ final class CatchUpScheduler {
           follow.owner.offerRecord(
               follow, offset + recordCount, cursor.getTimestamp(), result.records(), length);
           follow.owner.fetchedBytes += length;
+          if (follow.nextOffset == offset + recordCount) {
+            // Decompressed, the record may need more of the output budget than its fetch did.
+            refusedBytes = follow.owner.getSentLength(follow, result.records(), length);
+          }
         }
       }
-      follow.setLargeRecordBytes(length);
+      follow.setLargeRecordBytes(Math.max(length, refusedBytes));
       if (recordCount > 0) {
         CatchUpQueue queue = follow.owner.catchUpQueue;
         long meanBytes = Math.min(totalBytes / recordCount, MAX_FETCH_BYTES);

@@ -23,6 +23,7 @@ import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StoredRecord;
+import io.tandemlog.server.messages.StoredRecord.CompressedLayout;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -31,6 +32,7 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.DataFormatException;
 import org.jspecify.annotations.Nullable;
 
 /** The follows of one client connection, and the frames that concern them. */
@@ -54,6 +56,7 @@ public final class ConnectionFollows {
   final FollowService service;
   final ClientOutput output;
   private final Access access;
+  private final boolean acceptsZstd;
 
   /** A follow counts until it is closed, and its name until it has ended. */
   private final Budget budget;
@@ -76,7 +79,9 @@ public final class ConnectionFollows {
 
   private record Opening(Follow follow, StartFollow start) {}
 
-  ConnectionFollows(FollowService service, ClientOutput output, Access access) {
+  ConnectionFollows(
+      FollowService service, ClientOutput output, Access access, boolean acceptsZstd) {
+    this.acceptsZstd = acceptsZstd;
     this.access = access;
     this.service = service;
     this.output = output;
@@ -225,8 +230,8 @@ public final class ConnectionFollows {
       return;
     }
     int index = source.readerIndex();
-    int sentLength =
-        length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
+    CompressedLayout layout = findLayoutToExpand(follow, source);
+    int sentLength = getSentLength(follow, source, length, layout);
     if (sentLength > output.getAvailableBudgetBytes(0)) {
       return;
     }
@@ -234,8 +239,12 @@ public final class ConnectionFollows {
     Wire.writeVarint(frame, follow.id);
     Wire.writeVarint(frame, offset);
     frame.writeLong(timestamp);
-    frame.writeBytes(
-        source, index + StoredRecord.CHECKSUM_BYTES, sentLength - StoredRecord.CHECKSUM_BYTES);
+    if (layout == null) {
+      frame.writeBytes(
+          source, index + StoredRecord.CHECKSUM_BYTES, sentLength - StoredRecord.CHECKSUM_BYTES);
+    } else if (!tryWriteUncompressed(frame, follow, source, length, layout)) {
+      return;
+    }
     frame.writeInt(source.getInt(index));
     int cost = output.endFrame();
     follow.nextOffset++;
@@ -244,6 +253,59 @@ public final class ConnectionFollows {
     deliveryCredit -= cost;
     if (!follow.hasCredit()) {
       follow.setStarting(false);
+    }
+  }
+
+  /** Returns the output that {@link #offerRecord} needs for these arguments, in bytes. */
+  int getSentLength(Follow follow, ByteBuf source, int length) {
+    return getSentLength(follow, source, length, findLayoutToExpand(follow, source));
+  }
+
+  private static int getSentLength(
+      Follow follow, ByteBuf source, int length, @Nullable CompressedLayout layout) {
+    int index = source.readerIndex();
+    if (layout != null) {
+      return layout.dataIndex() - index + (follow.isHeadersOnly ? 0 : layout.uncompressedLength());
+    }
+    return length - (follow.isHeadersOnly ? StoredRecord.getDataLength(source, index) : 0);
+  }
+
+  /** Returns null if the follow gets the record as it is stored. */
+  private @Nullable CompressedLayout findLayoutToExpand(Follow follow, ByteBuf source) {
+    return acceptsZstd && !follow.isHeadersOnly ? null : StoredRecord.findCompressedLayout(source);
+  }
+
+  /** Writes a compressed record's fields as if it were not compressed, or discards the frame. */
+  private boolean tryWriteUncompressed(
+      ByteBuf frame, Follow follow, ByteBuf source, int length, CompressedLayout layout) {
+    int idIndex = source.readerIndex() + StoredRecord.CHECKSUM_BYTES;
+    frame.writeBytes(source, idIndex, layout.markerIndex() - idIndex);
+    frame.writeBytes(source, layout.senderIndex(), layout.dataFieldIndex() - layout.senderIndex());
+    Wire.writeVarint(frame, layout.uncompressedLength());
+    if (follow.isHeadersOnly) {
+      return true;
+    }
+    int storedBytes = source.readerIndex() + length - layout.dataIndex();
+    try {
+      service.decompressor.writeData(
+          frame, source, layout.dataIndex(), storedBytes, layout.uncompressedLength());
+      return true;
+    } catch (DataFormatException e) {
+      // The data was valid at its commit, and so has been damaged in memory or on a session.
+      output.discardFrame();
+      String stream = String.valueOf(follow.subscription);
+      ErrorDetail error = ErrorDetail.ofInvalidZstdFrame(stream, follow.nextOffset, e);
+      // The caller is iterating over the subscription's follows.
+      service
+          .context
+          .loop()
+          .execute(
+              () -> {
+                if (follow.getPhase() != Follow.Phase.ENDED) {
+                  end(follow, error);
+                }
+              });
+      return false;
     }
   }
 

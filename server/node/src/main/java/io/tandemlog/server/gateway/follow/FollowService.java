@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FollowService {
   final LoopContext context;
+  final RecordDecompressor decompressor = new RecordDecompressor();
   final UpstreamRequests upstream;
   final CatchUpScheduler catchUp;
   final FollowMemory memory;
@@ -58,8 +59,9 @@ public final class FollowService {
     messenger.register(LagQuery.TYPE, (source, _, query) -> onLagQuery(source, query));
   }
 
-  public ConnectionFollows createConnectionFollows(ClientOutput output, Access access) {
-    return new ConnectionFollows(this, output, access);
+  public ConnectionFollows createConnectionFollows(
+      ClientOutput output, Access access, boolean acceptsZstd) {
+    return new ConnectionFollows(this, output, access, acceptsZstd);
   }
 
   /** Subscribes again to all streams of a partition whose leader may have forgotten them. */

@@ -169,6 +169,11 @@ public final class ClientOutput {
     return Wire.endFrame(output, frameStartIndex) - 1;
   }
 
+  /** Removes the frame that {@link #beginFrame} has started. */
+  public void discardFrame() {
+    chargeBuffer(requireNonNull(buffer).writerIndex(frameStartIndex));
+  }
+
   /** Returns the buffer to append whole frames to. */
   public ByteBuf getBuffer() {
     if (buffer == null) {

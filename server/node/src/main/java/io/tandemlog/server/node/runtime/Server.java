@@ -71,6 +71,7 @@ public final class Server implements AutoCloseable {
     Server server = new Server(settings, failureHandler);
     try {
       UnreleasedFormatCheck.checkDirectory(server.directory, settings.dataDirectory());
+      ZstdLibrary.load(settings.dataDirectory());
       server.startInstance();
       server.startTlsReloads();
     } catch (IOException | RuntimeException e) {

@@ -102,6 +102,8 @@ public final class PartitionLayoutSamples {
     int length = StoredRecord.CHECKSUM_BYTES + prefix.getSize() + content.readableBytes();
     samples.addEncoding(
         "record", output -> StoredRecord.write(output, checksum, prefix, content, length));
+    StoredRecord.writeCompressedPrefix(prefix.clear(), CLIENT_ID, 1, NAME.getBytes(), 300);
+    samples.addEncoding("compressed record prefix", prefix::copyTo);
   }
 
   /** Leaves a committed, an aborted and an undecided transaction. */
