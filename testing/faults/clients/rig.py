@@ -48,7 +48,9 @@ def get_java_command(*arguments):
     java_home = os.environ.get("JAVA_HOME")
     library_directory = max(glob.glob(".build/*/lib"), key=os.path.getmtime)
     java = f"{java_home}/bin/java" if java_home else "java"
-    return [java, "-Xmx1g", "-cp", f"{library_directory}/*", *map(str, arguments)]
+    # A client that cannot load zstd sends constant bytes uncompressed, in any release.
+    options = ["-Xmx1g", "-DZstdNativePath=/dev/null/none"]
+    return [java, *options, "-cp", f"{library_directory}/*", *map(str, arguments)]
 
 
 def start_process(command, **options):

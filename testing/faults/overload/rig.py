@@ -166,6 +166,8 @@ class Cluster:
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
+                # A client that cannot load zstd sends constant bytes uncompressed, in any release.
+                "-DZstdNativePath=/dev/null/none",
                 "-cp",
                 f"{library_directory}/*",
                 str(Path(__file__).parent / source_name),

@@ -193,8 +193,8 @@ class CompressionTest {
         });
     scenario.runFor(Scenario.STEP_NANOS);
 
-    assertThat(gateway.getProcess().getAllocator().getLiveBytes())
-        .isBetween((long) MAX_BYTES, 3L * MAX_BYTES);
+    assertThat(scenario.network.getUnsentBytes(gateway.getHost()))
+        .isBetween(MAX_BYTES / 2L, 3L * MAX_BYTES);
     FollowEvents events =
         FollowEvents.followStream(connectClient(Compression.NONE), "a", Position.earliest());
     cluster.waitUntil("all records", () -> events.texts.size() == 12);

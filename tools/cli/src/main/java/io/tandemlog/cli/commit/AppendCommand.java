@@ -62,7 +62,7 @@ public final class AppendCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Transaction transaction = createTransaction();
-    try (TandemClient client = compression.createBuilder(clientOptions).connect();
+    try (TandemClient client = clientOptions.createBuilder(compression).connect();
         var _ = new InterruptHook(console, client, () -> {});
         ResultWriter writer = new ResultWriter(console)) {
       try {

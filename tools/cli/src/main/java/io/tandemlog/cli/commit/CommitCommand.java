@@ -51,8 +51,8 @@ public final class CommitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClientBuilder builder =
-        compression
-            .createBuilder(clientOptions)
+        clientOptions
+            .createBuilder(compression)
             .connectTimeout(Duration.ofSeconds(3))
             .restartCommitTimeoutOnProgress(true);
     // Completions only enqueue their result, so they can run on the client's event loop.

@@ -41,10 +41,14 @@ public final class ClientOptions {
 
   /** For a command that transfers no record, and so saves the time to load zstd. */
   public ClientBuilder createBuilder() {
-    return createRecordBuilder().compression(Compression.NONE);
+    return createBaseBuilder().compression(Compression.NONE);
   }
 
-  ClientBuilder createRecordBuilder() {
+  public ClientBuilder createBuilder(CompressionOption compression) {
+    return compression.configureBuilder(createBaseBuilder());
+  }
+
+  private ClientBuilder createBaseBuilder() {
     return BadInputException.checkInput(
         () ->
             credentialOptions

@@ -14,9 +14,7 @@ public final class CompressionOption {
       description = "How records are sent and received. Default: TANDEM_COMPRESSION, or zstd.")
   private @Nullable Compression compression;
 
-  /** Returns the builder of {@code options}, with this compression. */
-  public ClientBuilder createBuilder(ClientOptions options) {
-    ClientBuilder builder = options.createRecordBuilder();
+  public ClientBuilder configureBuilder(ClientBuilder builder) {
     Compression selected = compression;
     return selected == null
         ? builder

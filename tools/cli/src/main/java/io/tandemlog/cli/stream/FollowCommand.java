@@ -61,7 +61,7 @@ public final class FollowCommand implements Callable<Integer> {
     }
     RecordPrinter.printRecords(
         console,
-        compression.createBuilder(clientOptions),
+        clientOptions.createBuilder(compression),
         recordOptions,
         maxRecordCount,
         (client, printer) -> {

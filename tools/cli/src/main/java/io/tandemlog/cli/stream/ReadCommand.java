@@ -49,7 +49,7 @@ public final class ReadCommand implements Callable<Integer> {
     }
     RecordPrinter.printRecords(
         console,
-        compression.createBuilder(clientOptions),
+        clientOptions.createBuilder(compression),
         recordOptions,
         Long.MAX_VALUE,
         (client, printer) -> {
