@@ -7,6 +7,7 @@ public final class FieldTag {
 
   /** The client's placement key, in UTF-8. */
   public static final int HELLO_PLACEMENT_KEY = 2;
+
   /** The records whose data is a {@link ZstdFrames zstd frame}, with their uncompressed lengths. */
   public static final int COMMIT_COMPRESSED_RECORDS = 1;
 
