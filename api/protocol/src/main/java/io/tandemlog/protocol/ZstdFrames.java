@@ -41,20 +41,20 @@ public final class ZstdFrames {
   private ZstdFrames() {}
 
   private static final class Library {
-    static final @Nullable LinkageError LOAD_ERROR = load();
+    static final @Nullable String LOAD_ERROR = load();
 
-    private static @Nullable LinkageError load() {
+    private static @Nullable String load() {
       try {
         ZstdContext.loadLibrary();
         return null;
       } catch (LinkageError e) {
-        return e;
+        return e.toString();
       }
     }
   }
 
   /** Loads zstd-jni once, and returns null or why this runtime cannot compress or decompress. */
-  public static @Nullable LinkageError findLoadError() {
+  public static @Nullable String findLoadError() {
     return Library.LOAD_ERROR;
   }
 

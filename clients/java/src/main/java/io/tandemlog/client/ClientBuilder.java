@@ -120,10 +120,10 @@ public final class ClientBuilder {
    * @throws IllegalArgumentException for {@code ZSTD} if the runtime cannot load zstd-jni
    */
   public ClientBuilder compression(Compression compression) {
-    LinkageError error = compression == Compression.ZSTD ? ZstdFrames.findLoadError() : null;
+    String error = compression == Compression.ZSTD ? ZstdFrames.findLoadError() : null;
     if (error != null) {
       throw new IllegalArgumentException(
-          "compression is ZSTD, but com.github.luben:zstd-jni cannot be loaded: " + error, error);
+          "compression is ZSTD, but com.github.luben:zstd-jni cannot be loaded: " + error);
     }
     this.compression = compression;
     return this;
