@@ -7,7 +7,10 @@ import io.tandemlog.protocol.Names;
  * decided. See {@code journal/decisions/placement-keys.md}.
  */
 public enum HashRule {
-  /** The cluster is from a release without placement keys, and may store names that have one. */
+  /**
+   * The cluster is from a release without placement keys, and may store names that have one.
+   * Gateways and leaders refuse those names.
+   */
   UNDECIDED,
 
   /** The placement key, or the whole name if it has none. */
@@ -18,6 +21,6 @@ public enum HashRule {
 
   public int getRoutingHash(byte[] streamName) {
     return Names.getRoutingHash(
-        this == PLACEMENT_KEY ? Names.hashPlacement(streamName) : Names.hashName(streamName));
+        this == WHOLE_NAME ? Names.hashName(streamName) : Names.hashPlacement(streamName));
   }
 }

@@ -128,7 +128,7 @@ public final class PartitionMap {
   public @Nullable ErrorDetail checkOwner(int partitionId, byte[] streamName) {
     int ownerId = getPartitionId(streamName);
     if (ownerId == partitionId) {
-      return null;
+      return checkRoutable(streamName);
     }
     String stream = new String(streamName, StandardCharsets.UTF_8);
     String message =

@@ -137,7 +137,8 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         (leader, source, message) -> leader.publisher.onUnsubscribe(source, message));
     router.registerStreamRequest(
         FollowMessages.SUBSCRIBE, names -> names, leader -> leader.publisher::onSubscribe);
-    router.registerRequest(StartFollow.TYPE, leader -> leader.followStarter::onStart);
+    router.registerStreamRequest(
+        StartFollow.TYPE, body -> List.of(body.name()), leader -> leader.followStarter::onStart);
     router.registerStreamRequest(
         Stat.TYPE, body -> List.of(body.name()), leader -> leader.requests::onStat);
     router.registerStreamRequest(

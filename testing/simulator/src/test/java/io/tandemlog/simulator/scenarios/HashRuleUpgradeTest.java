@@ -9,11 +9,13 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -113,6 +115,28 @@ class HashRuleUpgradeTest {
     scenario.cluster.waitUntilQuiescent();
     upgradeCluster(isStored);
     assertThat(scenario.commit(client, builder).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void readsStayCompleteWhileALostDecisionIsRepeated() {
+    scenario.cluster.replaceHashRule(HashRule.WHOLE_NAME, HashRule.PLACEMENT_KEY);
+    scenario.runFor(SECOND);
+    List<String> names = List.of(findName(true), "plain");
+    scenario.commit(client, appendToAll("a", names.toArray(String[]::new)));
+
+    scenario.cluster.replaceHashRule(HashRule.PLACEMENT_KEY, HashRule.UNDECIDED);
+    // With this delay, a stat is in its first phase when its gateway gets the new metadata.
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> scenario.network.setExtraDelay(node.getHost(), SECOND / 200));
+    List<CompletableFuture<List<StreamState>>> stats = new ArrayList<>();
+    for (int step = 0; step < 1000; step++) {
+      stats.add(client.stat(names));
+      scenario.runFor(SECOND / 1000);
+    }
+    assertThat(stats).flatMap(scenario.cluster::waitFor).allMatch(state -> state.nextOffset() == 1);
+    assertThat(getRule()).isEqualTo(HashRule.PLACEMENT_KEY);
   }
 
   @Test
