@@ -10,6 +10,8 @@ repeated 110,000 refused requests a second, at a fixed delay of 20 ms. In seed 1
 A request that is refused as `OVERLOADED` waits for a random time, whose limit doubles from 20 to 640 ms. Other refusals keep 20 ms. With only that change, both seeds pass on their
 commits, in 15 and 31 simulated seconds. The cost is up to 640 ms more after an overload ends. Sending many starts in one request would reduce the load itself, and is not built.
 
+Seed 7002108 (4fefe1c7) had the same cause, with 5.5 million repeats at one gateway, and passes there with only this change. Without it, `PartitionMemoryTest` counts 239,181 refusals and allows 65,825.
+
 ## A failed change of the simulator
 
 Seed 7002615 (4fefe1c7) failed because a closing client committed between the final states and the listing. Waiting for all calls of closing clients made 203 of 7,443 seeds fail,

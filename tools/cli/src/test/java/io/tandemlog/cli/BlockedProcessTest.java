@@ -51,7 +51,9 @@ class BlockedProcessTest {
       new ProcessBuilder(command).start().waitFor();
 
       assertExitsAfterSigterm(server);
-      assertThat(server.getErrorStream()).asString(UTF_8).contains("stop-timeout has expired");
+      assertThat(server.getErrorStream())
+          .asString(UTF_8)
+          .containsSubsequence("has received SIGTERM", "stop-timeout has expired");
     } finally {
       server.destroyForcibly().waitFor();
     }

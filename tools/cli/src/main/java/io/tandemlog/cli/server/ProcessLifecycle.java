@@ -51,6 +51,7 @@ final class ProcessLifecycle {
   }
 
   private void stopAndExit(Runnable stopNode, Duration timeout) {
+    LOGGER.info("Stopping, because the process has received SIGTERM, SIGINT or SIGHUP");
     Thread stopThread =
         Thread.ofPlatform()
             .name("tandem-stop")
