@@ -11,6 +11,7 @@ import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.session.SessionLayer;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class UpgradeTest {
@@ -85,6 +86,22 @@ class UpgradeTest {
     fixture.waitUntilHealthy();
     assertThat(countSessions(newest)).isEqualTo(2);
     fixture.assertAllRecordsRemain();
+  }
+
+  /** The older node has moved, so no session dials it. */
+  @Test
+  void statusNamesAnOlderReleaseThatOnlyTheJoinListReaches() {
+    ControlFixture fixture = startCluster(1, 3, 3);
+    fixture.cluster.getNodes().forEach(SimulatedNode::kill);
+    fixture.cluster.getNetwork().addHost("older").startProcess(1).listen(7400, FakeOlderNode::new);
+    SimulatedNode upgraded = fixture.cluster.getNode(0);
+    upgraded.setJoinAddresses(List.of("older:7400", "host1:7400"));
+
+    upgraded.start();
+    fixture.runFor(5 * SECOND);
+
+    assertThat(fixture.runCommand(upgraded, "status", "{}").path("summary").asString())
+        .contains("older:7400", FakeOlderNode.REFUSAL, "upgrade and start all nodes");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tandemlog.server.control.bootstrap;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
@@ -34,6 +35,9 @@ final class JoinListPoller {
 
   /** The answer from each address whose last call has succeeded. */
   private final Map<String, Answer> answers = new TreeMap<>();
+
+  /** By address, the error of each last call that a node of another release has refused. */
+  private final Map<String, ErrorDetail> versionErrors = new TreeMap<>();
 
   private boolean requiresAllAnswers;
 
@@ -105,6 +109,11 @@ final class JoinListPoller {
         .orElse(null);
   }
 
+  /** Returns how a node of another release has refused the last call, or null. */
+  @Nullable String findVersionRefusal() {
+    return versionErrors.values().stream().map(ErrorDetail::message).findFirst().orElse(null);
+  }
+
   private Stream<String> streamOtherAddresses() {
     return services.joinAddresses().stream().distinct().filter(address -> !isSelf(address));
   }
@@ -151,14 +160,18 @@ final class JoinListPoller {
         error -> {
           pendingAddresses.remove(address);
           answers.remove(address);
+          versionErrors.remove(address);
           if (error.code() == ErrorCode.UNAUTHENTICATED) {
             foreignAddresses.add(address);
+          } else if (error.code() == ErrorCode.UNSUPPORTED_VERSION) {
+            versionErrors.put(address, error);
           }
         });
   }
 
   private void onResult(String address, JsonObject result) {
     pendingAddresses.remove(address);
+    versionErrors.remove(address);
     NodeDescription node = JoinProtocol.decodeNode(result);
     Answer answer =
         result.getBoolean(JoinProtocol.IS_MEMBER)

@@ -67,8 +67,12 @@ public final class MemberSearch implements LinkListener {
       return null;
     }
     String foreignMember = poller.describeForeignMember();
-    return foreignMember != null
-        ? describeOtherCluster(foreignMember)
+    if (foreignMember != null) {
+      return describeOtherCluster(foreignMember);
+    }
+    String versionRefusal = poller.findVersionRefusal();
+    return versionRefusal != null
+        ? describeOtherRelease(versionRefusal)
         : dialProblems.entrySet().stream()
             .filter(entry -> !metadata.getMetadata().isRetired(entry.getKey()))
             .map(Map.Entry::getValue)
@@ -92,14 +96,17 @@ public final class MemberSearch implements LinkListener {
       dialProblems.put(nodeId, describeOtherCluster(cause));
     } else if (error.code() == ErrorCode.UNSUPPORTED_VERSION
         || error.code() == ErrorCode.MALFORMED_FRAME) {
-      dialProblems.put(
-          nodeId, Problem.ofUnavailable(cause, "upgrade and start all nodes of this cluster"));
+      dialProblems.put(nodeId, describeOtherRelease(cause));
     }
   }
 
   @Override
   public void onMisdirectedDial(int nodeId, String advertisedAddress) {
     onMemberFound(nodeId, advertisedAddress);
+  }
+
+  private static Problem describeOtherRelease(String cause) {
+    return Problem.ofUnavailable(cause, "upgrade and start all nodes of this cluster");
   }
 
   static Problem describeOtherCluster(String evidence) {
