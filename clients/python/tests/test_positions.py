@@ -30,6 +30,8 @@ async def test_a_stored_history_goes_to_the_gateway(cluster, client):
         assert cluster.gateway.find_follow("a").history == cluster.get_history(1)
     with pytest.raises(TandemError, match="only a follow checks"):
         client.read("a", position)
+    with pytest.raises(ValueError, match="history"):
+        Position.offset(1, "")
 
 
 async def test_positions_count_the_records_of_one_timestamp(cluster, client):

@@ -106,18 +106,37 @@ def check_stream_order(history: History, model: LogModel) -> Iterator[Violation]
                 yield "P3.sorted", f"records are not adjacent: {transaction}"
 
 
-def may_fail_finally(submission: Submission) -> bool:
-    """Returns whether `submission` can have ended in a way that aborts no successor."""
-    if submission.status == UNKNOWN:
-        conditions = (submission.expected_offset, submission.expected_cursor)
-        return bool(submission.key) or conditions != (None, None)
-    is_key_used = submission.status in (DUPLICATE, KEY_MISMATCH)
-    return is_key_used or submission.error in ("CONDITION_FAILED", "STREAM_DELETED")
+def may_fail_finally(
+    predecessor: Submission,
+    successor: Transaction,
+    model: LogModel,
+    used_keys: set[tuple[str, str]],
+) -> bool:
+    """Returns whether `predecessor` can have ended in a way that did not abort `successor`."""
+    if predecessor.status != UNKNOWN:
+        is_key_used = predecessor.status in (DUPLICATE, KEY_MISMATCH)
+        return is_key_used or predecessor.error in ("CONDITION_FAILED", "STREAM_DELETED")
+    if (predecessor.sender, predecessor.key) in used_keys:
+        return True
+    is_cursor = predecessor.expected_cursor is not None
+    expected = predecessor.expected_cursor if is_cursor else predecessor.expected_offset
+    if expected is None:
+        return False
+    # The condition was checked before `successor` added its own records.
+    log = model.get_log(predecessor.sender)
+    ends = log.get_linearizable_ends(predecessor.submit_time, successor.visible_time)
+    return any(
+        (log.cursors[end] if is_cursor else end) != expected
+        for end in ends
+        if end <= successor.get_offsets()[0]
+    )
 
 
 def check_client_order(history: History, model: LogModel) -> Iterator[Violation]:
     last_by_sender: dict[tuple[str, str], Transaction] = {}
-    final_failures = {each.transaction_id for each in history.submissions if may_fail_finally(each)}
+    submissions = {each.transaction_id: each for each in history.submissions}
+    stored = [each.submission for each in model.transactions.values()]
+    used_keys = {(each.sender, each.key) for each in stored if each.key}
     transactions = sorted(model.transactions.values(), key=lambda each: each.submission.submit_time)
     for transaction in transactions:
         submission = transaction.submission
@@ -130,7 +149,12 @@ def check_client_order(history: History, model: LogModel) -> Iterator[Violation]
             yield "P3.http_order" if is_http else "P3.causal", f"{transaction}"
         predecessors = {predecessor for _, _, predecessor in submission.transmissions}
         if predecessors and not any(
-            each == "" or each in model.transactions or each in final_failures
+            each == ""
+            or each in model.transactions
+            or (
+                each in submissions
+                and may_fail_finally(submissions[each], transaction, model, used_keys)
+            )
             for each in predecessors
         ):
             yield "P3.chain", f"committed without its predecessor: {transaction}"

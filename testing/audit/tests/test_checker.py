@@ -320,11 +320,26 @@ def test_describes_what_a_minority_answered() -> None:
     ]
 
 
-@pytest.mark.parametrize(("error", "violation_count"), [("CONDITION_FAILED", 0), ("CONFLICT", 1)])
-def test_successor_survives_only_a_final_failure(error: str, violation_count: int) -> None:
+@pytest.mark.parametrize(
+    ("fields", "violation_count"),
+    [
+        ({"status": FAILED, "error": "CONDITION_FAILED"}, 0),
+        ({"status": FAILED, "error": "CONFLICT"}, 1),
+        ({}, 1),
+        ({"key": "key-0"}, 0),
+        ({"key": "unused"}, 1),
+        ({"expected_offset": 0}, 0),
+        ({"expected_offset": 1}, 1),
+        ({"expected_cursor": 0}, 0),
+        ({"expected_cursor": 1}, 1),
+    ],
+)
+def test_successor_survives_only_a_final_failure(
+    fields: dict[str, object], violation_count: int
+) -> None:
     history = create_history()
     predecessor = Submission("", "failed", "a", ["a"], [1])
-    set_fields(predecessor, transaction_id="x", status=FAILED, error=error)
+    set_fields(predecessor, transaction_id="x", submit_time=9, **fields)
     set_fields(history.submissions[1], transmissions=[(9, "", "x")])
     history.submissions.append(predecessor)
     assert [rule for rule, _ in check_history(history)].count("P3.chain") == violation_count

@@ -2,7 +2,7 @@
 
 No node can tell that the trusted disks are current, so a commit with an unanswered transmission may
 be in a lost history. It must end as EXPIRED with an unknown outcome, and its retry must not store a
-duplicate. Every other commit must succeed.
+duplicate. The retry of one with a key must succeed, and so must every other commit.
 
 All three machines reboot, and one stays down. Commits begin while no partition has a leader, so no
 replica has logged them. --control starts the third node instead of running the command.
@@ -19,7 +19,10 @@ from rig import IS_CONTROL, Cluster, run_scenario
 
 from tandemlog import Client, TandemError, Transaction
 
-COMMIT_COUNT = 50
+KEYLESS_COUNT = 50
+KEYED_COUNT = 10
+# After a noticed disconnect, only a transmission at the start of a leader goes unanswered.
+MAX_EXPIRED_COUNT = 12
 
 
 def classify_result(result):
@@ -39,8 +42,12 @@ async def run_test():
     cluster.start_nodes(0, 1)
     if "--after-disconnect" in sys.argv:
         await asyncio.sleep(0.2)
-    names = [f"agent-{index}" for index in range(COMMIT_COUNT)]
-    transactions = [Transaction().append(name, "record") for name in names]
+    names = [f"agent-{index}" for index in range(KEYLESS_COUNT + KEYED_COUNT)]
+    keys = [None] * KEYLESS_COUNT + names[KEYLESS_COUNT:]
+    transactions = [
+        Transaction(idempotency_key=key).append(name, "record")
+        for name, key in zip(names, keys, strict=True)
+    ]
     futures = [client.commit(transaction, timeout=90) for transaction in transactions]
     await asyncio.sleep(12)
     if IS_CONTROL:
@@ -51,20 +58,24 @@ async def run_test():
         assert result.returncode == 0, result.stderr
     outcomes = list(map(classify_result, await asyncio.gather(*futures, return_exceptions=True)))
     retries = [client.commit(transaction, timeout=30) for transaction in transactions]
-    await asyncio.gather(*retries, return_exceptions=True)
+    retry_outcomes = map(classify_result, await asyncio.gather(*retries, return_exceptions=True))
     record_counts = Counter([record.stream async for record in client.read(names)])
-    expected_counts = {"committed": {1}} | ({} if IS_CONTROL else {"unknown": {0, 1}})
-    wrong_count = sum(
-        record_counts[name] not in expected_counts.get(outcome, ())
-        for name, outcome in zip(names, outcomes, strict=True)
+    results = Counter(
+        (bool(key), outcome, retry_outcome, record_counts[name])
+        for name, key, outcome, retry_outcome in zip(
+            names, keys, outcomes, retry_outcomes, strict=True
+        )
     )
-    # After a noticed disconnect, only a transmission at the start of a leader goes unanswered.
+    valid_results = {(has_key, "committed", "committed", 1) for has_key in (False, True)}
+    if not IS_CONTROL:
+        valid_results |= {(False, "unknown", "unknown", count) for count in (0, 1)}
+        valid_results |= {(True, "unknown", "committed", 1)}
     has_needless_expiry = (
-        "--after-disconnect" in sys.argv and outcomes.count("unknown") > COMMIT_COUNT / 2
+        "--after-disconnect" in sys.argv and outcomes.count("unknown") > MAX_EXPIRED_COUNT
     )
     return (
-        wrong_count or has_needless_expiry,
-        f"outcomes are {dict(Counter(outcomes))}, and {wrong_count} contradict their streams",
+        results.keys() - valid_results or has_needless_expiry,
+        f"the counts of (key, outcome, retry's outcome, records) are {dict(results)}",
     )
 
 

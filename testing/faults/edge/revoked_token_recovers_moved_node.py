@@ -2,7 +2,8 @@
 
 Node 3 of 3 is stopped, and an admin token is revoked. The node restarts at a new address while the
 others are paused, and the token runs `partition recover --lost` there, without and with
---accept-data-loss. --control omits those commands.
+--accept-data-loss. A node at a new address waits for its members, so the node then returns to its
+old address, where the token tries again. --control omits those commands.
 """
 
 import json
@@ -11,6 +12,31 @@ import signal
 from rig import IS_CONTROL, Cluster, run_scenario, wait_until
 
 MOVED_NODE = 3
+REFUSALS = ("whether the token is revoked", "knows no token yet")
+
+
+def is_recovery_refused(cluster, node, token):
+    """Returns whether the commands fail, and `node` keeps all its members for 8 s."""
+
+    def get_states():
+        result = cluster.run_cli("status", "--json", "--timeout", "3s", nodes=[node])
+        nodes = json.loads(result.stdout)["nodes"] if result.returncode == 0 else []
+        return sorted(each["state"] for each in nodes)
+
+    expected_states = ["joining"] if node == MOVED_NODE else ["down", "down", "up"]
+    assert wait_until(lambda: get_states() == expected_states, 30), "the node has not started"
+    for options in [] if IS_CONTROL else [(), ("--accept-data-loss",)]:
+        result = cluster.run_cli(
+            *("partition", "recover", "--lost", cluster.get_addresses([0, 1])),
+            *("--timeout", "10s", *options),
+            nodes=[node],
+            token=token,
+            timeout_seconds=20,
+        )
+        print(result.returncode, result.stdout, result.stderr)
+        if result.returncode == 0 or not any(text in result.stderr for text in REFUSALS):
+            return False
+    return not wait_until(lambda: get_states() not in ([], expected_states), 8)
 
 
 def check_report():
@@ -22,26 +48,13 @@ def check_report():
     assert cluster.run_cli("token", "revoke", "operator", nodes=[0]).returncode == 0
     for node in (0, 1):
         cluster.send_signal(node, signal.SIGSTOP)
-    (cluster.root / "data-2").rename(cluster.root / f"data-{MOVED_NODE}")
-    cluster.start_nodes(MOVED_NODE)
-
-    def knows_token():
-        result = cluster.run_cli("status", "--timeout", "3s", nodes=[MOVED_NODE], token=token)
-        return result.returncode == 0 or "whether the token is revoked" in result.stderr
-
-    assert wait_until(knows_token, 30)
-    for options in [] if IS_CONTROL else [(), ("--accept-data-loss",)]:
-        result = cluster.run_cli(
-            *("partition", "recover", "--lost", cluster.get_addresses([0, 1])),
-            *("--timeout", "10s", *options),
-            nodes=[MOVED_NODE],
-            token=token,
-            timeout_seconds=20,
-        )
-        print(result.returncode, result.stdout, result.stderr)
-    result = cluster.run_cli("status", "--json", nodes=[MOVED_NODE])
-    states = sorted(node["state"] for node in json.loads(result.stdout)["nodes"])
-    return states != ["down", "down", "up"], f"the moved node reports the members as {states}"
+    for source, target in ((2, MOVED_NODE), (MOVED_NODE, 2)):
+        (cluster.root / f"data-{source}").rename(cluster.root / f"data-{target}")
+        cluster.start_nodes(target)
+        if not is_recovery_refused(cluster, target, token):
+            return True, f"node index {target} has not refused the recovery"
+        cluster.send_signal(target, signal.SIGTERM)
+    return False, "the node has refused the recovery at both addresses"
 
 
 run_scenario(check_report)

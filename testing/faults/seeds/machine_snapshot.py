@@ -12,7 +12,8 @@ and A is restored.
 --same-inode makes the continuity file look like the original, as after a hypervisor's revert.
 In away and restarted, A and C then serve without the records, so the loss must be detected: each
 position after a missing record gets HISTORY_CHANGED, and status reports the fork once B is back.
-trust-disk on B must then restore every record that B knew to be committed.
+trust-disk on B must then restore every record. In restarted, one more record per stream precedes
+the kill, so that B knows of the commits. Only those last ones may be lost, as their positions show.
 """
 
 import json
@@ -84,9 +85,13 @@ def find_accepted_positions(cluster, positions):
     ]
 
 
-def check_fork_detection(cluster, acknowledged, positions, known_streams):
+def check_fork_detection(cluster, acknowledged, last_records, positions, first_read):
+    all_records = acknowledged | last_records
     if not wait_until(lambda: "log has forked" in cluster.get_status(C).get("summary", ""), 30):
-        lost_count = count_lost_records(acknowledged, cluster.read_records(C, STREAMS) or {})
+        reads = [first_read, cluster.read_records(C, STREAMS) or {}]
+        lost_count = max(
+            count_lost_records(all_records, each) for each in reads if each is not None
+        )
         return lost_count, f"status reports no fork, and {lost_count} records are missing"
     time.sleep(5)
     describe_nodes(cluster, (A, B, C))
@@ -94,15 +99,15 @@ def check_fork_detection(cluster, acknowledged, positions, known_streams):
     records = cluster.read_records(C, STREAMS)
     if records is None or not cluster.wait_until_healthy(C):
         return True, f"after trust-disk, status says: {cluster.get_status(C).get('summary')}"
-    lost_keys = {key for key, data in acknowledged.items() if records.get(key) != data}
-    lost_streams = {stream for stream, _ in lost_keys}
+    lost_keys = {key for key, data in all_records.items() if records.get(key) != data}
+    lost_count = len(lost_keys & acknowledged.keys())
     lost_positions = {key: positions[key] for key in lost_keys & positions.keys()}
     undetected_streams = find_accepted_positions(cluster, lost_positions)
     is_reported = "tandem.forked" in str(cluster.get_status(C).get("warnings"))
     return (
-        lost_streams & known_streams or undetected_streams or not is_reported,
-        f"{len(lost_streams)} streams lack records; B knew the commits of "
-        f"{len(lost_streams & known_streams)}, and {len(undetected_streams)} accept a later "
+        lost_count or undetected_streams or not is_reported,
+        f"{lost_count} of {len(acknowledged)} records are lost, and {len(lost_keys) - lost_count} "
+        f"of the {len(last_records)} last ones; {len(undetected_streams)} streams accept a later "
         f"position; status names the saved entries: {is_reported}",
     )
 
@@ -115,27 +120,24 @@ def stage_restore():
     cluster.copy_machine(A, "snapshot", not IS_CONTROL)
     if MODE != "restarted":
         time.sleep(2)
-    # A follower that is killed right after a commit has not learned of it.
-    known_streams = {
-        stream
-        for stream in STREAMS
-        if MODE != "restarted"
-        or not KEEPS_STALE_PROOF
-        or cluster.list_leader_and_followers(stream)[0] == B
-    }
     pool = ThreadPoolExecutor(len(STREAMS))
     followed_streams = STREAMS if KEEPS_STALE_PROOF else []
     follows = [pool.submit(cluster.read_event_stream, B, stream) for stream in followed_streams]
     time.sleep(0.5 if follows else 0)
     acknowledged = cluster.commit_records(B, "acknowledged", 400, STREAMS)
     assert len(acknowledged) == 400, "the commits failed"
+    last_records = {}
     if MODE != "restarted":
         time.sleep(3)
+    elif KEEPS_STALE_PROOF:
+        # A follower that is killed right after a commit has not learned of it.
+        last_records = cluster.commit_records(B, "acknowledged-last", len(STREAMS), STREAMS)
+        assert len(last_records) == len(STREAMS), "the last commits failed"
     if MODE != "present":
         cluster.kill_nodes(A, B)
     cluster.power_off_nodes(A)
     positions = collect_positions(follows)
-    assert positions or not follows, "the follows have delivered no record"
+    assert not follows or positions.keys() >= acknowledged.keys(), "the follows lack records"
     cluster.copy_machine("snapshot", A, not IS_CONTROL)
     cluster.start_nodes(A, C)
     if MODE == "restarted":
@@ -156,7 +158,7 @@ def stage_restore():
             return True, f"follows of {streams} resume after missing records"
         cluster.start_nodes(B)
     if KEEPS_STALE_PROOF:
-        return check_fork_detection(cluster, acknowledged, positions, known_streams)
+        return check_fork_detection(cluster, acknowledged, last_records, positions, first_read)
     restart_failed_nodes(cluster)
     describe_nodes(cluster, (A, B, C))
     final_read = cluster.read_records(C, STREAMS)
@@ -182,7 +184,9 @@ def stage_copy_behind_partition():
     cluster.partition_network({C, COPY})
     cluster.copy_machine(A, COPY, not IS_CONTROL)
     cluster.start_nodes(COPY)
-    cluster.wait_until_ready(COPY)
+    assert wait_until(lambda: cluster.get_status(COPY), 60), "the copy has no status"
+    # A moved node that may start does so after 3 s.
+    time.sleep(8)
     first_side = cluster.commit_records(B, "first-side", 400, STREAMS)
     assert len(first_side) == 400, "the commits on the majority side failed"
     second_side = cluster.commit_records(C, "second-side", 400, STREAMS)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A follower is halted, the other one has a new disk, and all nodes have restarted.
-`node trust-disk --all` must not report a restart, since none happens while it runs. It must name
-`partition recover`, which must make the cluster healthy.
+`node trust-disk --all` must not report a restart, since none happens while it runs. It must
+refuse, and name `partition recover`, which must make the cluster healthy.
 
 --control keeps the other follower's disk.
 """
@@ -37,7 +37,8 @@ async def run():
     await asyncio.sleep(12)
     result = cluster.run_command("node", "trust-disk", "--all", "--accept-data-loss")
     output = (result.stdout + result.stderr).strip()
-    if "partition recover" not in output:
+    is_refused = result.returncode == 2 and "without the inconsistent replicas" in output
+    if not is_refused or "partition recover" not in output or "has restarted" in output:
         return True, f"exit code {result.returncode}: {output}"
     arguments = ["--keep", cluster.get_address(halted_node), "--accept-data-loss"]
     result = cluster.run_command("partition", "recover", *arguments)

@@ -96,7 +96,7 @@ class MemoryLimitTest {
     try {
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body).body()).contains("unknown");
       assertThat(cluster.send("/v1/commit?timeout_ms=200", body, otherCaller).body())
-          .contains("OVERLOADED");
+          .contains("\"status\":\"unknown\"", "OVERLOADED");
     } finally {
       resumption.complete(null);
     }

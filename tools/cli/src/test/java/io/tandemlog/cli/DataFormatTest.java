@@ -69,6 +69,7 @@ class DataFormatTest {
   }
 
   static Stream<String> listArchives() {
+    assertThat(DataFormat.READABLE_VERSIONS).as("the released formats").contains(1, 2, 4, 5);
     return Stream.concat(
             Stream.of("release-0.1.0.zip"),
             DataFormat.READABLE_VERSIONS.stream().map(DataFormatTest::getArchiveName))

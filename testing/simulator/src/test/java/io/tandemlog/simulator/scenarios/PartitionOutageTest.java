@@ -79,6 +79,8 @@ class PartitionOutageTest extends TwoPartitionFixture {
     }
     scenario.commit(shared, appendToAll(DATA, thirdStream));
     cluster.waitUntil("the drop", () -> !keyed.isPending());
+    assertThat(scenario.awaitError(blocked.getLast()))
+        .hasMessageContaining("half of the submission buffer");
 
     participant.start();
     Transaction last = appendToAll("last", receiver).build();

@@ -14,6 +14,7 @@ import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.VoteMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,8 @@ class RecoveryNumberTest extends TwoPartitionFixture {
 
   /** A new coordinator asks for a no vote that was forgotten when its client closed. */
   private void inheritForgottenAbort(int recoveryNumber) {
+    List<String> expectedTexts = new ArrayList<>(scenario.readTexts(sender));
+    expectedTexts.add("later");
     createAndDelete(receiver);
     scenario.holdMessages(participant, coordinator);
     // The client closes once this timeout has passed.
@@ -93,7 +96,7 @@ class RecoveryNumberTest extends TwoPartitionFixture {
     coordinator.start();
     scenario.commit(otherClient, appendToAll("later", sender));
     scenario.runFor(SECOND);
-    assertThat(scenario.readTexts(sender)).doesNotContain("aborted");
+    assertThat(scenario.readTexts(sender)).isEqualTo(expectedTexts);
   }
 
   /** Leaves a transaction of recovery number 0 in doubt at a new coordinator with number 1. */
