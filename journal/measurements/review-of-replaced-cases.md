@@ -1,6 +1,7 @@
 # Review of the replaced cases
 
-These verdicts compare the changed tests with those of c0ce3aa5. They are model-labelled, and come from reading the diffs. No case was run or edited for this review.
+These verdicts compare the changed tests with those of c0ce3aa5. They are model-labelled, and come from reading the diffs, by reviewers that had not written the changes.
+Each test that is called weaker has since been [made as strict again](#what-was-restored).
 
 ## The 31 cases that are no longer open
 
@@ -32,6 +33,47 @@ These verdicts compare the changed tests with those of c0ce3aa5. They are model-
 | `RecoveryWorkload` | Stricter | It checks stored positions too. A recovered partition may still report `HISTORY_CHANGED` without a loss. |
 | `Workload.issueProbe`, `Payloads` | As strict | The probe must still commit, and every byte is still compared. |
 
-## Not reviewed
+## Unit tests, rigs and the simulator
 
-The review did not cover the other changed Java and Python tests, the rigs, the simulator's fault injection, or the remaining fault scripts, including the replacements of `upgrade_ends_follows` and `join_with_older_cluster`.
+This part covers every hunk that removes a line from a test, a rig or the simulator, up to 9da1f24e. Most only follow a rename or a new signature. It does not cover tests that were only added.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `RecoveryNumberTest.inheritForgottenAbort` | Weaker | "Lacks the aborted record" replaced the exact contents, so a lost or repeated later record passed. |
+| `PartitionOutageTest` | Weaker | No test asserted any longer that a drop for lack of buffer space names that cause. |
+| HTTP `MemoryLimitTest` | Weaker | It dropped the status `failed` without asserting `unknown`. |
+| `DataFormatTest` | Weaker | Its archives came from the build's own list of formats, so dropping a released format also dropped its test. |
+| Python's `test_positions.py` | Slightly weaker | The refusal of an empty history was gone. The check of the cluster id has rightly moved to the leader's tests. |
+| `FakeOlderMember`, `join_with_older_cluster.py` | Narrower, as the rule allows | An older node refuses every call, and a node joins only its stated cluster. But no quick test had an older node at a join address, which hid the bug of `mixed_releases.py` below. |
+| `BootstrapTest`'s choice between clusters | As strict | The stated cluster must be joined with six kinds of lists, and none without the setting. The other cluster's member count is still checked. |
+| `ClusterCopyTest`, `LostNodeReturnTest`, `OnlyVoterRollbackTest`, `RecoveryTest`, `ReplicaMoveTest`, `TlsClusterTest` | As strict | They add the operator's steps. A late member now rejoins a confirmed move, and the separation from a copy has its own tests. |
+| `upgrade_ends_follows.py` | Narrower, as the rule allows | No client spans that upgrade. `KilledReleaseTest` keeps the assertion, and `release_positions.py --recovered` checks stored positions, but is not in `cases.txt`. |
+| `FirstTimelineTest`, `AnnouncementTest`, `IdempotencyKeyScannerTest` | Obsolete | Their mechanisms are gone. `HistoryBranchTest` checks that a history of 0.2.0 fails under another recovery number. |
+| `ResentCommitTest`, `CommitOutcomeTest`, `RequestTest` | Narrower, as the rule allows | Commits without a key are refused. The key now also prevents the duplicate that `changedClientIdDuplicatesNoCommitAndRefusesNoLaterOne` looks for, so `RevocationTest` is what checks that for clients. |
+| `StreamListingTest.partitionsOfANodeShareTheMemoryForPages` | As strict | With its smaller cluster, it still fails on a build with a budget per partition (run). |
+| `InconsistentReplicaTest`, `UpgradeTest`, `FollowRecoveryTest`, `IdempotencyKeyTest`, `DataDirectoryTest`, `SocketSessionTest`, HTTP `FollowTest` | As strict or stricter | Each keeps its assertion under the new rule, and most add one. |
+| `ClientSeriesTest`, `RetentionTest`, `FinalFailureTest`, `LeaderFollowMemoryTest`, `SeedRunTest`, Python's `test_commits.py` | As strict | The removed parts served old clients, a fixed bug or a changed size. The expected transmissions and orders are still exact. |
+| The rigs | As strict | They add the cluster id and keys. `add_missing_keys` would hide a server that accepts a commit without a key, which `ResentCommitTest` covers. |
+| The simulator's faults and checks | Stricter | No fault was removed but the old client. A follow may end with `HISTORY_CHANGED` only in a recovered partition, and a quarantine keeps its label as on a real disk. |
+
+## What was restored
+
+| Test | Now |
+|---|---|
+| `machine_snapshot --same-inode` (2) | A record that any read lacked needs a reported fork. All 400 records must have positions, and must be back after `trust-disk`. In `restarted`, one more record per stream tells the follower of their commits, and only those 40 may be lost. |
+| `trust_disk_expires_commits` (2) | Each outcome, its retry's outcome and the record count must agree. Ten more commits have keys, and their retries must succeed. After a noticed disconnect at most 12 of 60 may expire; earlier runs had 0 to 7 of 50. The original's limit of 0 is [not a promise](../bugs/recovery/trust-disk-expires-commits.md). |
+| `revoked_token_recovers_moved_node` | Each command must fail with a refusal of the token, and the members must stay unchanged for 8 s. A moved node now [waits](../decisions/unconfirmed-moves.md) before it loads any token, so the script also tries the old address. |
+| `trust_disk_reports_restart` | It asserts the exit code, the cause, and the absence of a reported restart. |
+| The audit's `P3.chain` | A predecessor with an unknown outcome is exempt only if another stored transaction has its key, or if its condition can have found another value. The recorded history that had caused the exemption has no violation of this rule. |
+| The five weaker unit tests | They have their assertions again. |
+
+`machine_snapshot.py partition` no longer waits until its copy is ready, because that copy does not start now. Its final assertions are unchanged.
+
+## Two cases that were unreliable
+
+`mixed_releases.py` sometimes found no advice to upgrade in `status`. That advice came only from a session's dial to a join address. A node that stops before it has stored its peers' new addresses
+dials the old ones, and reaches the older release only through the calls to its join list, whose errors were dropped. `status` now reports those too.
+`UpgradeTest.statusNamesAnOlderReleaseThatOnlyTheJoinListReaches` fails without that.
+
+`old_overload_log_exit.py` was reported not to stage. It did stage in a later run, and its bug showed: one node exited, and recovered with 2 GB. The script needs two old nodes to run out of memory within 45 s, which depends on
+the load that the machine lets its clients produce. It stays open.
