@@ -14,6 +14,7 @@ import io.tandemlog.bench.workload.Workload;
 import io.tandemlog.bench.workload.WorkloadParser;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.CompressionOption;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.CredentialOptions;
 import io.tandemlog.cli.io.DurationConverter;
@@ -101,6 +102,7 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Exchanges per second in the scored phases.")
   private @Nullable Double rate;
 
+  @Mixin private final CompressionOption compression = new CompressionOption();
   @Mixin private final ReportOutput output = new ReportOutput();
 
   @Option(
@@ -338,6 +340,7 @@ public final class BenchCommand implements Callable<Integer> {
             workload,
             drainTimeout,
             Objects.requireNonNullElse(rereadDuration, defaultReread),
+            compression::configureBuilder,
             console::printNotice);
     unreportedRun.set(benchmark);
     return benchmark;

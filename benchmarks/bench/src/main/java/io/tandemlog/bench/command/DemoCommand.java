@@ -64,7 +64,8 @@ public final class DemoCommand implements Callable<Integer> {
         "%d agents will make %d exchanges a second on %d nodes, and one node will be killed"
             .formatted(workload.agents().count(), rate, NODE_COUNT));
     PartialReport part =
-        new Benchmark(workload, DRAIN_TIMEOUT, REREAD_DURATION, console::printNotice)
+        new Benchmark(
+                workload, DRAIN_TIMEOUT, REREAD_DURATION, builder -> builder, console::printNotice)
             .runOnNewCluster(
                 new DisposableCluster.Settings(
                     NODE_COUNT, null, null, 0, portOption.getBasePort(NODE_COUNT), false, false),

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Drives Tandem through its public client. The clients share a few event loops. */
@@ -40,6 +41,7 @@ public final class TandemDriver implements Driver {
       List<String> addresses, ClientCredentials credentials, boolean isPinned) {}
 
   private final Endpoints endpoints;
+  private final UnaryOperator<ClientBuilder> clientConfigurer;
   private final long submissionBufferBytes;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final Set<TandemDriverClient> openClients = ConcurrentHashMap.newKeySet();
@@ -47,7 +49,11 @@ public final class TandemDriver implements Driver {
 
   /** {@code failureHandler} gets exceptions that escape a client or a listener. */
   public TandemDriver(
-      Endpoints endpoints, int expectedClientCount, Consumer<Throwable> failureHandler) {
+      Endpoints endpoints,
+      UnaryOperator<ClientBuilder> clientConfigurer,
+      int expectedClientCount,
+      Consumer<Throwable> failureHandler) {
+    this.clientConfigurer = clientConfigurer;
     this.endpoints = endpoints;
     submissionBufferBytes =
         Math.clamp(
@@ -80,7 +86,7 @@ public final class TandemDriver implements Driver {
     ClientBuilder builder =
         endpoints
             .credentials()
-            .configureBuilder(TandemClient.builder())
+            .configureBuilder(clientConfigurer.apply(TandemClient.builder()))
             .servers(addresses)
             .placementKey(placementKey)
             .pinGateway(endpoints.isPinned())

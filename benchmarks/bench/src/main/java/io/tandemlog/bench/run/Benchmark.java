@@ -18,6 +18,7 @@ import io.tandemlog.bench.resources.ServerFinder;
 import io.tandemlog.bench.resources.ServerMonitor;
 import io.tandemlog.bench.workload.Fault;
 import io.tandemlog.bench.workload.Workload;
+import io.tandemlog.client.ClientBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,7 @@ public final class Benchmark {
   private final Workload workload;
   private final Duration drainTimeout;
   private final Duration rereadDuration;
+  private final UnaryOperator<ClientBuilder> clientConfigurer;
   private final Consumer<String> progress;
   private final Metrics metrics;
   private final Outage outage = new Outage();
@@ -53,7 +56,9 @@ public final class Benchmark {
       Workload workload,
       Duration drainTimeout,
       Duration rereadDuration,
+      UnaryOperator<ClientBuilder> clientConfigurer,
       Consumer<String> progress) {
+    this.clientConfigurer = clientConfigurer;
     this.workload = workload;
     this.drainTimeout = drainTimeout;
     this.rereadDuration = rereadDuration;
@@ -166,6 +171,7 @@ public final class Benchmark {
             + workload.observers().stream().mapToInt(Workload.ObserverGroup::clientCount).sum();
     return new TandemDriver(
         endpoints,
+        clientConfigurer,
         Math.ceilDiv(clientCount, shard.count()),
         error -> {
           LoggerFactory.getLogger(Benchmark.class).error("a client's event loop failed", error);

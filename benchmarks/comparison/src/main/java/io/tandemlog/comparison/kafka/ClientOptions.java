@@ -28,6 +28,12 @@ final class ClientOptions {
   int batchBytes = 8 << 20;
 
   @Option(
+      names = "--compression",
+      paramLabel = "none|lz4|snappy|zstd|gzip",
+      description = "The producers' codec, which compresses whole batches. zstd uses level 1.")
+  String compression = "none";
+
+  @Option(
       names = "--producer-setting",
       paramLabel = "KEY=VALUE",
       description = "Overrides a producer setting.")

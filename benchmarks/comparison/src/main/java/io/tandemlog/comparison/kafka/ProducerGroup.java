@@ -55,6 +55,8 @@ final class ProducerGroup {
     settings.put("buffer.memory", "268435456");
     settings.put("send.buffer.bytes", "-1");
     settings.put("retry.backoff.ms", "2");
+    settings.put("compression.type", options.compression);
+    settings.put("compression.zstd.level", "1");
     settings.putAll(options.producerOverrides);
     KafkaProducer<String, byte[]> producer =
         new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer());

@@ -1,5 +1,6 @@
 package io.tandemlog.comparison.table;
 
+import io.tandemlog.bench.report.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Runs each entry once per round, so that a change in the machine's speed affects all alike. */
 @Command(
@@ -25,6 +27,11 @@ public final class TableCommand implements Callable<Integer> {
 
   @Option(names = "--workload", description = "The workload file.")
   private Path workloadFile = Path.of("workloads/peak.json");
+
+  @Option(
+      names = "--payload-file",
+      description = "JSON lines whose text fields replace the workload's random results.")
+  private @Nullable Path payloadFile;
 
   @Option(names = "--rounds", description = "How often each entry runs.")
   private int roundCount = 3;
@@ -55,6 +62,9 @@ public final class TableCommand implements Callable<Integer> {
             ? Files.createTempDirectory("tandem-table-")
             : Files.createDirectories(outputDirectory);
     System.err.println("compare: reports and logs are in " + directory);
+    if (payloadFile != null) {
+      workloadFile = writeWorkload(workloadFile, payloadFile, directory);
+    }
     System.out.println(Row.HEADER.formatLine());
     boolean hasFailure = false;
     for (int round = 1; round <= roundCount; round++) {
@@ -65,6 +75,13 @@ public final class TableCommand implements Callable<Integer> {
       }
     }
     return hasFailure ? 1 : 0;
+  }
+
+  /** Writes a copy of {@code source} that has {@code payloads} as its payload_file. */
+  static Path writeWorkload(Path source, Path payloads, Path directory) throws IOException {
+    ObjectNode workload = Json.MAPPER.readValue(Files.readAllBytes(source), ObjectNode.class);
+    workload.put("payload_file", payloads.toAbsolutePath().toString());
+    return Files.writeString(directory.resolve("workload.json"), workload.toString());
   }
 
   /** Prints the run's row if it has a report, and returns whether it passed. */
