@@ -1,6 +1,8 @@
 """The client and the example against real node processes."""
 
 import asyncio
+import http.client
+import json
 import os
 import signal
 import sys
@@ -95,6 +97,22 @@ async def test_shares_compressed_records_and_their_keys_with_other_clients(nodes
             is_compressed = [not isinstance(record._data, bytes) for record in records]
             assert is_compressed == [reader is client] * 2
             assert [(record.data_length, record.text) for record in records] == [(700, text)] * 2
+
+
+async def test_http_compresses_and_the_command_line_can_opt_out(nodes, client):
+    text = "result " * 100
+    host, port = nodes.addresses[0].split(":")
+    connection = http.client.HTTPConnection(host, int(port) + 1000)
+    body = json.dumps({"appends": [{"stream": "http", "data": text}], "idempotency_key": "k"})
+    connection.request("POST", "/v1/commit", body, {"Content-Type": "application/json"})
+    assert json.load(connection.getresponse())["status"] == "committed"
+    options = ["--servers", nodes.addresses[0], "--compression", "none"]
+    await asyncio.to_thread(run_tandem, "append", "http", text, *options)
+    records = [record async for record in client.read(["http"])]
+    assert [isinstance(record._data, bytes) for record in records] == [False, True]
+    connection.request("GET", "/v1/read?stream=http")
+    assert connection.getresponse().read().decode().count(text) == 2
+    connection.close()
 
 
 async def test_a_runtime_without_zstd_reads_compressed_records(nodes, client):

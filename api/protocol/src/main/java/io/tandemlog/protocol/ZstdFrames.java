@@ -90,7 +90,7 @@ public final class ZstdFrames {
     }
   }
 
-  /** Costs a twentieth of an attempt to compress 2 KiB of encrypted or compressed data. */
+  /** Costs far less than an attempt to compress encrypted or already compressed data. */
   private static boolean isRandom(byte[] data, int index, int length) {
     long[] seenValues = new long[256 / Long.SIZE];
     int stride = length / SAMPLE_COUNT;

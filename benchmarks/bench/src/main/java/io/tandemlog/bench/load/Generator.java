@@ -13,6 +13,9 @@ import java.util.concurrent.locks.LockSupport;
 final class Generator {
   private static final int CORES_PER_THREAD = 4;
 
+  /** A commit call compresses its text, which takes twice as long as the rest of a submission. */
+  private static final int CORES_PER_THREAD_WITH_TEXTS = 2;
+
   // A wake-up for each exchange would cost more than the exchange. The delay counts as latency.
   private static final long MIN_ROUND_MICROS = 250;
   private static final long MAX_SLEEP_MICROS = 10_000;
@@ -38,7 +41,11 @@ final class Generator {
 
   void start() {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int threadCount = Math.min(Math.ceilDiv(coreCount, CORES_PER_THREAD), hosts.size());
+    int coresPerThread =
+        context.workload.transactions().payloads().hasTexts()
+            ? CORES_PER_THREAD_WITH_TEXTS
+            : CORES_PER_THREAD;
+    int threadCount = Math.min(Math.ceilDiv(coreCount, coresPerThread), hosts.size());
     for (int index = 0; index < threadCount; index++) {
       int firstHostIndex = index;
       threads.add(

@@ -3,8 +3,13 @@ package io.tandemlog.comparison.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.bench.workload.WorkloadParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TableTest {
   @Test
@@ -16,6 +21,20 @@ class TableTest {
             new Entry("synced", "kafka", "20", options));
     assertThat(Entry.parseEntries("disk"))
         .containsExactly(new Entry("disk", "disk", null, List.of()));
+  }
+
+  @Test
+  void addsThePayloadFileToTheWorkload(@TempDir Path directory) throws IOException {
+    Path payloads = Files.writeString(directory.resolve("results.jsonl"), "{\"text\":\"result\"}");
+    Path copy =
+        TableCommand.writeWorkload(Path.of("../../workloads/peak.json"), payloads, directory);
+
+    assertThat(
+            WorkloadParser.parseWorkload(Files.readAllBytes(copy))
+                .transactions()
+                .resultSize()
+                .median())
+        .isEqualTo(8.0 + "result".length());
   }
 
   @Test

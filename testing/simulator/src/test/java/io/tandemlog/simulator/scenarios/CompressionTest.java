@@ -181,16 +181,7 @@ class CompressionTest {
   @Test
   void stalledClientWithoutZstdHoldsBoundedGatewayMemory() {
     commitLargestRecords(connectClient(Compression.ZSTD), 12);
-    RawClient stalled = new RawClient(scenario, gateway);
-    stalled.stopReading();
-    stalled.sendFrame(FrameType.DELIVERY_CREDIT, body -> Wire.writeVarint(body, Integer.MAX_VALUE));
-    stalled.sendFrame(
-        FrameType.FOLLOW_OPEN,
-        body -> {
-          Wire.writeString(body.writeByte(0), "a");
-          Wire.writeVarint(body.writeZero(4), Integer.MAX_VALUE);
-          Wire.writeVarint(body, Integer.MAX_VALUE);
-        });
+    startStalledFollower("a");
     scenario.runFor(Scenario.STEP_NANOS);
 
     assertThat(scenario.network.getUnsentBytes(gateway.getHost()))
@@ -199,6 +190,21 @@ class CompressionTest {
         FollowEvents.followStream(connectClient(Compression.NONE), "a", Position.earliest());
     cluster.waitUntil("all records", () -> events.texts.size() == 12);
     assertThat(events.texts.stream().allMatch(LARGEST_TEXT::equals)).isTrue();
+  }
+
+  @Test
+  void recordIsNotFetchedAgainWhileItsDataExceedsTheOutputBudget() {
+    String stream = scenario.findStream(cluster.getNode(1), "s");
+    scenario.commit(connectClient(Compression.ZSTD), Scenario.appendToAll(LARGEST_TEXT, stream));
+    long[] frameCount = {0};
+    for (int i = 0; i < 4; i++) {
+      startStalledFollower(stream);
+    }
+    scenario.runFor(Scenario.STEP_NANOS);
+    scenario.network.setFrameObserver((_, _, _, _) -> frameCount[0]++);
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    assertThat(frameCount[0]).isLessThan(50);
   }
 
   @Test
@@ -212,6 +218,20 @@ class CompressionTest {
 
     assertThat(cluster.waitFor(client.stat("raw")).firstOffset()).isEqualTo(1);
     assertThat(cluster.waitFor(client.stat("compressed")).firstOffset()).isZero();
+  }
+
+  /** Starts a client without zstd that grants unlimited credit, and never reads. */
+  private void startStalledFollower(String stream) {
+    RawClient stalled = new RawClient(scenario, gateway);
+    stalled.stopReading();
+    stalled.sendFrame(FrameType.DELIVERY_CREDIT, body -> Wire.writeVarint(body, Integer.MAX_VALUE));
+    stalled.sendFrame(
+        FrameType.FOLLOW_OPEN,
+        body -> {
+          Wire.writeString(body.writeByte(0), stream);
+          Wire.writeVarint(body.writeZero(4), Integer.MAX_VALUE);
+          Wire.writeVarint(body, Integer.MAX_VALUE);
+        });
   }
 
   private void commitLargestRecords(TandemClient client, int count) {

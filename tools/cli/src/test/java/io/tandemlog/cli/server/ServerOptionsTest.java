@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.client.Compression;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import java.io.IOException;
@@ -122,6 +123,16 @@ class ServerOptionsTest {
         .hasMessageContaining("give --http-listen");
     assertThatThrownBy(() -> parseHttpSettings("--http-allowed-origins=*"))
         .hasMessageContaining("expected SCHEME://HOST");
+  }
+
+  @Test
+  void httpCompressesUnlessTurnedOff() {
+    assertThat(parseHttpSettings().compression()).isEqualTo(Compression.ZSTD);
+    ServerOptions options =
+        SettingSources.merge(
+            new CommandLine(new ServerCommand()).parseArgs(),
+            Map.of("TANDEM_HTTP_COMPRESSION", "none"));
+    assertThat(options.toHttpSettings(1L << 30).compression()).isEqualTo(Compression.NONE);
   }
 
   private static HttpSettings parseHttpSettings(String... arguments) {
