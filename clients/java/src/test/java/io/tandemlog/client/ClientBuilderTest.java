@@ -15,7 +15,7 @@ class ClientBuilderTest {
   private static List<String> listDialedAddresses(ClientBuilder builder) {
     List<String> dialedAddresses = new ArrayList<>();
     var loop =
-        new NettyEventLoop("test", 0, error -> {}) {
+        new NettyEventLoop("test", error -> {}) {
           @Override
           public void connect(String address, ConnectionHandler handler) {
             dialedAddresses.add(address);

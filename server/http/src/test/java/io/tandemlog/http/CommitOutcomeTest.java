@@ -55,7 +55,6 @@ class CommitOutcomeTest {
                 storage.segmentBytes(),
                 /* reserveBytes= */ 16L * storage.segmentBytes(),
                 /* maxLogBytes= */ 18L * storage.segmentBytes(),
-                storage.syncIntervalNanos(),
                 storage.storeMemoryBytes(),
                 storage.discardsRingPages());
     try (var cluster =

@@ -101,7 +101,7 @@ final class HttpCluster implements AutoCloseable {
                   plain.continuityDirectory(),
                   address,
                   plain.loopCount(),
-                  plain.loopCadence(),
+                  plain.cycle(),
                   plain.stopTimeout(),
                   storageEditor.apply(plain.storage()),
                   !isSecure

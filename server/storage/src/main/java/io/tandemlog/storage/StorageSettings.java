@@ -1,7 +1,5 @@
 package io.tandemlog.storage;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * The settings of a node's storage.
  *
@@ -11,8 +9,6 @@ import java.util.concurrent.TimeUnit;
  *     its own.
  * @param reserveBytes the free space below which {@link SharedLog#isNearlyFull} is true
  * @param maxLogBytes a quota that the log treats as the size of its disk
- * @param syncIntervalNanos the longest time between group commits. Light and very heavy loads wait
- *     less, an idle log does not wait, and 0 never delays a commit.
  * @param storeMemoryBytes the budget for the store's write buffers, filters and block cache
  * @param discardsRingPages whether the ring returns its synced pages to the operating system, and
  *     caches only the last eighth of its size
@@ -22,7 +18,6 @@ public record StorageSettings(
     int segmentBytes,
     long reserveBytes,
     long maxLogBytes,
-    long syncIntervalNanos,
     long storeMemoryBytes,
     boolean discardsRingPages) {
   /** The value of {@code maxLogBytes} for no quota. */
@@ -35,7 +30,7 @@ public record StorageSettings(
     checkBufferSize("segmentBytes", segmentBytes);
     checkAtLeast("reserveBytes", reserveBytes, 0);
     checkAtLeast("maxLogBytes", maxLogBytes, 1);
-    checkAtLeast("syncIntervalNanos", syncIntervalNanos, 0);
+
     checkAtLeast("storeMemoryBytes", storeMemoryBytes, 1 << 20);
   }
 
@@ -48,7 +43,6 @@ public record StorageSettings(
         segmentBytes,
         4L * ringBytes,
         UNLIMITED,
-        TimeUnit.MILLISECONDS.toNanos(4),
         Math.clamp(memoryBytes / 12, 16L << 20, 512L << 20),
         /* discardsRingPages= */ ringBytes > memoryBytes / 6);
   }
@@ -56,7 +50,7 @@ public record StorageSettings(
   /** Returns small sizes that wrap the ring and fill segments often. Records are up to 192 KiB. */
   public static StorageSettings forSimulation() {
     return new StorageSettings(
-        256 << 10, 32 << 10, 512 << 10, UNLIMITED, 0, 1 << 20, /* discardsRingPages= */ false);
+        256 << 10, 32 << 10, 512 << 10, UNLIMITED, 1 << 20, /* discardsRingPages= */ false);
   }
 
   /** Returns the size limit of one log record. */
@@ -70,7 +64,6 @@ public record StorageSettings(
         newSegmentBytes,
         reserveBytes,
         maxLogBytes,
-        syncIntervalNanos,
         storeMemoryBytes,
         discardsRingPages);
   }
@@ -81,31 +74,13 @@ public record StorageSettings(
         segmentBytes,
         newReserveBytes,
         newMaxLogBytes,
-        syncIntervalNanos,
-        storeMemoryBytes,
-        discardsRingPages);
-  }
-
-  public StorageSettings withSyncIntervalNanos(long intervalNanos) {
-    return new StorageSettings(
-        ringBytes,
-        segmentBytes,
-        reserveBytes,
-        maxLogBytes,
-        intervalNanos,
         storeMemoryBytes,
         discardsRingPages);
   }
 
   public StorageSettings withStoreMemoryBytes(long memoryBytes) {
     return new StorageSettings(
-        ringBytes,
-        segmentBytes,
-        reserveBytes,
-        maxLogBytes,
-        syncIntervalNanos,
-        memoryBytes,
-        discardsRingPages);
+        ringBytes, segmentBytes, reserveBytes, maxLogBytes, memoryBytes, discardsRingPages);
   }
 
   private static void checkBufferSize(String name, int value) {

@@ -29,10 +29,13 @@ public interface EventLoop {
 
   ByteBufAllocator getAllocator();
 
-  /** Runs {@code task} on this loop. Tasks from one thread run in submission order. */
+  /**
+   * Runs {@code task} on this loop. Tasks from one thread run in submission order, possibly in the
+   * current iteration.
+   */
   void execute(Runnable task);
 
-  /** Runs {@code task} once, after at least {@code delayNanos}. */
+  /** Runs {@code task} once, in a later iteration, after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
 
   /** Runs {@code task} once, after this iteration's input. State machines seal batches here. */

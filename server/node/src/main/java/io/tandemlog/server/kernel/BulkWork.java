@@ -60,7 +60,8 @@ public final class BulkWork {
         && lastSliceEndNanos - startNanos < sliceNanos);
     isScheduled = !jobs.isEmpty();
     if (isScheduled) {
-      loop.execute(this::runSlice);
+      // Unlike a task, a timer waits for the next iteration.
+      loop.schedule(0, this::runSlice);
     }
   }
 }

@@ -49,6 +49,7 @@ final class InboundBatch implements Runnable {
   @Override
   public void run() {
     deliveryCallbacks.forEach(Runnable::run);
+    handlers.countMessages(fieldCount / FIELD_COUNT);
     if (fieldCount > FIELD_COUNT) {
       warmCache();
     }

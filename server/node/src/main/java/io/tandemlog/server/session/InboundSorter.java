@@ -53,7 +53,7 @@ final class InboundSorter {
 
   private InboundBatch postBatch(int loopIndex, ByteBuf bodies) {
     InboundBatch batch = new InboundBatch(shard.layer.getShard(loopIndex).handlers, bodies);
-    shard.mailboxes.postBeforeFlush(loopIndex, batch);
+    shard.mailboxes.post(loopIndex, batch);
     return batch;
   }
 

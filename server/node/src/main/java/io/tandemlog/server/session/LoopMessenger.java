@@ -67,7 +67,7 @@ final class LoopMessenger implements Messenger {
     startedOutbox = outbox;
     if (!isFlushDeferred) {
       isFlushDeferred = true;
-      shard.loop.deferFlush(flushTask);
+      shard.loop.deferHandOver(flushTask);
     }
     if (nodeId == localNodeId) {
       startedBuffer = localMessages.beginMessage(id.getCode(), target);

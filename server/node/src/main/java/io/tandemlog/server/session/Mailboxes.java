@@ -15,9 +15,8 @@ final class Mailboxes {
   private final List<List<Runnable>> queues = new ArrayList<>();
   private final Runnable flushTask = this::flushToOtherLoops;
   private final Runnable ownEventsTask = this::runOwnEvents;
-  private final Runnable earlyFlushTask = this::flushEarly;
+
   private boolean isFlushDeferred;
-  private boolean isEarlyFlushDeferred;
 
   Mailboxes(List<? extends NodeLoop> loops, int loopIndex) {
     this.loops = loops;
@@ -34,18 +33,9 @@ final class Mailboxes {
       }
     } else if (!isFlushDeferred) {
       isFlushDeferred = true;
-      loop.deferFlush(flushTask);
+      loop.deferHandOver(flushTask);
     }
     queue.add(event);
-  }
-
-  /** Like {@link #post}, but hands the event over before this iteration's writes. */
-  void postBeforeFlush(int loopIndex, Runnable event) {
-    if (loopIndex != getOwnIndex() && !isEarlyFlushDeferred) {
-      isEarlyFlushDeferred = true;
-      loop.deferWork(earlyFlushTask);
-    }
-    post(loopIndex, event);
   }
 
   /** Returns whether {@code event} is the last one posted to the loop, and is still here. */
@@ -62,17 +52,9 @@ final class Mailboxes {
     runEvents(takeEvents(getOwnIndex()));
   }
 
-  private void flushEarly() {
-    isEarlyFlushDeferred = false;
-    handOverEvents();
-  }
-
   private void flushToOtherLoops() {
     isFlushDeferred = false;
-    handOverEvents();
-  }
 
-  private void handOverEvents() {
     for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
       if (loopIndex != getOwnIndex() && !queues.get(loopIndex).isEmpty()) {
         List<Runnable> events = takeEvents(loopIndex);

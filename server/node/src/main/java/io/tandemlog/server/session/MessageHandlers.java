@@ -104,6 +104,10 @@ final class MessageHandlers {
     }
   }
 
+  void countMessages(int count) {
+    shard.loop.getCycle().countMessages(count);
+  }
+
   void onPeerReset(int nodeId) {
     rejectedNodeIds.remove(nodeId);
   }

@@ -103,8 +103,15 @@ final class PeerLink implements ConnectionHandler {
       return;
     }
     long nowNanos = shard.loop.getNanos();
-    long writeNanos = shard.holdPolicy.computeWriteNanos(urgency, lastWriteNanos);
-    if (writeNanos <= nowNanos || outbound.getQueuedBytes() >= MAX_HELD_BYTES) {
+    long writeNanos =
+        shard
+            .loop
+            .getCycle()
+            .getLinkWriteNanos(
+                lastWriteNanos, shard.estimateNodeSessionCount(), urgency == Urgency.REPLICATION);
+    if (urgency == Urgency.IMMEDIATE
+        || writeNanos <= nowNanos
+        || outbound.getQueuedBytes() >= MAX_HELD_BYTES) {
       requestFlush();
     } else {
       holdTimer.scheduleBy(writeNanos);
@@ -250,7 +257,7 @@ final class PeerLink implements ConnectionHandler {
     long queuedBytes = outbound.getQueuedBytes();
     if (outbound.writeNextFrame(output)) {
       lastWriteNanos = shard.loop.getNanos();
-      shard.holdPolicy.recordWrite();
+
       boolean hasWritten = true;
       while (hasWritten && connection.isWritable()) {
         hasWritten = outbound.writeNextFrame(output);

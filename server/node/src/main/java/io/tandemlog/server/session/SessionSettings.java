@@ -8,8 +8,6 @@ import java.time.Duration;
  * @param handshakeTimeout how long a dial may take, from connect to the answer to its HELLO
  * @param keepaliveInterval the silence after which a quiet session is probed
  * @param silenceTimeout how long a probed session may stay silent before it is closed
- * @param maxHold the longest time for which a busy loop holds messages to coalesce them; 0 disables
- * @param packetsPerSecond the node's rate of small writes to peers above which it holds messages
  * @param laneWindowBytes the credit that a peer gets for each of the commit and delivery lanes
  * @param softLimitBytes one loop's unsent bytes in a lane above which the lane is congested
  * @param hardLimitBytes the unsent bytes in a lane above which the session is reset
@@ -20,8 +18,6 @@ public record SessionSettings(
     Duration handshakeTimeout,
     Duration keepaliveInterval,
     Duration silenceTimeout,
-    Duration maxHold,
-    int packetsPerSecond,
     int laneWindowBytes,
     int softLimitBytes,
     long hardLimitBytes,
@@ -33,8 +29,6 @@ public record SessionSettings(
         Duration.ofSeconds(2),
         Duration.ofSeconds(15),
         Duration.ofSeconds(2),
-        Duration.ofMillis(12),
-        4000,
         8 << 20,
         4 << 20,
         128 << 20,
@@ -57,8 +51,6 @@ public record SessionSettings(
         handshakeTimeout,
         keepaliveInterval,
         silenceTimeout,
-        maxHold,
-        packetsPerSecond,
         laneWindowBytes,
         softLimitBytes,
         newHardLimitBytes,

@@ -17,7 +17,7 @@ final class SessionShard {
   final int loopCount;
   final Counters counters;
   final Mailboxes mailboxes;
-  final HoldPolicy holdPolicy;
+
   final LoopMessenger messenger;
   final Relay relay;
   final MessageHandlers handlers;
@@ -35,8 +35,7 @@ final class SessionShard {
     this.loopCount = loops.size();
     this.counters = counters;
     this.mailboxes = new Mailboxes(loops, loopIndex);
-    this.holdPolicy =
-        new HoldPolicy(loop, loopCount, layer.settings, this::estimateNodeSessionCount);
+
     this.handlers = new MessageHandlers(this);
     this.sorter = new InboundSorter(this);
     this.messenger = new LoopMessenger(this);

@@ -16,6 +16,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -26,7 +27,6 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.ConnectionAcceptor;
 import io.tandemlog.server.node.runtime.LoopGroup;
-import io.tandemlog.server.node.runtime.ServerSettings;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -275,7 +275,8 @@ class SocketSessionTest {
   @Test
   void addressInUseIsReported() {
     assertThatThrownBy(
-            () -> new LoopGroup(first.address, 1, Duration.ZERO, null, failures::add).close())
+            () ->
+                new LoopGroup(first.address, 1, CycleSettings.DEFAULT, null, failures::add).close())
         .isInstanceOf(IOException.class)
         .hasMessageContaining("cannot listen on " + first.address);
   }
@@ -348,8 +349,7 @@ class SocketSessionTest {
 
   private final class TestNode {
     final LoopGroup group =
-        new LoopGroup(
-            "127.0.0.1:0", LOOP_COUNT, ServerSettings.DEFAULT_LOOP_CADENCE, null, failures::add);
+        new LoopGroup("127.0.0.1:0", LOOP_COUNT, CycleSettings.DEFAULT, null, failures::add);
     final String address = "127.0.0.1:" + group.getPort();
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> resetNodeIds = new LinkedBlockingQueue<>();
@@ -362,8 +362,6 @@ class SocketSessionTest {
               timeout,
               timeout,
               timeout,
-              Duration.ofMillis(4),
-              3000,
               1 << 20,
               1 << 20,
               64 << 20,

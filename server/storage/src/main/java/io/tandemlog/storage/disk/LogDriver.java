@@ -32,7 +32,7 @@ public final class LogDriver implements AutoCloseable {
   private static final int MIN_POPULATED_RING_BYTES = 128 << 20;
 
   private final SegmentedLog log;
-  private final SyncPacer pacer;
+
   private final Consumer<Throwable> failureHandler;
   private final LongSupplier foreignReserve;
 
@@ -61,7 +61,7 @@ public final class LogDriver implements AutoCloseable {
     ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
     this.log =
         new SegmentedLog(directory, settings, ringMemory, () -> LockSupport.unpark(idleWriter));
-    this.pacer = new SyncPacer(settings.syncIntervalNanos(), System.nanoTime());
+
     this.foreignReserve = foreignReserve;
     this.failureHandler = failureHandler;
     this.maintenanceThread = addThread("log-maintenance", this::runMaintenance);
@@ -112,11 +112,7 @@ public final class LogDriver implements AutoCloseable {
         return false;
       }
     }
-    for (long delayNanos;
-        (delayNanos = pacer.getDelayNanos(System.nanoTime())) > 0 && !isStopped; ) {
-      LockSupport.parkNanos(delayNanos);
-    }
-    pacer.chargeSync(System.nanoTime(), log.getUnsealedBytes());
+
     return log.writeBatch();
   }
 

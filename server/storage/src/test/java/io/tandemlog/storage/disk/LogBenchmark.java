@@ -43,15 +43,15 @@ public final class LogBenchmark {
   private final StorageSettings settings;
   private final int recordBytes;
   private final long gapNanos;
+  private final long syncIntervalNanos;
   private final ConcurrentLinkedQueue<Long> latencies = new ConcurrentLinkedQueue<>();
   private volatile boolean isStopped;
 
   private LogBenchmark(List<String> fields) {
     segmentMode = fields.get(0);
     usesDirectIo = fields.get(1).equals("direct");
-    settings =
-        StorageSettings.forMemory(8L << 30)
-            .withSyncIntervalNanos(1000 * Long.parseLong(fields.get(2)));
+    settings = StorageSettings.forMemory(8L << 30);
+    syncIntervalNanos = 1000 * Long.parseLong(fields.get(2));
     recordBytes = Integer.parseInt(fields.get(3));
     gapNanos = TimeUnit.SECONDS.toNanos(1) / Long.parseLong(fields.get(4));
   }
@@ -132,14 +132,18 @@ public final class LogBenchmark {
             latencies.add(nowNanos - pending.remove().appendNanos());
           }
         });
+    long syncNanos = System.nanoTime();
     for (long dueNanos = System.nanoTime(); !isStopped; ) {
       long nowNanos = System.nanoTime();
+      if (nowNanos - syncNanos >= 0) {
+        log.requestSync();
+        syncNanos = nowNanos + syncIntervalNanos;
+      }
       long position = nowNanos - dueNanos < 0 ? SharedLog.BUFFER_FULL : log.append(record);
       if (position == SharedLog.BUFFER_FULL) {
         LockSupport.parkNanos(Math.max(50_000, dueNanos - nowNanos));
       } else {
         pending.add(new PendingRecord(position, nowNanos));
-        log.requestSync();
         dueNanos += gapNanos;
       }
     }

@@ -202,8 +202,6 @@ public record ClusterSettings(
         defaults.handshakeTimeout(),
         defaults.keepaliveInterval(),
         defaults.silenceTimeout(),
-        random.nextBoolean() ? defaults.maxHold() : Duration.ZERO,
-        random.nextBoolean() ? defaults.packetsPerSecond() : 300,
         isTiny ? 256 << 10 : defaults.laneWindowBytes(),
         isTiny ? 2 << 10 << random.nextInt(5) : defaults.softLimitBytes(),
         isTiny ? 4 << 20 : defaults.hardLimitBytes(),

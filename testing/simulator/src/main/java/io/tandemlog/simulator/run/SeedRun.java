@@ -7,6 +7,7 @@ import io.tandemlog.checker.history.HistoryChecker;
 import io.tandemlog.checker.history.Request;
 import io.tandemlog.checker.history.SeenState;
 import io.tandemlog.checker.history.Violation;
+import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -66,7 +67,21 @@ public final class SeedRun {
           .getNode(random.nextInt(settings.nodeCount()))
           .setWindows(Windows.of(Duration.ofSeconds(1), Duration.ofSeconds(1)));
     }
+    boolean isBusy = random.nextInt(3) == 0;
+    cluster.getNodes().forEach(node -> configureCycle(node.getHost(), isBusy, random));
     administrator = new Administrator(cluster);
+  }
+
+  /** A simulated load rarely lengthens the cycle by itself. */
+  private static void configureCycle(SimulatedHost host, boolean isBusy, RandomGenerator random) {
+    CycleSettings defaults = CycleSettings.DEFAULT;
+    host.setLoopUtilization(isBusy ? random.nextDouble(0.6) : 0);
+    host.setCycleSettings(
+        new CycleSettings(
+            random.nextInt(4) == 0 ? Duration.ZERO : defaults.length(),
+            random.nextInt(4) == 0 ? Duration.ZERO : defaults.syncInterval(),
+            random.nextInt(4) == 0 ? Duration.ZERO : defaults.maxHold(),
+            random.nextBoolean() ? defaults.packetsPerSecond() : 300));
   }
 
   /** Runs {@code seed} with every kind of fault allowed. */

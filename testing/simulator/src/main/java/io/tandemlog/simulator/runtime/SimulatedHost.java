@@ -1,5 +1,8 @@
 package io.tandemlog.simulator.runtime;
 
+import io.tandemlog.server.kernel.CycleSettings;
+import java.time.Duration;
+
 /** A machine: a network name and a wall clock, both of which outlive its processes. */
 public final class SimulatedHost {
   /** The true wall time at the start of every run. */
@@ -12,6 +15,9 @@ public final class SimulatedHost {
   boolean areReplicaFailuresAllowed;
   boolean isPoweredOn = true;
   double loopUtilization;
+
+  /** A scripted test holds nothing back unless it asks for that. */
+  CycleSettings cycleSettings = new CycleSettings(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1);
 
   SimulatedHost(SimulatedNetwork network, int index, String name) {
     this.network = network;
@@ -53,6 +59,11 @@ public final class SimulatedHost {
   /** Sets the utilization that the host's loops report. Their tasks still take no time. */
   public void setLoopUtilization(double loopUtilization) {
     this.loopUtilization = loopUtilization;
+  }
+
+  /** Sets the intervals of the processes that start later. */
+  public void setCycleSettings(CycleSettings cycleSettings) {
+    this.cycleSettings = cycleSettings;
   }
 
   @Override

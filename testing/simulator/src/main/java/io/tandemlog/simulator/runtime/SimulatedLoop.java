@@ -2,15 +2,18 @@ package io.tandemlog.simulator.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.kernel.Cycle;
+import io.tandemlog.server.kernel.Iteration;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A {@link NodeLoop} whose iterations are events of the {@link Scheduler}. */
-final class SimulatedLoop implements NodeLoop {
+final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   private static final int MAX_DEFERRED_TASKS_PER_ITERATION = 1_000_000;
 
   final SimulatedProcess process;
@@ -19,6 +22,9 @@ final class SimulatedLoop implements NodeLoop {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deferredWork = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deferredFlushes = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> deferredHandOvers = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> deferredSeals = new ArrayDeque<>();
+  private long lastIterationNanos = Long.MIN_VALUE / 2;
   private final Runnable iteration = this::runIteration;
   private boolean isIterationPending;
   private boolean isBlocked;
@@ -87,6 +93,42 @@ final class SimulatedLoop implements NodeLoop {
   }
 
   @Override
+  public Cycle getCycle() {
+    return process.cycle;
+  }
+
+  @Override
+  public void deferHandOver(Runnable task) {
+    enqueue(deferredHandOvers, task);
+  }
+
+  @Override
+  public void deferSeal(Runnable task) {
+    enqueue(deferredSeals, task);
+  }
+
+  @Override
+  public boolean runTasks() {
+    boolean hasRunTasks = runTasks(tasks, tasks.size());
+    return drainQueue(deferredWork) || hasRunTasks;
+  }
+
+  @Override
+  public boolean runHandOvers() {
+    return drainQueue(deferredHandOvers);
+  }
+
+  @Override
+  public boolean runSeals() {
+    return drainQueue(deferredSeals);
+  }
+
+  @Override
+  public boolean runFlushes() {
+    return drainQueue(deferredFlushes);
+  }
+
+  @Override
   public void connect(String address, ConnectionHandler handler) {
     process.host.network.connect(this, address, handler);
   }
@@ -121,7 +163,9 @@ final class SimulatedLoop implements NodeLoop {
   private void requestIteration() {
     if (!isIterationPending) {
       isIterationPending = true;
-      process.schedule(process.drawWakeDelay(), iteration);
+      long pauseNanos =
+          Math.max(0, process.cycle.getIterationNanos(lastIterationNanos) - getNanos());
+      process.schedule(pauseNanos + process.drawWakeDelay(), iteration);
     }
   }
 
@@ -130,22 +174,28 @@ final class SimulatedLoop implements NodeLoop {
       isIterationPending = false;
       return;
     }
-    runTasks(tasks, tasks.size());
-    runTasks(deferredWork, MAX_DEFERRED_TASKS_PER_ITERATION);
-    boolean isWorkLeft = !deferredWork.isEmpty();
-    runTasks(deferredFlushes, MAX_DEFERRED_TASKS_PER_ITERATION);
-    if ((isWorkLeft || !deferredFlushes.isEmpty()) && process.isAlive()) {
-      throw new IllegalStateException("livelock: deferred tasks of loop " + index + " never end");
-    }
+    lastIterationNanos = getNanos();
+    process.sampleLoad(lastIterationNanos);
+    Iteration.runPhases(List.of(this));
     isIterationPending = false;
-    if (!tasks.isEmpty() || !deferredWork.isEmpty()) {
+    if (!tasks.isEmpty() || !deferredWork.isEmpty() || !deferredSeals.isEmpty()) {
       requestIteration();
     }
   }
 
-  private void runTasks(ArrayDeque<Runnable> queue, int maxTaskCount) {
-    for (int i = 0; i < maxTaskCount && !queue.isEmpty() && process.isAlive(); i++) {
+  private boolean drainQueue(ArrayDeque<Runnable> queue) {
+    boolean hasRun = runTasks(queue, MAX_DEFERRED_TASKS_PER_ITERATION);
+    if (!queue.isEmpty() && process.isAlive()) {
+      throw new IllegalStateException("livelock: deferred tasks of loop " + index + " never end");
+    }
+    return hasRun;
+  }
+
+  private boolean runTasks(ArrayDeque<Runnable> queue, int maxTaskCount) {
+    int taskCount = 0;
+    for (; taskCount < maxTaskCount && !queue.isEmpty() && process.isAlive(); taskCount++) {
       queue.remove().run();
     }
+    return taskCount > 0;
   }
 }

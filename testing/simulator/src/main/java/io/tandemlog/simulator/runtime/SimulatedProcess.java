@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.runtime;
 
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.server.kernel.Cycle;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.WorkQueue;
@@ -20,6 +21,8 @@ public final class SimulatedProcess {
   /** The origin of {@code getNanos}, which differs between processes. */
   final long monotonicOffsetNanos;
 
+  final Cycle cycle;
+
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final ArrayDeque<Runnable> storeJobs = new ArrayDeque<>();
@@ -31,6 +34,7 @@ public final class SimulatedProcess {
   private long workDelayNanos = 300 * Scheduler.MICROSECOND;
   private long wakeDelayNanos = 50 * Scheduler.MICROSECOND;
   private long computationNanos;
+  private long lastSampleNanos;
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean areWorkersBlocked;
@@ -40,6 +44,8 @@ public final class SimulatedProcess {
     workQueue = new WorkQueue<>(loopCount);
     scheduler = host.network.scheduler;
     monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 50) - scheduler.getNanos();
+    lastSampleNanos = scheduler.getNanos() + monotonicOffsetNanos;
+    cycle = new Cycle(host.cycleSettings, lastSampleNanos);
     for (int i = 0; i < loopCount; i++) {
       loops.add(new SimulatedLoop(this, i));
     }
@@ -154,6 +160,13 @@ public final class SimulatedProcess {
 
   SimulatedLoop pickLoop() {
     return loops.get(scheduler.getRandom().nextInt(loops.size()));
+  }
+
+  void sampleLoad(long nowNanos) {
+    if (nowNanos - lastSampleNanos >= Cycle.SAMPLE_NANOS) {
+      cycle.recordLoad(nowNanos - lastSampleNanos, host.loopUtilization);
+      lastSampleNanos = nowNanos;
+    }
   }
 
   <T> void runBlocking(

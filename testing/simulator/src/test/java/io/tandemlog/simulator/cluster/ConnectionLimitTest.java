@@ -21,8 +21,6 @@ class ConnectionLimitTest {
             sessions.handshakeTimeout(),
             sessions.keepaliveInterval(),
             sessions.silenceTimeout(),
-            sessions.maxHold(),
-            sessions.packetsPerSecond(),
             sessions.laneWindowBytes(),
             sessions.softLimitBytes(),
             sessions.hardLimitBytes(),

@@ -130,10 +130,26 @@ class MembershipChangeTest {
     }
     fixture.runFor(10 * SECOND);
 
-    assertThat(fixture.getStatus().path("nodes").valueStream())
-        .filteredOn(node -> node.path("state").asString().equals("up"))
-        .hasSize(3);
-    fixture.waitUntilHealthy();
+    // A removed node knows nothing of the others, so each node reports only on itself.
+    List<SimulatedNode> upNodes =
+        nodes.stream().filter(node -> node.isRunning() && reportsItselfUp(fixture, node)).toList();
+    assertThat(upNodes).hasSize(3);
+    for (SimulatedNode node : upNodes) {
+      assertThat(fixture.pollCommand(node, "status", "{}", "healthy").path("nodes").valueStream())
+          .filteredOn(member -> member.path("state").asString().equals("up"))
+          .hasSize(3);
+    }
+  }
+
+  private static boolean reportsItselfUp(ControlFixture fixture, SimulatedNode node) {
+    JsonNode status = fixture.runCommand(node, "status", "{}");
+    return status
+        .path("nodes")
+        .valueStream()
+        .anyMatch(
+            member ->
+                member.path("id").equals(status.path("node_id"))
+                    && member.path("state").asString().equals("up"));
   }
 
   @Test

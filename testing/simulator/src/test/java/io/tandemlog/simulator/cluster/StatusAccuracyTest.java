@@ -127,8 +127,6 @@ class StatusAccuracyTest {
             sessions.handshakeTimeout(),
             sessions.keepaliveInterval(),
             sessions.silenceTimeout(),
-            sessions.maxHold(),
-            sessions.packetsPerSecond(),
             sessions.laneWindowBytes(),
             sessions.softLimitBytes(),
             sessions.hardLimitBytes(),

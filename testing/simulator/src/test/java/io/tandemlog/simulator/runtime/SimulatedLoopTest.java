@@ -23,11 +23,15 @@ class SimulatedLoopTest {
         () -> {
           loop.deferFlush(() -> events.add("flush"));
           loop.deferWork(() -> loop.deferWork(() -> events.add("nested work")));
-          loop.execute(() -> events.add("next iteration"));
+          loop.schedule(0, () -> events.add("next iteration"));
+          loop.deferSeal(() -> events.add("seal"));
+          loop.execute(() -> events.add("next round"));
         });
     loop.execute(() -> events.add("second task"));
     scheduler.runFor(SECOND);
-    assertThat(events).containsExactly("second task", "nested work", "flush", "next iteration");
+    assertThat(events)
+        .containsExactly(
+            "second task", "nested work", "next round", "seal", "flush", "next iteration");
   }
 
   @Test

@@ -102,8 +102,6 @@ class LargeTransactionMemoryTest {
             sessions.handshakeTimeout(),
             sessions.keepaliveInterval(),
             sessions.silenceTimeout(),
-            sessions.maxHold(),
-            sessions.packetsPerSecond(),
             256 << 10,
             128 << 10,
             sessions.hardLimitBytes(),

@@ -116,7 +116,8 @@ class ReadConsistencyTest {
   void changesBeyondTheUndoBudgetCauseANewSnapshot() {
     var read = startReadAndHoldSecondPhase(Position.earliest());
     List<CompletableFuture<?>> commits = new ArrayList<>();
-    for (int count = 1; count <= 80; count++) {
+    // More commits would outlast the gateway's timeout of 10 s, which also restarts the read.
+    for (int count = 1; count <= 60; count++) {
       Transaction.Builder step = appendToAll("step", outbox);
       for (int index = 0; index < 1000; index++) {
         step.setCursor(inbox, "c".repeat(200) + index, count);
@@ -126,8 +127,8 @@ class ReadConsistencyTest {
     commits.forEach(cluster::waitFor);
     scenario.network.heal();
 
-    assertThat(cluster.waitFor(read).states().get(inbox).cursors().values()).containsOnly(80L);
-    assertThat(records).hasSize(80);
+    assertThat(cluster.waitFor(read).states().get(inbox).cursors().values()).containsOnly(60L);
+    assertThat(records).hasSize(60);
     assertThat(scenario.getCount("read.snapshot_too_old")).isEqualTo(1);
   }
 

@@ -64,8 +64,6 @@ final class Scenario {
             base.handshakeTimeout(),
             base.keepaliveInterval(),
             base.silenceTimeout(),
-            base.maxHold(),
-            base.packetsPerSecond(),
             base.laneWindowBytes(),
             base.softLimitBytes(),
             base.hardLimitBytes(),

@@ -67,8 +67,7 @@ class UnsubscribeTest {
             base.handshakeTimeout(),
             base.keepaliveInterval(),
             base.silenceTimeout(),
-            base.maxHold(),
-            base.packetsPerSecond(),
+
             /* laneWindowBytes= */ 64 << 10,
             /* softLimitBytes= */ 16 << 10,
             HARD_LIMIT_BYTES,

@@ -26,8 +26,6 @@ class FaultyLinkTest {
             Duration.ofSeconds(1),
             defaults.keepaliveInterval(),
             defaults.silenceTimeout(),
-            defaults.maxHold(),
-            defaults.packetsPerSecond(),
             defaults.laneWindowBytes(),
             defaults.softLimitBytes(),
             defaults.hardLimitBytes(),

@@ -72,8 +72,6 @@ final class SessionCluster {
         defaults.handshakeTimeout(),
         defaults.keepaliveInterval(),
         defaults.silenceTimeout(),
-        defaults.maxHold(),
-        defaults.packetsPerSecond(),
         windowBytes,
         softLimitBytes,
         hardLimitBytes,

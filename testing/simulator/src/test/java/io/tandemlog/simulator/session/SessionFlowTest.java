@@ -7,6 +7,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.session.SessionSettings;
@@ -135,13 +136,15 @@ class SessionFlowTest {
   }
 
   @Test
-  void busyLoopHoldsMessagesForABoundedTimeButNeverControl() {
+  void busyLoopHoldsMessagesForABoundedTimeAndControlOnlyForItsCycle() {
     int peerCount = 24;
     NetworkSettings network =
         new NetworkSettings(10 * MICROSECOND, 1L << 30, 256 << 10, 128 << 10, 0);
     SessionCluster cluster =
         new SessionCluster(5, peerCount + 1, network, SessionSettings.createDefault());
     List<Message> messages = new ArrayList<>();
+    cluster.hosts.getFirst().setCycleSettings(CycleSettings.DEFAULT);
+    cluster.hosts.getFirst().setLoopUtilization(0.5);
     TestNode sender = cluster.startNode(1, 1);
     for (int nodeId = 2; nodeId <= peerCount + 1; nodeId++) {
       cluster.startNode(nodeId, 1);
@@ -164,10 +167,11 @@ class SessionFlowTest {
 
     assertThat(messages).hasSize(20_000);
     assertThat(arrivals.size()).isLessThan(4000);
-    assertThat(getMedianLatencyNanos(messages, CONTROL)).isLessThan(500 * MICROSECOND);
-    assertThat(getMedianLatencyNanos(messages, COMMIT)).isBetween(MILLISECOND, 4 * MILLISECOND);
+    assertThat(getMedianLatencyNanos(messages, CONTROL)).isLessThan(2 * MILLISECOND);
+    assertThat(getMedianLatencyNanos(messages, COMMIT)).isBetween(2 * MILLISECOND, 4 * MILLISECOND);
 
     messages.clear();
+    cluster.hosts.getFirst().setLoopUtilization(0);
     for (int i = 0; i < 50; i++) {
       sender.send(2, COMMIT, 100);
       cluster.runForMillis(1);

@@ -106,12 +106,6 @@ final class DataOptions {
   @Nullable Long maxLogBytes;
 
   @Option(
-      names = "--sync-interval-micros",
-      paramLabel = "N",
-      description = "The mean time between group commits under load. Default: 4000.")
-  @Nullable Long syncIntervalMicros;
-
-  @Option(
       names = "--store-memory",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
@@ -165,9 +159,6 @@ final class DataOptions {
         selectPowerOfTwo("--segment-size", segmentBytes, defaults.segmentBytes(), 1 << 20),
         requireNonNullElse(reserveBytes, defaultReserveBytes),
         requireNonNullElse(maxLogBytes, defaults.maxLogBytes()),
-        syncIntervalMicros == null
-            ? defaults.syncIntervalNanos()
-            : Ranges.checkMicros("--sync-interval-micros", syncIntervalMicros).toNanos(),
         Ranges.selectLong(
             "--store-memory",
             storeMemoryBytes,

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,12 +111,6 @@ final class ServerOptions {
   int loopCount = ServerSettings.getDefaultLoopCount();
 
   @Option(
-      names = "--loop-cadence-micros",
-      paramLabel = "N",
-      description = "The interval between iterations of a busy loop; 0 for none. Default: 500.")
-  long loopCadenceMicros = TimeUnit.MICROSECONDS.convert(ServerSettings.DEFAULT_LOOP_CADENCE);
-
-  @Option(
       names = "--memory",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
@@ -132,6 +125,8 @@ final class ServerOptions {
   Duration stopTimeout = ServerSettings.DEFAULT_STOP_TIMEOUT;
 
   @Mixin SessionOptions sessions = new SessionOptions();
+
+  @Mixin CycleOptions cycle = new CycleOptions();
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin DataOptions data = new DataOptions();
   @Mixin ReplicationOptions replication = new ReplicationOptions();
@@ -165,7 +160,7 @@ final class ServerOptions {
         continuityDirectory,
         listenAddress,
         (int) Ranges.checkRange("--loops", loopCount, 1, NodeLoop.MAX_LOOP_COUNT),
-        Ranges.checkMicros("--loop-cadence-micros", loopCadenceMicros),
+        cycle.toSettings(),
         stopTimeout,
         data.toStorageSettings(heapBytes),
         new NodeSettings(

@@ -13,10 +13,6 @@ import picocli.CommandLine.Option;
 
 /** The server's options for connections and node-pair sessions. */
 final class SessionOptions {
-  /** A node's fixed work leaves less of its first processor for packets. */
-  private static final int FIRST_PROCESSOR_PACKETS_PER_SECOND = 400;
-
-  private static final int FURTHER_PROCESSOR_PACKETS_PER_SECOND = 1200;
 
   private static final int MIN_WINDOW_BYTES = 256 << 10;
 
@@ -52,19 +48,6 @@ final class SessionOptions {
   @Nullable Duration silenceTimeout;
 
   @Option(
-      names = "--max-hold-micros",
-      paramLabel = "N",
-      description = "How long a busy loop may hold messages to coalesce them. Default: 12000.")
-  @Nullable Long maxHoldMicros;
-
-  @Option(
-      names = "--packets-per-second",
-      paramLabel = "N",
-      description =
-          "The rate of writes to peers above which the node holds messages. Default: 400, plus 1200 for each processor after the first.")
-  @Nullable Long packetsPerSecond;
-
-  @Option(
       names = "--lane-window",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
@@ -95,16 +78,6 @@ final class SessionOptions {
         requireNonNullElse(handshakeTimeout, defaults.handshakeTimeout()),
         requireNonNullElse(keepaliveInterval, defaults.keepaliveInterval()),
         requireNonNullElse(silenceTimeout, defaults.silenceTimeout()),
-        maxHoldMicros == null
-            ? defaults.maxHold()
-            : Ranges.checkMicros("--max-hold-micros", maxHoldMicros),
-        Ranges.selectInt(
-            "--packets-per-second",
-            packetsPerSecond,
-            FIRST_PROCESSOR_PACKETS_PER_SECOND
-                + FURTHER_PROCESSOR_PACKETS_PER_SECOND
-                    * (Runtime.getRuntime().availableProcessors() - 1),
-            1),
         Ranges.selectInt("--lane-window", laneWindowBytes, windowBytes, MIN_WINDOW_BYTES),
         Ranges.selectInt("--lane-soft-limit", softLimitBytes, windowBytes / 2, 64 << 10),
         Ranges.selectLong(

@@ -11,5 +11,7 @@ interface IoLoop {
   /** Ends the current or the next wait. May be called on any thread. */
   void wakeUp();
 
+  boolean isOwnedByCurrentThread();
+
   ChannelFuture registerChannel(Channel channel);
 }

@@ -64,6 +64,11 @@ final class LegacyIoLoop implements IoLoop {
   }
 
   @Override
+  public boolean isOwnedByCurrentThread() {
+    return Thread.currentThread().equals(owner.homeThread);
+  }
+
+  @Override
   public ChannelFuture registerChannel(Channel channel) {
     return ioLoop.register(channel);
   }

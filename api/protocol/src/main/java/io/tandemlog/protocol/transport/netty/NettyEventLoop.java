@@ -12,7 +12,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +28,10 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   /** The accepted connections that are open on this loop, for the listener's choice of a loop. */
   final AtomicInteger acceptedConnectionCount = new AtomicInteger();
 
-  private final Thread thread;
-  private final IoLoop ioLoop;
+  final Thread homeThread;
+  final IoLoop ioLoop;
   private final Consumer<Throwable> failureHandler;
-  private final Pacer pacer;
+
   private final RandomGenerator random = new SecureRandom();
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
@@ -48,36 +47,27 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   /**
    * Creates a loop that runs once {@link #startThread} is called.
    *
-   * @param maxCadenceNanos the interval between iterations when the loop is busy; 0 never pauses
    * @param failureHandler receives the exception that stopped the loop, on its thread
    */
-  public NettyEventLoop(
-      String threadName, long maxCadenceNanos, Consumer<Throwable> failureHandler) {
+  public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    this.pacer = new Pacer(maxCadenceNanos, System.nanoTime());
-    this.thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
-    this.ioLoop = hasManualIoEventLoop() ? new ManualIoLoop(this, thread) : new LegacyIoLoop(this);
-    thread.setDaemon(true);
+    this.homeThread = new FastThreadLocalThread(this::runThread, threadName);
+    this.ioLoop = hasIoHandlers() ? new SteppedIoLoop(this, homeThread) : new LegacyIoLoop(this);
+    homeThread.setDaemon(true);
   }
 
-  /** Starts a loop that handles every event at once. */
   public static NettyEventLoop start(String threadName, Consumer<Throwable> failureHandler) {
-    NettyEventLoop loop = new NettyEventLoop(threadName, 0, failureHandler);
+    NettyEventLoop loop = new NettyEventLoop(threadName, failureHandler);
     loop.startThread();
     return loop;
   }
 
   public final void startThread() {
-    thread.start();
-  }
-
-  /** Returns the share of about the last 80 ms that the loop spent working. */
-  public final double getUtilization() {
-    return pacer.getUtilization();
+    homeThread.start();
   }
 
   public final boolean inEventLoop() {
-    return Thread.currentThread().equals(thread);
+    return ioLoop.isOwnedByCurrentThread();
   }
 
   @Override
@@ -149,7 +139,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     execute(() -> isCloseRequested = true);
     if (!inEventLoop()) {
       try {
-        thread.join();
+        homeThread.join();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }
@@ -164,7 +154,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Returns whether the loop runs no further task. May be called on any thread. */
   public final boolean isStopped() {
-    return isStopped || !thread.isAlive();
+    return isStopped || !homeThread.isAlive();
   }
 
   /** Starts a socket callback, and returns false if it must do nothing. */
@@ -189,7 +179,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     return !isStopped && !isCloseRequested;
   }
 
-  final boolean canBlock() {
+  protected boolean canBlock() {
     return submittedTasks.isEmpty() && deferredWork.isEmpty() && !isStopped;
   }
 
@@ -201,28 +191,31 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Runs the part of an iteration that follows its socket events. */
   final void finishIteration() {
-    long startNanos = getNanos();
     collectSubmittedTasks();
-    collectDueTimers(startNanos);
-    runAll(readyTasks);
-    runAll(deferredWork);
-    // What other loops have posted meanwhile joins this flush, instead of waiting out the pause.
-    collectSubmittedTasks();
-    runAll(readyTasks);
-    runAll(deferredWork);
-    runAll(deferredFlushes);
-    long pauseNanos = pacer.computePauseNanos(startNanos, System.nanoTime());
-    if (pauseNanos > 0) {
-      LockSupport.parkNanos(pauseNanos);
-    }
+    collectDueTimers(getNanos());
+    runTasksAndWork();
+    // What other threads have submitted meanwhile joins this flush.
+    runTasksAndWork();
+    runDeferredFlushes();
   }
 
-  private static boolean hasManualIoEventLoop() {
-    return Channel.class.getResource("ManualIoEventLoop.class") != null;
+  final boolean runTasksAndWork() {
+    collectSubmittedTasks();
+    boolean hasRunTasks = runAll(readyTasks);
+    return runAll(deferredWork) || hasRunTasks;
   }
 
-  private void runUntilStopped() {
+  final boolean runDeferredFlushes() {
+    return runAll(deferredFlushes);
+  }
+
+  /** The body of the loop's thread. */
+  protected void runThread() {
     ioLoop.runIterations();
+  }
+
+  private static boolean hasIoHandlers() {
+    return Channel.class.getResource("IoHandler.class") != null;
   }
 
   private long computeWaitNanos() {
@@ -234,24 +227,27 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
     return remainingNanos > 0 ? remainingNanos : NO_WAIT;
   }
 
-  private void collectSubmittedTasks() {
+  final void collectSubmittedTasks() {
     Runnable task;
     while (readyTasks.size() < MAX_TASKS_PER_ITERATION && (task = submittedTasks.poll()) != null) {
       readyTasks.add(task);
     }
   }
 
-  private void collectDueTimers(long nowNanos) {
+  final void collectDueTimers(long nowNanos) {
     while (!timers.isEmpty() && timers.element().deadlineNanos - nowNanos <= 0) {
       readyTasks.add(timers.remove().task);
     }
   }
 
-  private void runAll(Queue<Runnable> tasks) {
+  final boolean runAll(Queue<Runnable> tasks) {
+    boolean hasRun = false;
     Runnable task;
     while (!isStopped && (task = tasks.poll()) != null) {
+      hasRun = true;
       task.run();
     }
+    return hasRun;
   }
 
   private record ScheduledTask(long deadlineNanos, long sequence, Runnable task)

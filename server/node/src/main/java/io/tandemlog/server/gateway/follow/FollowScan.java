@@ -50,7 +50,7 @@ public final class FollowScan {
         return;
       }
     }
-    loop.execute(this::scanBatch);
+    loop.schedule(0, this::scanBatch);
   }
 
   private void addFollow(Follow follow) {

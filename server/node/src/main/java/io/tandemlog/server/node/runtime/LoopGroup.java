@@ -4,10 +4,11 @@ import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.NettyListener;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.server.kernel.Cycle;
+import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,7 +35,7 @@ public final class LoopGroup implements AutoCloseable {
   public LoopGroup(
       String listenAddress,
       int loopCount,
-      Duration cadence,
+      CycleSettings cycleSettings,
       @Nullable TlsContexts tls,
       Consumer<Throwable> failureHandler)
       throws IOException {
@@ -48,9 +49,16 @@ public final class LoopGroup implements AutoCloseable {
     this.tls = tls;
     this.failureHandler = failureHandler;
     this.workers = new Workers(loopCount, this::fail);
+    long nowNanos = System.nanoTime();
+    LoopScheduler scheduler =
+        new LoopScheduler(
+            new Cycle(cycleSettings, nowNanos),
+            loopCount,
+            new ThreadCountPolicy(loopCount, nowNanos));
     for (int index = 0; index < loopCount; index++) {
-      loops.add(new ThreadedLoop(index, cadence, tls, workers, this::fail));
+      loops.add(new ThreadedLoop(index, scheduler, tls, workers, this::fail));
     }
+    loops.forEach(scheduler::addLoop);
     loops.forEach(ThreadedLoop::startThread);
     try {
       this.listener = NettyListener.bind(loops, resolved);

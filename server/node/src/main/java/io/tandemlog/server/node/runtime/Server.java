@@ -154,7 +154,7 @@ public final class Server implements AutoCloseable {
         new LoopGroup(
             settings.listenAddress(),
             settings.loopCount(),
-            settings.loopCadence(),
+            settings.cycle(),
             tls,
             failure -> {
               handleFailure(failure);

@@ -2,6 +2,7 @@ package io.tandemlog.server.node.runtime;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
+import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.storage.StorageSettings;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param continuityDirectory a directory on a memory file system
  * @param listenAddress the HOST:PORT for clients and peers
- * @param loopCadence the interval between the iterations of a busy loop; 0 reacts to every event
  * @param stopTimeout how long a graceful stop may take to hand over leadership
  * @param tls the files that secure every connection, or null for no TLS
  */
@@ -25,13 +25,12 @@ public record ServerSettings(
     Path continuityDirectory,
     String listenAddress,
     int loopCount,
-    Duration loopCadence,
+    CycleSettings cycle,
     Duration stopTimeout,
     StorageSettings storage,
     NodeSettings node,
     @Nullable TlsFiles tls) {
 
-  public static final Duration DEFAULT_LOOP_CADENCE = Duration.ofMillis(1);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(20);
 
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
@@ -55,7 +54,7 @@ public record ServerSettings(
         ContinuityFile.DEFAULT_DIRECTORY,
         address,
         2,
-        DEFAULT_LOOP_CADENCE,
+        CycleSettings.DEFAULT,
         DEFAULT_STOP_TIMEOUT,
         StorageSettings.forMemory(memoryBytes),
         NodeSettings.createDefault(address, joinAddresses, cluster, memoryBytes),

@@ -1,12 +1,15 @@
 package io.tandemlog.server.node.runtime;
 
 import io.tandemlog.protocol.transport.ConnectionHandler;
-import io.tandemlog.protocol.transport.netty.NettyEventLoop;
+import io.tandemlog.protocol.transport.netty.MovableEventLoop;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
+import io.tandemlog.server.kernel.Cycle;
+import io.tandemlog.server.kernel.Iteration;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,19 +17,23 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link NodeLoop}. */
-final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
+final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration.Phases {
   private final int index;
   private final Workers workers;
+  private final LoopScheduler scheduler;
+  private final Queue<Runnable> deferredHandOvers = new ArrayDeque<>();
+  private final Queue<Runnable> deferredSeals = new ArrayDeque<>();
   private final Executor executor = this::execute;
   private final @Nullable TlsContexts tls;
 
   ThreadedLoop(
       int index,
-      Duration cadence,
+      LoopScheduler scheduler,
       @Nullable TlsContexts tls,
       Workers workers,
       Consumer<Throwable> failureHandler) {
-    super("tandem-loop-" + index, cadence.toNanos(), failureHandler);
+    super("tandem-loop-" + index, failureHandler);
+    this.scheduler = scheduler;
     this.index = index;
     this.workers = workers;
     this.tls = tls;
@@ -35,6 +42,46 @@ final class ThreadedLoop extends NettyEventLoop implements NodeLoop {
   @Override
   public int getIndex() {
     return index;
+  }
+
+  @Override
+  public Cycle getCycle() {
+    return scheduler.getCycle();
+  }
+
+  @Override
+  public double getUtilization() {
+    return scheduler.getUtilization(index);
+  }
+
+  @Override
+  public void deferHandOver(Runnable task) {
+    deferredHandOvers.add(task);
+  }
+
+  @Override
+  public void deferSeal(Runnable task) {
+    deferredSeals.add(task);
+  }
+
+  @Override
+  public boolean runHandOvers() {
+    return runQueue(deferredHandOvers);
+  }
+
+  @Override
+  public boolean runSeals() {
+    return runQueue(deferredSeals);
+  }
+
+  @Override
+  protected boolean canBlock() {
+    return super.canBlock() && deferredSeals.isEmpty();
+  }
+
+  @Override
+  protected void runThread() {
+    scheduler.runThread(index);
   }
 
   @Override

@@ -27,12 +27,6 @@ public final class EntryWriter {
   /** How long rows that nobody waits for, such as publications, stay out of the log when idle. */
   private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /**
-   * While an entry is in flight, the next is sealed at a multiple of this. An entry costs each
-   * replica as much as several rows, and entries that a loop seals together share their packets.
-   */
-  private static final long BUSY_SEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
   /** Above this, copying into a buffer costs far more than allocating it. */
   private static final int MAX_SPARE_BYTES = 64 << 10;
 
@@ -48,7 +42,7 @@ public final class EntryWriter {
   private final DependencyLogger dependencies;
   private final Budget queueBudget;
   private final int targetEntryBytes;
-  private final Runnable deferralTask = this::deferSeal;
+
   private final Runnable sealTask = this::sealAndPropose;
   private final Timer sealTimer;
   private final Timer flushTimer;
@@ -72,7 +66,7 @@ public final class EntryWriter {
   private long appliedNumber;
   private long lastRemovalNumber;
   private int payloadSizeHint;
-  private long lastSealPeriod;
+  private long lastSealNanos;
   private boolean isSealScheduled;
 
   /** The entry whose commit latency is being measured, unless it is applied. */
@@ -105,6 +99,7 @@ public final class EntryWriter {
       int targetEntryBytes,
       int recoveryNumber) {
     this.context = context;
+    lastSealNanos = context.loop().getNanos() - FLUSH_TIMEOUT_NANOS;
     this.replica = replica;
     this.clock = clock;
     this.dependencies = dependencies;
@@ -179,11 +174,11 @@ public final class EntryWriter {
     return rows;
   }
 
-  /** Logs the open entry in this iteration, or within {@link #BUSY_SEAL_NANOS}. */
+  /** Logs the open entry in this iteration, or when the cycle allows the next. */
   void requestSeal() {
     if (!isSealScheduled) {
       isSealScheduled = true;
-      context.loop().deferWork(deferralTask);
+      context.loop().deferSeal(sealTask);
     }
   }
 
@@ -314,11 +309,6 @@ public final class EntryWriter {
     }
   }
 
-  /** The second deferral lets the work that this iteration's input has deferred add its rows. */
-  private void deferSeal() {
-    context.loop().deferWork(sealTask);
-  }
-
   private void sealAndPropose() {
     isSealScheduled = false;
     if (!isClosed) {
@@ -331,12 +321,12 @@ public final class EntryWriter {
 
   private void sealOrPostpone() {
     long nowNanos = context.loop().getNanos();
-    long period = Math.floorDiv(nowNanos, BUSY_SEAL_NANOS);
-    if (isApplied(lastNumber - 1) || period != lastSealPeriod) {
-      lastSealPeriod = period;
+    long sealNanos = context.loop().getCycle().getSealNanos(lastSealNanos);
+    if (sealNanos <= nowNanos) {
+      lastSealNanos = nowNanos;
       sealOpenEntry();
     } else {
-      sealTimer.scheduleBy((period + 1) * BUSY_SEAL_NANOS);
+      sealTimer.scheduleBy(sealNanos);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tandemlog.server.replication.log;
 
+import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
@@ -7,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One loop's link to the log's group commit. It requests one sync per iteration, and has the log's
- * writer wake the loop only when a task waits for the position that was synced.
+ * One loop's link to the log's group commit. It requests a sync when the cycle allows one, and has
+ * the log's writer wake the loop only when a task waits for the position that was synced.
  */
 public final class LogSync {
   private static final long CAPACITY_POLL_NANOS = 1_000_000;
@@ -21,7 +22,10 @@ public final class LogSync {
   private final List<Queue> waitingQueues = new ArrayList<>();
   private final List<Runnable> capacityWaiters = new ArrayList<>();
   private boolean isFlushScheduled;
-  private boolean isSyncNeeded;
+  private final Timer syncTimer;
+
+  /** The position up to which this loop has yet to request a sync, unless it is synced. */
+  private long neededPosition;
 
   /** Whoever sets it to the maximum also schedules {@link #runCompletedTasks}, which resets it. */
   private volatile long awaitedPosition = Long.MAX_VALUE;
@@ -30,6 +34,7 @@ public final class LogSync {
     this.continuity = continuity;
     this.loop = loop;
     this.log = log;
+    syncTimer = new Timer(loop, this::scheduleFlush);
     log.addSyncListener(this::wakeIfSynced);
   }
 
@@ -60,15 +65,15 @@ public final class LogSync {
     return new Queue();
   }
 
-  /** Requests a sync at the end of this iteration. */
+  /** Requests a sync at the end of this iteration, or of the one in which the next is due. */
   public void requestSync() {
-    isSyncNeeded = true;
+    neededPosition = log.getEndPosition();
     scheduleFlush();
   }
 
   /** Runs {@code task} once an append that the log has just refused may succeed. */
   public void runWhenCapacityAvailable(Runnable task) {
-    requestSync();
+    log.requestSync();
     capacityWaiters.add(task);
     if (capacityWaiters.size() == 1) {
       pollForCapacity(log.getSyncedPosition());
@@ -100,9 +105,13 @@ public final class LogSync {
 
   private void flush() {
     isFlushScheduled = false;
-    if (isSyncNeeded) {
-      isSyncNeeded = false;
-      log.requestSync();
+    if (neededPosition > log.getSyncedPosition()) {
+      if (loop.getCycle().tryStartSync(loop.getNanos())) {
+        neededPosition = 0;
+        log.requestSync();
+      } else {
+        syncTimer.scheduleBy(loop.getCycle().getSyncNanos());
+      }
     }
     long position = Long.MAX_VALUE;
     for (Queue queue : waitingQueues) {

@@ -1,0 +1,18 @@
+package io.tandemlog.server.kernel;
+
+import java.time.Duration;
+
+/**
+ * The intervals of a busy node. {@link Cycle} shortens them as the load falls. Zero turns one off.
+ *
+ * @param length the interval between the iterations of a loop, and between a leader's entries
+ * @param syncInterval the interval between group commits
+ * @param maxHold the longest interval between the writes to one peer or client
+ * @param packetsPerSecond the node's rate of small writes to peers above which it holds messages
+ */
+public record CycleSettings(
+    Duration length, Duration syncInterval, Duration maxHold, int packetsPerSecond) {
+
+  public static final CycleSettings DEFAULT =
+      new CycleSettings(Duration.ofMillis(2), Duration.ofMillis(4), Duration.ofMillis(8), 4000);
+}
