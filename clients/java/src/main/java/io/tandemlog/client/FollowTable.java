@@ -24,7 +24,7 @@ final class FollowTable {
   private static final int REOPENS_PER_SUCCESS = 2;
 
   /** A gateway handles all that it has received at once, so a bulk open is paced. */
-  private static final int OPENS_PER_BURST = 512;
+  private static final int OPENS_PER_BURST = 1024;
 
   private static final long BURST_INTERVAL_NANOS = 2_000_000;
 

@@ -1,6 +1,7 @@
 package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Decoder;
 import io.tandemlog.server.kernel.Lane;
@@ -8,15 +9,16 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of subscriptions and live records. */
 public final class FollowMessages {
-  /** The result has one element for each name. */
-  public static final RequestType<List<? extends StreamName>, List<SubscribeResult>> SUBSCRIBE =
+  /** The result has one element for each of the body's. */
+  public static final RequestType<List<Subscribe>, List<SubscribeResult>> SUBSCRIBE =
       RequestType.of(
           MessageId.SUBSCRIBE,
-          input -> Decoder.readRemaining(input, StreamName::read),
-          (names, output) -> names.forEach(name -> name.writeName(output)),
+          input -> Decoder.readRemaining(input, Subscribe::read),
+          (entries, output) -> entries.forEach(entry -> entry.write(output)),
           input -> Decoder.readRemaining(input, SubscribeResult::read),
           (results, output) -> results.forEach(result -> result.write(output)));
 
@@ -44,18 +46,40 @@ public final class FollowMessages {
   }
 
   /**
+   * Subscribes to one stream.
+   *
+   * @param position a history that ends where a follow resumes, or null
+   */
+  public record Subscribe(StreamName name, @Nullable HistoryToken position) {
+    private static Subscribe read(ByteBuf input) {
+      return new Subscribe(
+          StreamName.read(input), input.readBoolean() ? HistoryToken.read(input) : null);
+    }
+
+    private void write(ByteBuf output) {
+      name.writeName(output);
+      output.writeBoolean(position != null);
+      if (position != null) {
+        position.write(output);
+      }
+    }
+  }
+
+  /**
    * A leader's answer for one stream.
    *
    * @param isAccepted false if the leader has no memory for the subscription, and pushes nothing
+   * @param isPositionCurrent whether a follow can open at the position as it is. Otherwise only a
+   *     {@link StartFollow} decides.
    */
-  public record SubscribeResult(Tail tail, boolean isAccepted) {
+  public record SubscribeResult(Tail tail, boolean isAccepted, boolean isPositionCurrent) {
     private static SubscribeResult read(ByteBuf input) {
-      return new SubscribeResult(Tail.read(input), input.readBoolean());
+      return new SubscribeResult(Tail.read(input), input.readBoolean(), input.readBoolean());
     }
 
     private void write(ByteBuf output) {
       tail.write(output);
-      output.writeBoolean(isAccepted);
+      output.writeBoolean(isAccepted).writeBoolean(isPositionCurrent);
     }
   }
 

@@ -25,42 +25,53 @@ public final class StreamMessages {
           ExplainResult::read,
           ExplainResult::write);
 
+  /** Reads a stream linearizably. */
+  public static final RequestType<StreamName, StatResult> STAT =
+      RequestType.of(
+          MessageId.STAT,
+          StreamName::read,
+          StreamName::writeName,
+          StatResult::read,
+          StatResult::write);
+
+  /** Waits as a {@link #STAT} of each stream does. A {@link StatAt} of each follows. */
+  public static final RequestType<List<StreamName>, SnapshotStart> START_SNAPSHOT =
+      RequestType.of(
+          MessageId.START_SNAPSHOT,
+          input -> readList(input, StreamName::read),
+          (names, output) -> writeList(output, names, StreamName::writeName),
+          SnapshotStart::read,
+          SnapshotStart::write);
+
   private StreamMessages() {}
 
-  /** Reads a stream linearizably. If {@code isSnapshot}, a {@link StatAt} follows. */
-  public record Stat(StreamName name, boolean isSnapshot) {
-    public static final RequestType<Stat, StatResult> TYPE =
-        RequestType.of(
-            MessageId.STAT, Stat::read, Stat::write, StatResult::read, StatResult::write);
-
-    private static Stat read(ByteBuf input) {
-      return new Stat(StreamName.read(input), input.readBoolean());
-    }
-
-    private void write(ByteBuf output) {
-      name.writeName(output);
-      output.writeBoolean(isSnapshot);
-    }
-  }
-
-  /** A stream's state and branch, and its partition's clock. */
-  public record StatResult(long clockMicros, StreamState state, HistoryBranch branch) {
+  /** A stream's state, and its partition's clock. */
+  public record StatResult(long clockMicros, StreamState state) {
     private static StatResult read(ByteBuf input) {
-      return new StatResult(
-          input.readLong(), StreamState.readCompact(input), HistoryBranch.read(input));
+      return new StatResult(input.readLong(), StreamState.readCompact(input));
     }
 
     private void write(ByteBuf output) {
       state.write(output.writeLong(clockMicros));
-      branch.write(output);
+    }
+  }
+
+  /** A partition's clock, which covers all that was published in some streams, and its timeline. */
+  public record SnapshotStart(long clockMicros, long timelineId) {
+    private static SnapshotStart read(ByteBuf input) {
+      return new SnapshotStart(input.readLong(), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeVarint(output.writeLong(clockMicros), timelineId);
     }
   }
 
   /**
    * Reads a stream at {@code timestamp}. The result is empty if the leader lacks that state, or has
-   * left the timeline of the {@link Stat}.
+   * left the timeline of its {@link SnapshotStart}.
    */
-  public record StatAt(StreamName name, long timestamp, long knownNextOffset, long timelineId) {
+  public record StatAt(StreamName name, long timestamp, long timelineId) {
     public static final long ANY_TIMELINE = -1;
 
     public static final RequestType<StatAt, Optional<PastState>> TYPE =
@@ -72,14 +83,12 @@ public final class StreamMessages {
             (result, output) -> result.ifPresent(state -> state.write(output)));
 
     private static StatAt read(ByteBuf input) {
-      return new StatAt(
-          StreamName.read(input), input.readLong(), Wire.readVarint(input), Wire.readVarint(input));
+      return new StatAt(StreamName.read(input), input.readLong(), Wire.readVarint(input));
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
-      Wire.writeVarint(output.writeLong(timestamp), knownNextOffset);
-      Wire.writeVarint(output, timelineId);
+      Wire.writeVarint(output.writeLong(timestamp), timelineId);
     }
   }
 
@@ -88,14 +97,16 @@ public final class StreamMessages {
    *
    * @param unconfirmedTerm the leader's term, or 0 if a committed ceiling covers the timestamp
    */
-  public record PastState(long unconfirmedTerm, StreamState state) {
+  public record PastState(long unconfirmedTerm, StreamState state, HistoryBranch branch) {
     private static PastState read(ByteBuf input) {
-      return new PastState(Wire.readVarint(input), StreamState.readCompact(input));
+      return new PastState(
+          Wire.readVarint(input), StreamState.readCompact(input), HistoryBranch.read(input));
     }
 
     private void write(ByteBuf output) {
       Wire.writeVarint(output, unconfirmedTerm);
       state.write(output);
+      branch.write(output);
     }
   }
 

@@ -6,6 +6,8 @@ import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.FollowMessages;
+import io.tandemlog.server.messages.FollowMessages.Subscribe;
+import io.tandemlog.server.messages.FollowMessages.SubscribeResult;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.ListMessages.ListRange;
@@ -15,7 +17,6 @@ import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
-import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
@@ -136,11 +137,14 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         Unsubscribe.TYPE,
         (leader, source, message) -> leader.publisher.onUnsubscribe(source, message));
     router.registerStreamRequest(
-        FollowMessages.SUBSCRIBE, names -> names, leader -> leader.publisher::onSubscribe);
+        FollowMessages.SUBSCRIBE,
+        entries -> entries.stream().map(Subscribe::name).toList(),
+        leader -> leader::onSubscribe);
     router.registerStreamRequest(
         StartFollow.TYPE, body -> List.of(body.name()), leader -> leader.followStarter::onStart);
+    router.registerStreamRequest(StreamMessages.STAT, List::of, leader -> leader.requests::onStat);
     router.registerStreamRequest(
-        Stat.TYPE, body -> List.of(body.name()), leader -> leader.requests::onStat);
+        StreamMessages.START_SNAPSHOT, names -> names, leader -> leader.requests::onStartSnapshot);
     router.registerStreamRequest(
         StatAt.TYPE, body -> List.of(body.name()), leader -> leader.requests::onStatAt);
     router.registerRequest(ConfirmSnapshot.TYPE, leader -> leader.requests::onConfirmSnapshot);
@@ -212,6 +216,11 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   boolean refuseIfLoadsAreFull(RequestResponder<?> responder) {
     return LoadAdmission.refuseIfFull(
         context, state.getStreams().isReadQueueFull() || stampFinder.isFull(), responder);
+  }
+
+  private void onSubscribe(
+      RequestResponder<List<SubscribeResult>> responder, List<Subscribe> entries) {
+    publisher.onSubscribe(responder, entries, followStarter::isPositionCurrent);
   }
 
   private void onFindMisplacedName(RequestResponder<String> responder, HashRange range) {

@@ -4,8 +4,10 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,6 +56,50 @@ class BulkFollowTest {
     List<FollowEvents> follows = followAll(scenario.connectClient(gateway));
     scenario.cluster.getNode(0).kill();
     assertAllDeliver(follows);
+  }
+
+  @Test
+  void batchesConfirmThePositionsOfAllResumedFollows() {
+    TandemClient reader = scenario.connectClient(gateway);
+    List<FollowEvents> follows = followAll(reader);
+    assertAllDeliver(follows);
+    reader.reconnect();
+    scenario.cluster.waitUntil(
+        "every resumption",
+        () -> reader.getStatistics().getCount(Counter.FOLLOW_OPENS) == 2 * FOLLOW_COUNT);
+    assertThat(scenario.getCount("follow.position_unconfirmed")).isZero();
+  }
+
+  @Test
+  void resumptionsInFlightSurviveTheLossOfTheirLeader() {
+    TandemClient reader = scenario.connectClient(gateway);
+    List<FollowEvents> follows = followAll(reader);
+    scenario.runFor(SECOND);
+    scenario.holdMessages(scenario.cluster.getNode(0), gateway);
+    reader.reconnect();
+    scenario.runFor(Scenario.STEP_NANOS);
+    assertThat(reader.getStatistics().getCount(Counter.FOLLOW_OPENS))
+        .isStrictlyBetween(1L * FOLLOW_COUNT, 2L * FOLLOW_COUNT);
+
+    scenario.cluster.getNode(0).kill();
+    assertAllDeliver(follows);
+  }
+
+  @Test
+  void resumptionBelowATrimEndsWhileTheOthersOfItsBatchContinue() {
+    TandemClient reader = scenario.connectClient(gateway);
+    FollowEvents trimmed = FollowEvents.followStream(reader, "trimmed{k}", Position.tail());
+    FollowEvents behind = FollowEvents.followStream(reader, "behind{k}", Position.tail());
+    scenario.runFor(SECOND);
+    reader.setReading(false);
+    scenario.commit(writer, appendToAll("a", "trimmed{k}", "behind{k}"));
+    scenario.cluster.waitFor(writer.trim("trimmed{k}", 1));
+
+    reader.reconnect();
+    reader.setReading(true);
+    behind.awaitTexts(scenario, List.of("a"));
+    assertThat(trimmed.error.getCode()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    assertThat(scenario.getCount("follow.position_unconfirmed")).isOne();
   }
 
   @Test

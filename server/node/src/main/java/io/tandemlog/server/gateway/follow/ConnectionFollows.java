@@ -1,7 +1,6 @@
 package io.tandemlog.server.gateway.follow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
@@ -20,7 +19,6 @@ import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
-import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StoredRecord.CompressedLayout;
@@ -76,8 +74,6 @@ public final class ConnectionFollows {
   private int deliveryCredit;
   private boolean isOpenJobSubmitted;
   private boolean isClosed;
-
-  private record Opening(Follow follow, StartFollow start) {}
 
   ConnectionFollows(
       FollowService service, ClientOutput output, Access access, boolean acceptsZstd) {
@@ -314,7 +310,7 @@ public final class ConnectionFollows {
     advanceFollow(follow, /* isUrgent= */ false);
   }
 
-  private void advanceFollow(Follow follow, boolean isUrgent) {
+  void advanceFollow(Follow follow, boolean isUrgent) {
     Subscription subscription = follow.subscription;
     if (subscription == null || isClosed) {
       return;
@@ -324,7 +320,7 @@ public final class ConnectionFollows {
       return;
     }
     if (follow.nextOffset == Follow.UNRESOLVED) {
-      if (requests.get(follow.id) instanceof StartRequest request) {
+      if (requests.get(follow.id) instanceof Opening.StartRequest request) {
         request.recordTail();
       }
       return;
@@ -428,8 +424,7 @@ public final class ConnectionFollows {
         service.memory.releaseBytes(budget, FollowMemory.getNameBytes(opening.start.name()));
         continue;
       }
-      service.attach(follow, opening.start.name());
-      submitRequest(follow, new StartRequest(opening));
+      service.attach(opening);
     }
     return !openings.isEmpty();
   }
@@ -459,61 +454,5 @@ public final class ConnectionFollows {
   private void sendEvent(int frameType, int followId) {
     Wire.writeVarint(output.beginFrame(frameType), followId);
     output.endFrame();
-  }
-
-  /** Resolves a follow's start position at the stream's leader. */
-  private final class StartRequest extends UpstreamRequest<StartFollow, StartFollow.Result> {
-    private final Opening opening;
-    private final Subscription subscription;
-
-    /** The first tail that the gateway has known since it made this request. */
-    private long firstTailOffset;
-
-    StartRequest(Opening opening) {
-      super(requireNonNull(opening.follow.subscription).partitionId, StartFollow.TYPE);
-      this.opening = opening;
-      subscription = requireNonNull(opening.follow.subscription);
-      firstTailOffset = subscription.tailOffset;
-    }
-
-    void recordTail() {
-      if (firstTailOffset == Subscription.UNKNOWN_TAIL) {
-        firstTailOffset = subscription.tailOffset;
-      }
-    }
-
-    @Override
-    protected StartFollow createBody() {
-      return opening.start;
-    }
-
-    @Override
-    protected void onError(ErrorDetail error) {
-      completeRequest(opening.follow);
-      end(opening.follow, error);
-    }
-
-    @Override
-    protected void onResult(StartFollow.Result result) {
-      Follow follow = opening.follow;
-      Tail tail = result.tail();
-      completeRequest(follow);
-      if (!service.acceptHistory(subscription, tail.timelineId(), tail.epoch())) {
-        if (follow.getPhase() != Follow.Phase.ENDED) {
-          submitRequest(follow, new StartRequest(opening));
-        }
-        return;
-      }
-      subscription.updateTail(tail.nextOffset(), tail.isDeleted());
-      follow.nextOffset = result.offset();
-      follow.setPhase(Follow.Phase.IDLE);
-      ByteBuf frame = output.beginFrame(FrameType.FOLLOW_OPENED);
-      Wire.writeVarint(frame, follow.id);
-      result.writeOpened(frame);
-      output.endFrame();
-      // A busy stream's result waits for its pending writes, and so arrives after all the others.
-      recordTail();
-      advanceFollow(follow, /* isUrgent= */ subscription.tailOffset > firstTailOffset);
-    }
   }
 }

@@ -75,7 +75,9 @@ public final class FollowService {
     }
   }
 
-  void attach(Follow follow, StreamName name) {
+  /** Subscribes to the stream of a follow, and has its leader resolve the start. */
+  void attach(Opening opening) {
+    StreamName name = opening.start.name();
     int partitionId = name.getPartition(context.cluster().getPartitions());
     PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions == null) {
@@ -83,15 +85,21 @@ public final class FollowService {
       subscriptionsByPartition.put(partitionId, subscriptions);
     }
     Subscription subscription = subscriptions.find(name);
+    // A read must not wait for the turn of a refused subscription to learn the tail.
+    boolean isUnsent = subscription == null || refused.remove(subscription);
     if (subscription == null) {
       subscription = new Subscription(name, partitionId);
       unsubscribes.remove(partitionId, name);
       subscriptions.add(subscription);
-    } else if (refused.remove(subscription)) {
-      // A read must not wait for its turn to learn the tail.
+    }
+    subscription.link(opening.follow);
+    if (opening.findResumedPosition() != null) {
+      subscriptions.queueResumption(subscription, opening, isUnsent);
+      return;
+    } else if (isUnsent) {
       subscriptions.queueSend(subscription);
     }
-    subscription.link(follow);
+    opening.requestStart();
   }
 
   void detach(Follow follow) {

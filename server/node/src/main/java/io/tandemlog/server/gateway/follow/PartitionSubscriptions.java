@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.WarmableSet;
 import io.tandemlog.server.messages.FollowMessages;
+import io.tandemlog.server.messages.FollowMessages.Subscribe;
 import io.tandemlog.server.messages.FollowMessages.SubscribeResult;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.StreamName;
@@ -15,13 +16,15 @@ import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's subscriptions at one partition. They go to its leader in batches, a few at a time, so
- * that renewing all of them after an election is cheap and fills no iteration of either loop.
+ * that renewing all of them after an election is cheap and fills no iteration of either loop. A
+ * batch also carries the positions of resumed follows, which then need no request of their own.
  */
 final class PartitionSubscriptions {
   private static final int MAX_BATCH_SIZE = 128;
@@ -38,7 +41,11 @@ final class PartitionSubscriptions {
   /** May hold subscriptions that have ended since. */
   private final ObjectArrayFIFOQueue<Subscription> unsent = new ObjectArrayFIFOQueue<>();
 
+  /** Like {@code unsent}, but they also wait while the partition has no leader. */
+  private ArrayDeque<Member> resumptions = new ArrayDeque<>(0);
+
   private final List<Batch> outstanding = new ArrayList<>();
+  private int resumptionLimit = MAX_BATCH_SIZE;
   private boolean isSendDeferred;
 
   /** The partition's history epoch in which the follows opened. */
@@ -46,6 +53,24 @@ final class PartitionSubscriptions {
 
   /** The timeline in the latest result from the partition's leader. */
   private long timelineId = UNKNOWN_TIMELINE;
+
+  /**
+   * One element of a batch.
+   *
+   * @param opening a follow that resumes, or null
+   * @param isRenewal false if only {@code opening} needs the answer, and not the other follows
+   */
+  private record Member(Subscription subscription, @Nullable Opening opening, boolean isRenewal) {
+    boolean isNeeded() {
+      return isRenewal
+          ? !subscription.isEnded()
+          : opening != null && opening.follow.getPhase() != Follow.Phase.ENDED;
+    }
+
+    Subscribe createEntry() {
+      return new Subscribe(subscription, opening == null ? null : opening.start.history());
+    }
+  }
 
   PartitionSubscriptions(
       LoopContext context,
@@ -71,10 +96,20 @@ final class PartitionSubscriptions {
     subscriptions.warmLookup(name.hashCode(), warmer);
   }
 
-  /** Adds a subscription. The caller links a follow to it in the same task. */
+  /** Adds a subscription. The caller links a follow to it, and queues it, in the same task. */
   void add(Subscription subscription) {
     subscriptions.add(subscription);
-    queueSend(subscription);
+  }
+
+  /** With {@code isUnsent} it also replaces {@link #queueSend}. */
+  void queueResumption(Subscription subscription, Opening opening, boolean isUnsent) {
+    if (resumptions.size() >= resumptionLimit) {
+      // A client can open and close follows faster than the leader answers.
+      resumptions.removeIf(member -> !member.isNeeded());
+      resumptionLimit = 2 * resumptions.size() + MAX_BATCH_SIZE;
+    }
+    resumptions.add(new Member(subscription, opening, isUnsent));
+    deferSend();
   }
 
   void queueSend(Subscription subscription) {
@@ -89,6 +124,7 @@ final class PartitionSubscriptions {
     subscriptions.remove(subscription);
     refused.remove(subscription);
     if (subscriptions.isEmpty()) {
+      resumptions.clear();
       cancelRequests();
     } else if (unsent.size() > 2 * subscriptions.size() + MAX_BATCH_SIZE) {
       for (int remaining = unsent.size(); remaining > 0; remaining--) {
@@ -135,6 +171,11 @@ final class PartitionSubscriptions {
 
   /** Sends every subscription again. */
   void resubscribeStreams() {
+    for (Batch batch : outstanding.reversed()) {
+      batch.members.reversed().stream()
+          .filter(member -> member.opening != null)
+          .forEach(resumptions::addFirst);
+    }
     cancelRequests();
     subscriptions.forEach(unsent::enqueue);
     deferSend();
@@ -148,37 +189,44 @@ final class PartitionSubscriptions {
   }
 
   private void deferSend() {
-    if (!isSendDeferred && !unsent.isEmpty() && outstanding.size() < MAX_OUTSTANDING_BATCHES) {
+    if (!isSendDeferred && canSendBatch()) {
       isSendDeferred = true;
       context.loop().deferWork(this::sendBatches);
     }
   }
 
+  private boolean canSendBatch() {
+    return !(unsent.isEmpty() && resumptions.isEmpty())
+        && outstanding.size() < MAX_OUTSTANDING_BATCHES;
+  }
+
   private void sendBatches() {
     isSendDeferred = false;
-    while (!unsent.isEmpty() && outstanding.size() < MAX_OUTSTANDING_BATCHES) {
+    while (canSendBatch()) {
       Batch batch = new Batch();
       while (!unsent.isEmpty() && batch.members.size() < MAX_BATCH_SIZE) {
-        batch.members.add(unsent.dequeue());
+        batch.members.add(new Member(unsent.dequeue(), null, /* isRenewal= */ true));
+      }
+      while (!resumptions.isEmpty() && batch.members.size() < MAX_BATCH_SIZE) {
+        batch.members.add(resumptions.remove());
       }
       outstanding.add(batch);
       upstream.submit(batch);
     }
   }
 
-  private final class Batch
-      extends UpstreamRequest<List<? extends StreamName>, List<SubscribeResult>> {
-    final List<Subscription> members = new ArrayList<>();
+  private final class Batch extends UpstreamRequest<List<Subscribe>, List<SubscribeResult>> {
+    final List<Member> members = new ArrayList<>();
 
     Batch() {
       super(partitionId, FollowMessages.SUBSCRIBE);
     }
 
     @Override
-    protected List<Subscription> createBody() {
+    protected List<Subscribe> createBody() {
       // The UNSUBSCRIBE of an ended subscription has been sent already.
-      members.removeIf(Subscription::isEnded);
-      return members;
+      members.removeIf(member -> !member.isNeeded());
+      return members.stream().map(Member::createEntry).toList();
     }
 
     @Override
@@ -196,19 +244,32 @@ final class PartitionSubscriptions {
         return;
       }
       for (int i = 0; i < members.size(); i++) {
-        Subscription subscription = members.get(i);
-        Tail tail = results.get(i).tail();
-        // Follows that were behind while the partition had no leader can fetch again.
-        if (subscription.acceptEpoch(tail.epoch())
-            && !subscription.updateTail(tail.nextOffset(), tail.isDeleted())) {
-          subscription.advanceFollows();
-        }
-        if (!results.get(i).isAccepted() && !subscription.isEnded()) {
-          subscription.suspendFollowsBelow(subscription.tailOffset, context.counters());
-          refused.add(subscription);
-        }
+        applyResult(members.get(i), results.get(i));
+      }
+      if (resumptions.isEmpty() && resumptionLimit > MAX_BATCH_SIZE) {
+        resumptions = new ArrayDeque<>(0);
+        resumptionLimit = MAX_BATCH_SIZE;
       }
       deferSend();
+    }
+
+    private void applyResult(Member member, SubscribeResult result) {
+      Subscription subscription = member.subscription;
+      Tail tail = result.tail();
+      boolean isEpochAccepted = subscription.acceptEpoch(tail.epoch());
+      // Follows that were behind while the partition had no leader can fetch again.
+      if (isEpochAccepted
+          && !subscription.updateTail(tail.nextOffset(), tail.isDeleted())
+          && member.isRenewal) {
+        subscription.advanceFollows();
+      }
+      if (member.opening != null) {
+        member.opening.onSubscribed(result, isEpochAccepted);
+      }
+      if (!result.isAccepted() && !subscription.isEnded()) {
+        subscription.suspendFollowsBelow(subscription.tailOffset, context.counters());
+        refused.add(subscription);
+      }
     }
   }
 }

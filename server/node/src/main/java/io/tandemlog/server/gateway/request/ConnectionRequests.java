@@ -19,8 +19,8 @@ import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.StreamMessages.Delete;
-import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -284,8 +284,8 @@ public final class ConnectionRequests {
     int partitionId = getServices().getPartition(name);
     request.sendPartitionRequest(
         partitionId,
-        Stat.TYPE,
-        () -> new Stat(name, /* isSnapshot= */ false),
+        StreamMessages.STAT,
+        () -> name,
         stat -> {
           StreamState state = stat.state();
           if (state.nextOffset() == 0 && state.cursors().isEmpty() && !state.isDeleted()) {

@@ -10,13 +10,17 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.HistoryBranch;
+import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.StreamMessages.PastState;
-import io.tandemlog.server.messages.StreamMessages.Stat;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamName;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,9 @@ final class StatRequest {
   /** Bounds the heap that one request takes at its gateway and at the leaders. */
   private static final int MAX_OUTSTANDING_STREAMS = 4096;
 
+  /** The most streams in one request of the first phase. */
+  private static final int MAX_BATCH_SIZE = 128;
+
   private final ClientRequest request;
   private final RequestServices services;
   private final boolean isRead;
@@ -44,8 +51,8 @@ final class StatRequest {
   /** The streams of a partition share one instance. */
   private final ObjectOpenHashSet<HistoryBranch> distinctBranches = new ObjectOpenHashSet<>(2);
 
-  /** Sends the current phase's request for the stream with an index. */
-  private IntConsumer phaseSender = _ -> {};
+  /** By partition, its timeline in the first phase. */
+  private final Int2LongOpenHashMap timelineIds = new Int2LongOpenHashMap();
 
   private TermConfirmation confirmation = new TermConfirmation();
   private int nextIndex;
@@ -57,7 +64,7 @@ final class StatRequest {
   private boolean isTimestampTooOld;
 
   private enum Phases {
-    /** The first phase, whose one state is the result. */
+    /** One request, whose state is the result. */
     LINEARIZABLE,
     BOTH,
     /** The first phase, whose timestamp is the result. */
@@ -85,7 +92,8 @@ final class StatRequest {
       phases = timestamp == 0 ? Phases.FIRST_ONLY : Phases.SECOND_ONLY;
     }
     encodedStates = new byte[count][];
-    branches = new HistoryBranch[phases == Phases.BOTH ? count : 0];
+    branches = new HistoryBranch[isRead ? count : 0];
+    timelineIds.defaultReturnValue(StatAt.ANY_TIMELINE);
     request.setWeight(count);
     request.chargeBytes(names.getHeldBytes());
   }
@@ -93,8 +101,11 @@ final class StatRequest {
   void start() {
     if (encodedStates.length == 0) {
       sendTimestamp(0);
+    } else if (phases == Phases.LINEARIZABLE) {
+      sendStat();
     } else if (phases != Phases.SECOND_ONLY) {
-      startPhase(this::sendStat);
+      timelineIds.clear();
+      continueFirstPhase(0);
     } else if (services.isKnownTimestamp(timestamp)) {
       startSecondPhase();
     } else {
@@ -102,55 +113,92 @@ final class StatRequest {
     }
   }
 
-  private void sendStat(int index) {
-    StreamName name = names.getName(index);
-    int partitionId = services.getPartition(name);
+  private void sendStat() {
+    StreamName name = names.getName(0);
+    remainingCount = 1;
+    request.sendPartitionRequest(
+        services.getPartition(name),
+        StreamMessages.STAT,
+        () -> name,
+        result -> {
+          timestamp = result.clockMicros();
+          collectState(0, result.state(), this::sendResult);
+        });
+  }
+
+  /** Runs the first phase for the streams from {@code startIndex} on, in batches by partition. */
+  private void continueFirstPhase(int startIndex) {
+    int endIndex = Math.min(encodedStates.length, startIndex + MAX_OUTSTANDING_STREAMS);
+    Runnable next =
+        endIndex < encodedStates.length
+            ? () -> continueFirstPhase(endIndex)
+            : this::finishFirstPhase;
+    remainingCount = endIndex - startIndex;
+    Map<Integer, List<StreamName>> batchesByPartition = new LinkedHashMap<>();
+    for (int index = startIndex; index < endIndex; index++) {
+      StreamName name = names.getName(index);
+      int partitionId = services.getPartition(name);
+      List<StreamName> batch =
+          batchesByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>());
+      batch.add(name);
+      if (batch.size() == MAX_BATCH_SIZE) {
+        batchesByPartition.remove(partitionId);
+        sendBatch(partitionId, batch, next);
+      }
+    }
+    batchesByPartition.forEach((partitionId, batch) -> sendBatch(partitionId, batch, next));
+  }
+
+  private void sendBatch(int partitionId, List<StreamName> batch, Runnable next) {
     request.sendPartitionRequest(
         partitionId,
-        Stat.TYPE,
-        () -> new Stat(name, phases != Phases.LINEARIZABLE),
+        StreamMessages.START_SNAPSHOT,
+        () -> batch,
         result -> {
-          if (phases == Phases.BOTH) {
-            branches[index] = distinctBranches.addOrGet(result.branch());
-          }
+          // The first one counts, so that the second phase detects any later change.
+          timelineIds.putIfAbsent(partitionId, result.timelineId());
           timestamp = Math.max(timestamp, result.clockMicros());
-          collectState(index, result.state(), this::finishFirstPhase);
+          remainingCount -= batch.size();
+          if (remainingCount == 0) {
+            next.run();
+          }
         });
   }
 
   private void finishFirstPhase() {
-    switch (phases) {
-      case LINEARIZABLE -> sendResult();
-      case FIRST_ONLY -> sendTimestamp(Math.max(timestamp, RequestServices.MIN_TIMESTAMP));
-      default -> startSecondPhase();
+    if (phases == Phases.FIRST_ONLY) {
+      sendTimestamp(Math.max(timestamp, RequestServices.MIN_TIMESTAMP));
+    } else {
+      startSecondPhase();
     }
   }
 
   private void startSecondPhase() {
     isTimestampTooOld = false;
     confirmation = new TermConfirmation();
-    startPhase(this::sendStatAt);
+    remainingCount = encodedStates.length;
+    resultBytes = (long) HistoryBranch.ESTIMATED_BYTES * branches.length;
+    nextIndex = 0;
+    while (nextIndex < Math.min(encodedStates.length, MAX_OUTSTANDING_STREAMS)) {
+      sendStatAt(nextIndex++);
+    }
   }
 
   private void sendStatAt(int index) {
     StreamName name = names.getName(index);
-    long knownNextOffset =
-        encodedStates[index] == null
-            ? 0
-            : StreamState.read(Unpooled.wrappedBuffer(encodedStates[index])).nextOffset();
     int partitionId = services.getPartition(name);
     request.sendPartitionRequest(
         partitionId,
         StatAt.TYPE,
-        () ->
-            new StatAt(
-                name,
-                timestamp,
-                knownNextOffset,
-                phases == Phases.BOTH ? branches[index].timelineId() : StatAt.ANY_TIMELINE),
+        () -> new StatAt(name, timestamp, timelineIds.get(partitionId)),
         result -> {
           isTimestampTooOld |= result.isEmpty();
-          result.ifPresent(past -> confirmation.addTerm(partitionId, past.unconfirmedTerm()));
+          if (result.isPresent()) {
+            confirmation.addTerm(partitionId, result.get().unconfirmedTerm());
+            if (isRead) {
+              branches[index] = distinctBranches.addOrGet(result.get().branch());
+            }
+          }
           collectState(index, result.map(PastState::state).orElse(null), this::confirmTerms);
         });
   }
@@ -168,16 +216,6 @@ final class StatRequest {
       sendTimestamp(0);
     } else {
       start();
-    }
-  }
-
-  private void startPhase(IntConsumer sender) {
-    phaseSender = sender;
-    remainingCount = encodedStates.length;
-    resultBytes = isRead ? (long) HistoryBranch.ESTIMATED_BYTES * branches.length : 0;
-    nextIndex = 0;
-    while (nextIndex < Math.min(encodedStates.length, MAX_OUTSTANDING_STREAMS)) {
-      sender.accept(nextIndex++);
     }
   }
 
@@ -199,7 +237,7 @@ final class StatRequest {
     } else if (--remainingCount == 0) {
       next.run();
     } else if (nextIndex < encodedStates.length) {
-      phaseSender.accept(nextIndex++);
+      sendStatAt(nextIndex++);
     }
   }
 
@@ -213,7 +251,7 @@ final class StatRequest {
           Wire.writeVarint(output.writeLong(timestamp), encodedStates.length);
           Wire.reserveBytes(output, (int) resultBytes);
           Arrays.stream(encodedStates).forEach(output::writeBytes);
-          Arrays.stream(branches, 0, isRead ? branches.length : 0)
+          Arrays.stream(branches)
               .forEach(branch -> Wire.writeBytes(output, branch.encodeForClient()));
         });
   }

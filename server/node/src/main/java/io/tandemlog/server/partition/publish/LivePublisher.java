@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.publish;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BulkWork;
@@ -8,6 +9,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.messages.FollowMessages.Subscribe;
 import io.tandemlog.server.messages.FollowMessages.SubscribeResult;
 import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.FollowMessages.TailChange;
@@ -15,7 +17,6 @@ import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.LiveRecord;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StoredRecord;
-import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
@@ -26,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,17 +69,20 @@ public final class LivePublisher {
     this.streams = state.getStreams();
   }
 
+  /** {@code positionTest} gets each loaded stream for which {@code entries} have a position. */
   public void onSubscribe(
-      RequestResponder<List<SubscribeResult>> responder, List<? extends StreamName> names) {
+      RequestResponder<List<SubscribeResult>> responder,
+      List<Subscribe> entries,
+      BiPredicate<Stream, HistoryToken> positionTest) {
     int nodeId = responder.nodeId();
     Sweep sweep = sweepsByNode.get(nodeId);
     if (sweep != null) {
       // Finish the pending sweep first, because it removes every subscription of nodeId.
       sweep.visitStreams(Integer.MAX_VALUE);
     }
-    SubscribeReply reply = new SubscribeReply(responder);
-    for (StreamName name : names) {
-      Stream stream = streams.pin(name);
+    SubscribeReply reply = new SubscribeReply(responder, entries, positionTest);
+    for (Subscribe entry : entries) {
+      Stream stream = streams.pin(entry.name());
       int loopMask = stream.findLoopMask(nodeId);
       if (loopMask != 0 || subscriptionBudget.getFreeBytes() > 0) {
         setLoopMask(stream, nodeId, loopMask | 1 << responder.loopIndex());
@@ -213,10 +219,17 @@ public final class LivePublisher {
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */
   private final class SubscribeReply implements Runnable {
     private final RequestResponder<List<SubscribeResult>> responder;
+    private final List<Subscribe> entries;
+    private final BiPredicate<Stream, HistoryToken> positionTest;
     private final List<Stream> pinnedStreams = new ArrayList<>();
     private int remainingRunCount = 1;
 
-    SubscribeReply(RequestResponder<List<SubscribeResult>> responder) {
+    SubscribeReply(
+        RequestResponder<List<SubscribeResult>> responder,
+        List<Subscribe> entries,
+        BiPredicate<Stream, HistoryToken> positionTest) {
+      this.entries = entries;
+      this.positionTest = positionTest;
       this.responder = responder;
     }
 
@@ -233,14 +246,20 @@ public final class LivePublisher {
       }
       if (!isClosed) {
         responder.sendResult(
-            Lane.DELIVERY, pinnedStreams.stream().map(this::createResult).toList());
+            Lane.DELIVERY,
+            IntStream.range(0, entries.size()).mapToObj(this::createResult).toList());
       }
       pinnedStreams.forEach(streams::unpin);
     }
 
-    private SubscribeResult createResult(Stream stream) {
+    private SubscribeResult createResult(int index) {
+      Stream stream = pinnedStreams.get(index);
+      HistoryToken position = entries.get(index).position();
       int loopMask = stream.findLoopMask(responder.nodeId());
-      return new SubscribeResult(getTail(stream), (loopMask & 1 << responder.loopIndex()) != 0);
+      return new SubscribeResult(
+          getTail(stream),
+          (loopMask & 1 << responder.loopIndex()) != 0,
+          position != null && positionTest.test(stream, position));
     }
   }
 

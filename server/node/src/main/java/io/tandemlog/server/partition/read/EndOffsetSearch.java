@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.read;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
@@ -39,6 +40,10 @@ final class EndOffsetSearch {
   static EndOffsetSearch searchMemory(
       PartitionState state, Stream stream, long timestamp, long minOffset) {
     var search = new EndOffsetSearch(stream, timestamp, minOffset, stream.getNextOffset());
+    RecordStamp lastStamp = stream.findLastStamp(search.maxOffset);
+    if (lastStamp != null && lastStamp.timestamp() <= timestamp) {
+      search.minOffset = search.maxOffset;
+    }
     for (long count = 1; !search.isComplete(); count *= 4) {
       long fromOffset = Math.max(minOffset, search.maxOffset - count);
       IndexChunk chunk = state.findRecent(stream, fromOffset, search.maxOffset);

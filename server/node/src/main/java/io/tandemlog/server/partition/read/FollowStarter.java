@@ -67,6 +67,24 @@ public final class FollowStarter {
         });
   }
 
+  /**
+   * Returns whether {@link #onStart} would resume a follow at the end of {@code position}, and
+   * answer with that same history. It reads only memory, so false decides nothing.
+   */
+  public boolean isPositionCurrent(Stream stream, HistoryToken position) {
+    long offset = position.getEndOffset();
+    HistoryBranch branch = state.getBranch(stream);
+    if (stream.isDeleted()
+        || offset < stream.getFirstOffset()
+        || offset > stream.getNextOffset()
+        || position.getClusterId() != context.cluster().getCluster().clusterId()
+        || !branch.equals(HistoryBranch.decode(position, branch))) {
+      return false;
+    }
+    StampScan scan = new StampScan(state, stream, offset);
+    return scan.isComplete() && scan.getStamp().equals(position.getStamp());
+  }
+
   private void startLinearizably(RequestResponder<Result> responder, StartFollow request) {
     requests.readLinearizably(
         responder,

@@ -11,7 +11,7 @@ import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.PastState;
-import io.tandemlog.server.messages.StreamMessages.Stat;
+import io.tandemlog.server.messages.StreamMessages.SnapshotStart;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.StatResult;
 import io.tandemlog.server.messages.StreamMessages.Trim;
@@ -22,6 +22,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.replication.api.Replica;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -54,21 +55,41 @@ public final class StreamRequests {
     this.stampFinder = stampFinder;
   }
 
-  public void onStat(RequestResponder<StatResult> responder, Stat request) {
-    StreamName name = request.name();
+  public void onStat(RequestResponder<StatResult> responder, StreamName name) {
     readLinearizably(
         responder,
         name,
         stream -> {
           history.recordRead();
-          if (request.isSnapshot()) {
-            history.expectSnapshot();
-          }
           StreamState current = stream.getState();
-          long clockMicros = commits.getDurableTimestamp();
-          sendState(
-              responder, current, new StatResult(clockMicros, current, state.getBranch(stream)));
+          sendState(responder, current, new StatResult(commits.getDurableTimestamp(), current));
         });
+  }
+
+  /**
+   * Serves the first phase of a snapshot. It answers once every stream has waited, or one fails.
+   */
+  public void onStartSnapshot(RequestResponder<SnapshotStart> responder, List<StreamName> names) {
+    int[] remainingCount = {names.size()};
+    Runnable refusalHandler =
+        () -> {
+          if (remainingCount[0] > 0) {
+            remainingCount[0] = 0;
+            refuseToWait(responder);
+          }
+        };
+    Consumer<Stream> callback =
+        _ -> {
+          if (--remainingCount[0] == 0) {
+            history.recordRead();
+            history.expectSnapshot();
+            responder.sendResult(
+                Lane.DELIVERY,
+                new SnapshotStart(commits.getDurableTimestamp(), state.getTimelines().id()));
+          }
+        };
+    replica.confirmLeadership(
+        () -> names.forEach(name -> barriers.awaitPending(name, refusalHandler, callback)));
   }
 
   /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
@@ -80,7 +101,7 @@ public final class StreamRequests {
     }
     StreamName name = request.name();
     long timestamp = request.timestamp();
-    long knownNextOffset = request.knownNextOffset();
+    history.recordRead();
     history.expectSnapshot();
     commits.closeTimestamp(
         timestamp,
@@ -89,7 +110,7 @@ public final class StreamRequests {
                 name,
                 timestamp,
                 () -> refuseToWait(responder),
-                stream -> sendStateAt(responder, stream, timestamp, knownNextOffset)));
+                stream -> sendStateAt(responder, stream, timestamp)));
   }
 
   /**
@@ -199,23 +220,18 @@ public final class StreamRequests {
     responder.sendError(ErrorCode.UNAVAILABLE, "a transaction on the stream is in doubt");
   }
 
-  /** Records below {@code knownNextOffset} are at or below {@code timestamp}; later ones may be. */
   private void sendStateAt(
-      RequestResponder<Optional<PastState>> responder,
-      Stream stream,
-      long timestamp,
-      long knownNextOffset) {
+      RequestResponder<Optional<PastState>> responder, Stream stream, long timestamp) {
     StreamState past = history.undoChangesAfter(stream, timestamp);
     if (past == null) {
       requestNewSnapshot(responder);
       return;
     }
-    long unconfirmedTerm = commits.getUnconfirmedTerm(timestamp);
-    var search =
-        EndOffsetSearch.searchMemory(
-            state, stream, timestamp, Math.max(knownNextOffset, past.firstOffset()));
+    var untilTail =
+        new PastState(commits.getUnconfirmedTerm(timestamp), past, state.getBranch(stream));
+    var search = EndOffsetSearch.searchMemory(state, stream, timestamp, past.firstOffset());
     if (search.isComplete()) {
-      sendPastState(responder, unconfirmedTerm, past, search);
+      sendPastState(responder, untilTail, search);
       return;
     }
     context.counters().increment("read.snapshot_end_from_store");
@@ -224,7 +240,7 @@ public final class StreamRequests {
         .runBlocking(
             Priority.DELIVERY,
             () -> search.searchStore(context.store(), state.getPartitionId()),
-            completed -> sendPastState(responder, unconfirmedTerm, past, completed));
+            completed -> sendPastState(responder, untilTail, completed));
   }
 
   private void requestNewSnapshot(RequestResponder<Optional<PastState>> responder) {
@@ -237,16 +253,20 @@ public final class StreamRequests {
     sendState(responder, state, state);
   }
 
+  /** Replaces the next offset in {@code untilTail} by the result of {@code search}. */
   private void sendPastState(
       RequestResponder<Optional<PastState>> responder,
-      long unconfirmedTerm,
-      StreamState past,
+      PastState untilTail,
       EndOffsetSearch search) {
+    StreamState past = untilTail.state();
     if (search.isExact(past.firstOffset())) {
       var result =
           new StreamState(
               past.firstOffset(), search.getEndOffset(), past.isDeleted(), past.cursors());
-      sendState(responder, result, Optional.of(new PastState(unconfirmedTerm, result)));
+      sendState(
+          responder,
+          result,
+          Optional.of(new PastState(untilTail.unconfirmedTerm(), result, untilTail.branch())));
     } else {
       requestNewSnapshot(responder);
     }
