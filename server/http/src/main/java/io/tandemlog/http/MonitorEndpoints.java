@@ -16,15 +16,20 @@ final class MonitorEndpoints {
   private MonitorEndpoints() {}
 
   static void sendReady(HttpCall call) {
+    sendCheck(call, "ready", call.services.sampler().checkReady());
+  }
+
+  static void sendRejoined(HttpCall call) {
+    sendCheck(call, "rejoined", call.services.sampler().checkRejoined());
+  }
+
+  private static void sendCheck(HttpCall call, String name, CompletableFuture<Boolean> check) {
     call.respondWhenDone(
-        call.services
-            .sampler()
-            .checkReady()
-            .thenApply(isServing -> isServing && !call.services.runningCommits().isStopping()),
-        isReady ->
+        check.thenApply(result -> result && !call.services.runningCommits().isStopping()),
+        hasPassed ->
             call.sendJson(
-                isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
-                json -> json.writeBooleanProperty("ready", isReady)));
+                hasPassed ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                json -> json.writeBooleanProperty(name, hasPassed)));
   }
 
   static void sendStatus(HttpCall call) {

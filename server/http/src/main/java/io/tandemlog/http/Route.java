@@ -51,6 +51,9 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           Map.entry(
               "/ready",
               new Route(HEALTH_CHECK_METHODS, ClientUse.NONE, MonitorEndpoints::sendReady)),
+          Map.entry(
+              "/rejoined",
+              new Route(HEALTH_CHECK_METHODS, ClientUse.NONE, MonitorEndpoints::sendRejoined)),
           Map.entry("/", createFileRoute("status.html", "text/html; charset=utf-8")),
           Map.entry("/status.js", createFileRoute("status.js", "text/javascript; charset=utf-8")),
           Map.entry("/status.css", createFileRoute("status.css", "text/css; charset=utf-8")),

@@ -186,6 +186,14 @@ paths:
       responses:
         "200": { description: The node is ready. }
         "503": { description: "The node is starting, stopping, cut off or in no cluster." }
+  /rejoined:
+    get:
+      operationId: checkRejoined
+      summary: Check that the node is ready, and has voted and led again since its start
+      security: []
+      responses:
+        "200": { description: A rollout may restart the next node. }
+        "503": { description: "The node is not ready, or is still catching up or taking its leaderships back." }
 components:
   securitySchemes:
     bearer: { type: http, scheme: bearer, description: A token or the cluster's secret. }

@@ -170,6 +170,7 @@ class CredentialTest {
   @Test
   void readinessAndThePageNeedNoCredential() throws Exception {
     assertThat(cluster.send("/ready", null).statusCode()).isEqualTo(200);
+    assertThat(cluster.send("/rejoined", null).statusCode()).isEqualTo(200);
     assertThat(
             cluster.send("/", null).headers().firstValue("Content-Security-Policy").orElseThrow())
         .startsWith("default-src 'none'");

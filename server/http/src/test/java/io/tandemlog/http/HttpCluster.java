@@ -151,7 +151,8 @@ final class HttpCluster implements AutoCloseable {
     waitUntil(() -> getStatus().path("nodes").size() == servers.size());
     client.admin("init", "{\"partitions\":4,\"replicas\":" + replicaCount + "}").join();
     waitUntil(
-        () -> getStatus().path("healthy").asBoolean() && send("/ready", null).statusCode() == 200);
+        () ->
+            getStatus().path("healthy").asBoolean() && send("/rejoined", null).statusCode() == 200);
     return this;
   }
 

@@ -406,6 +406,7 @@ class RequestTest {
   void nodeWithoutClusterIsNotReady(@TempDir Path directory) throws Exception {
     try (HttpCluster empty = new HttpCluster(directory, 1, false, HTTP_MEMORY_BYTES)) {
       assertThat(empty.send("/ready", null).statusCode()).isEqualTo(503);
+      assertThat(empty.send("/rejoined", null).statusCode()).isEqualTo(503);
       String healthCheck = "OPTIONS /ready HTTP/1.0\r\n";
       assertThat(empty.exchangeRaw(healthCheck + "\r\n")).contains(" 503 ");
       assertThat(empty.exchangeRaw(healthCheck + "Access-Control-Request-Method: GET\r\n\r\n"))

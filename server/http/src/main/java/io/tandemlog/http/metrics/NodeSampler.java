@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a node's figures, each on the loop that owns it. Thread-safe. */
@@ -37,6 +38,7 @@ public final class NodeSampler {
   private record ControlSample(
       int nodeId,
       boolean isReady,
+      boolean hasRejoined,
       int directSessionCount,
       int relayedSessionCount,
       ScrubStatus scrub) {}
@@ -47,8 +49,17 @@ public final class NodeSampler {
 
   /** Returns whether the node has opened its replicas and reaches most of its cluster. */
   public CompletableFuture<Boolean> checkReady() {
+    return checkControlPlane(ControlSample::isReady);
+  }
+
+  /** See {@link Node#hasRejoined}. */
+  public CompletableFuture<Boolean> checkRejoined() {
+    return checkControlPlane(ControlSample::hasRejoined);
+  }
+
+  private CompletableFuture<Boolean> checkControlPlane(Function<ControlSample, Boolean> check) {
     return sampleControlPlane()
-        .thenApply(ControlSample::isReady)
+        .thenApply(check)
         .completeOnTimeout(false, TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -93,6 +104,7 @@ public final class NodeSampler {
                   new ControlSample(
                       node.getNodeId(),
                       isReady,
+                      node.hasRejoined(),
                       node.countSessions(false),
                       node.countSessions(true),
                       node.getScrubStatus()));

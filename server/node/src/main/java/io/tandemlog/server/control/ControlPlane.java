@@ -10,6 +10,7 @@ import io.tandemlog.server.control.admin.RetentionCommand;
 import io.tandemlog.server.control.admin.TokenCommands;
 import io.tandemlog.server.control.admin.WindowsCommand;
 import io.tandemlog.server.control.balancing.GatewayBalancer;
+import io.tandemlog.server.control.balancing.LeadershipRequester;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.balancing.PartitionMetrics;
 import io.tandemlog.server.control.balancing.ReplicaManager;
@@ -31,13 +32,14 @@ import io.tandemlog.server.control.controller.WindowService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.DiskRollbackDetector;
 import io.tandemlog.server.control.disk.StoredMembership;
-import io.tandemlog.server.control.liveness.BacklogMonitor;
 import io.tandemlog.server.control.liveness.DelayMonitor;
 import io.tandemlog.server.control.liveness.MinorityDetector;
+import io.tandemlog.server.control.liveness.NodeDelay;
 import io.tandemlog.server.control.liveness.PeerMonitor;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.liveness.ProbeState;
 import io.tandemlog.server.control.liveness.ProgressMonitor;
+import io.tandemlog.server.control.liveness.SlowNodeDetector;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
@@ -46,6 +48,7 @@ import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.control.routing.RouteTable;
+import io.tandemlog.server.control.status.DelayReport;
 import io.tandemlog.server.control.status.LinkReport;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
@@ -94,7 +97,8 @@ public final class ControlPlane {
   private final MinorityDetector minority;
   private final DelayMonitor delays;
   private final ProgressMonitor progress;
-  private final BacklogMonitor backlogs;
+  private final SlowNodeDetector slowNodeDetector;
+  private final LeadershipRequester requester;
   private final ControllerService controller;
   private final RetentionService retention;
   private final WindowService windows;
@@ -107,7 +111,9 @@ public final class ControlPlane {
   private BitSet peerIds = new BitSet();
   private boolean isServing;
   private boolean isStopping;
-  private NodeCondition localCondition = new NodeCondition(true, false, false, false);
+  private boolean isStopEnding;
+  private long handoverStepNanos;
+  private NodeCondition localCondition = NodeCondition.DOWN;
   private boolean isAcceptingWrites;
   private boolean isInMajority;
   private boolean isReachabilityStale;
@@ -175,17 +181,21 @@ public final class ControlPlane {
     peers =
         new PeerMonitor(context, settings, views, metadata, rollbackDetector, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
-    delays = new DelayMonitor(context, views);
-    backlogs = new BacklogMonitor(context, views);
+
     progress = new ProgressMonitor(context, services, settings.diskTimeout());
-    probes.setRoundTripListener(delays::recordRoundTrip);
+    delays = new DelayMonitor(context, peers, progress);
+    slowNodeDetector = new SlowNodeDetector(nodeId, this::findZone, this::isUp);
+    probes.setDelayListener(slowNodeDetector::recordDelay);
+    requester =
+        new LeadershipRequester(
+            views.views().getFirst(), services.loops().size(), slowNodeDetector);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
     windows = new WindowService(context, windowSettings, metadata, controller);
     MetadataFreshness freshness = new MetadataFreshness(context, routes, metadata, controller);
     services.authenticator().setFreshnessCheck(freshness);
     tokenVerifier = new RestoredTokenVerifier(context, services, metadata, controller, freshness);
-    replicas = new LocalReplicas(services, probes, this::updatePeers);
+    replicas = new LocalReplicas(services, probes, requester, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
     TokenCommands tokens =
         new TokenCommands(context, services.authenticator(), metadata, controller, collector);
@@ -222,7 +232,8 @@ public final class ControlPlane {
     context.messenger().register(MovePermit.TYPE, (_, _, permit) -> replicas.onMovePermit(permit));
     metadata.addListener(this::onMetadataChanged);
     context.runPeriodically(PeerMonitor.INTERVAL_NANOS, this::onTick);
-    new GatewayBalancer(context, services, probes, replicas, views.views().getFirst(), admission)
+    new GatewayBalancer(
+            context, services, probes, replicas, requester, views.views().getFirst(), admission)
         .start();
 
     probes.getProbeStates().stream().filter(this::isWitness).forEach(probes::probeWithoutDialLimit);
@@ -279,11 +290,27 @@ public final class ControlPlane {
     probes.getProbeStates().stream().filter(this::isWitness).forEach(probes::requestProbe);
   }
 
-  /** Refuses new writes, hands over the leaderships, and then runs {@code onDone}. */
-  public void stop(Runnable onDone) {
+  /** Starts to shed clients and leaderships, and runs {@code onDone} once the latter have left. */
+  public void beginStop(Runnable onDone) {
     isStopping = true;
     updateOwnState();
     replicas.handOverLeaderships(onDone);
+  }
+
+  /** Refuses writes from now on. */
+  public void endStop() {
+    isStopEnding = true;
+    updateOwnState();
+  }
+
+  /**
+   * Returns whether a rollout may go on: this node serves, votes and leads again since its start.
+   */
+  public boolean hasRejoined() {
+    return isAcceptingWrites
+        && !isStopping
+        && requester.hasRejoined()
+        && !services.scrubStatus().get().isStoreUnverified();
   }
 
   private boolean areWitnessesResolved() {
@@ -363,16 +390,14 @@ public final class ControlPlane {
 
   private void onTick() {
     progress.onTick();
-    NodeCondition condition =
-        new NodeCondition(progress.canReplicate(), false, false, progress.isDiskStalled());
-    if (!condition.equals(localCondition)) {
-      localCondition = condition;
-      views.publishUpdate(view -> view.setPeerState(context.nodeId(), condition));
-    }
     peers.onTick();
-    delays.onTick(peerIds, sessions::isConnected);
-    backlogs.onTick(
-        sessions.getCommitDelays(), peers.getRoundTrips(), peerIds, sessions::isConnected);
+    updateDelay();
+    requester.onTick();
+    long newStepNanos = requester.getStepNanos();
+    if (newStepNanos != handoverStepNanos) {
+      handoverStepNanos = newStepNanos;
+      views.publishUpdate(view -> view.setHandoverStepNanos(newStepNanos));
+    }
     int timedOutCount = probes.checkTimeouts();
     minority.onTick(metadata.getMetadata(), timedOutCount);
     if (timedOutCount > 0) {
@@ -384,6 +409,30 @@ public final class ControlPlane {
       tokenVerifier.onTick(sessions::isConnected);
       controller.onTick();
     }
+  }
+
+  private void updateDelay() {
+    NodeDelay delay =
+        delays.measureDelay(
+            requester.hasRejoined() && localCondition.isHealthy() && !localCondition.isAvoided());
+    probes.setOwnDelay(delay);
+    boolean wasSlow = slowNodeDetector.isSlow();
+    slowNodeDetector.onTick(delay, context.getNanos());
+    if (slowNodeDetector.isSlow() && !wasSlow) {
+      context.counters().increment("cluster.node_became_slow");
+      LOGGER.warn(
+          "Node {} is slow, and sheds its leaderships and clients: its delay is {} us, and the median is {} us",
+          context.nodeId(),
+          delay.delayMicros(),
+          slowNodeDetector.getBaselineMicros());
+    } else if (wasSlow && !slowNodeDetector.isSlow()) {
+      LOGGER.info("Node {} is no longer slow", context.nodeId());
+    }
+  }
+
+  private @Nullable String findZone(int nodeId) {
+    NodeRecord node = metadata.getMetadata().nodes().get(nodeId);
+    return node == null ? null : node.getZone();
   }
 
   /** The update visits every node, so a burst of changes shares one. */
@@ -405,12 +454,13 @@ public final class ControlPlane {
   }
 
   private void updateOwnState() {
-    NodeCondition condition =
-        new NodeCondition(
-            isServing && progress.canReplicate(),
-            isStopping,
-            services.storage().getLog().isNearlyFull(),
-            progress.isDiskStalled());
+    // A replica that has been opened works, although the node's other loops may not serve yet.
+    NodeCondition newLocalCondition = createCondition(progress.canReplicate());
+    if (!newLocalCondition.equals(localCondition)) {
+      localCondition = newLocalCondition;
+      views.publishUpdate(view -> view.setPeerState(context.nodeId(), newLocalCondition));
+    }
+    NodeCondition condition = createCondition(isServing && progress.canReplicate());
     peers.setOwnCondition(condition);
     if (probes.setOwnCondition(condition)) {
       // The witnesses include the controller's members, which place the replicas.
@@ -423,7 +473,7 @@ public final class ControlPlane {
     }
     boolean isAccepting =
         isServing
-            && !isStopping
+            && !isStopEnding
             && !hasLeft
             && isInMajority
             && clock.isTimeKnown()
@@ -441,13 +491,26 @@ public final class ControlPlane {
     }
   }
 
+  private NodeCondition createCondition(boolean isWorking) {
+    return new NodeCondition(
+        isWorking,
+        isStopping,
+        services.storage().getLog().isNearlyFull(),
+        progress.isDiskStalled(),
+        requester.getReadiness());
+  }
+
   private void updateGatewayAddresses() {
+    BitSet avoidedIds = probes.findAvoidedIds();
     AddressSampler.Sample sample =
         addressSampler.updateSample(
-            metadata.getMetadata().nodes().values(), this::findUsableAddress, isInMajority);
+            metadata.getMetadata().nodes().values(),
+            this::findUsableAddress,
+            nodeId -> isInMajority && !avoidedIds.get(nodeId));
     if (sample != null) {
       views.publishUpdate(view -> view.setNodeAddresses(sample));
     }
+    views.publishUpdate(view -> view.setAvoidedIds(avoidedIds));
   }
 
   private @Nullable String findUsableAddress(NodeRecord node) {
@@ -483,7 +546,7 @@ public final class ControlPlane {
                 new NodeReport(
                     latestVersion,
                     storedVersion,
-                    isAcceptingWrites,
+                    isAcceptingWrites && !isStopping,
                     routes.countUnrouted(metadata.getMetadata()),
                     disk,
                     storage.getDiskUsage(),
@@ -499,7 +562,11 @@ public final class ControlPlane {
                         sessions::isRelayed,
                         sessions.isRelayEnabled()),
                     windows.getSettings(),
-                    services.authenticator().getTokenVersions().isUnverified())));
+                    services.authenticator().getTokenVersions().isUnverified(),
+                    new DelayReport(
+                        slowNodeDetector.getDelayMicros(),
+                        slowNodeDetector.isSlow(),
+                        requester.hasRejoined()))));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

@@ -10,6 +10,11 @@ public interface ClusterView {
   /** The node id that stands for no node. */
   int NO_NODE = 0;
 
+  /**
+   * A node hands its leaderships and clients over, or takes them back, in about this many steps.
+   */
+  int HANDOVER_STEP_COUNT = 8;
+
   int getLocalNodeId();
 
   ClusterIdentity getCluster();
@@ -79,7 +84,7 @@ public interface ClusterView {
     return 1;
   }
 
-  /** Returns false while this node is cut off from most of the cluster, or is stopping. */
+  /** Returns false while this node is cut off from most of the cluster, or ends its stop. */
   boolean isAcceptingWrites();
 
   /**
@@ -101,7 +106,7 @@ public interface ClusterView {
         : null;
   }
 
-  /** Returns advertised addresses of live nodes for clients: at most 32, in random order. */
+  /** Returns addresses of live nodes that are not avoided: at most 32, in random order. */
   List<String> getGatewayAddresses();
 
   /** Returns the same addresses, with the next one in turn first. */
@@ -124,6 +129,20 @@ public interface ClusterView {
    * For this node it returns whether its own disk works.
    */
   boolean isPeerAlive(int nodeId);
+
+  /**
+   * Returns whether the node, which may be this one, is slow or stopping, and sheds its clients.
+   */
+  default boolean isNodeAvoided(int nodeId) {
+    return false;
+  }
+
+  /**
+   * Returns the interval between the steps in which this node hands over leaderships and clients.
+   */
+  default long getHandoverStepNanos() {
+    return 0;
+  }
 
   /** Returns whether a partition has just lost its leader, and has no new one yet. */
   default boolean isElectionInProgress() {

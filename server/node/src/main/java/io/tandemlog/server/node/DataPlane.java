@@ -122,9 +122,9 @@ public final class DataPlane implements PartitionMetrics {
     gateway.collectSample(consumer);
   }
 
-  /** Sends GOAWAY to every client. */
-  public void sendGoAwayToAll(String reason) {
-    gateway.sendGoAwayToAll(reason);
+  /** See {@link Gateway#closeForStop}. */
+  public void closeGatewayForStop(Runnable onDone) {
+    gateway.closeForStop(onDone);
   }
 
   @Override

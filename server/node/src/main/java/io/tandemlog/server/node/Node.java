@@ -163,14 +163,39 @@ public final class Node {
           isStopping = true;
           Runnable linger = () -> controlLoop.schedule(STOP_LINGER_NANOS, onStopped);
           ReplicationHost host = hosts[0];
-          if (controlPlane == null || host == null) {
+          ControlPlane plane = controlPlane;
+          if (plane == null || host == null) {
+            closeGateways(() -> {});
             linger.run();
-          } else {
-            // The checkpoint only shortens the next start.
-            controlPlane.stop(() -> host.checkpointNode(linger));
+            return;
           }
-          runOnEachLoop(index -> dataPlanes.get(index).sendGoAwayToAll("the node is stopping"));
+          plane.beginStop(
+              () ->
+                  closeGateways(
+                      () -> {
+                        plane.endStop();
+                        // The checkpoint only shortens the next start.
+                        host.checkpointNode(linger);
+                      }));
         });
+  }
+
+  /** Runs {@code onDone} on loop 0, once every loop has sent its clients away. */
+  private void closeGateways(Runnable onDone) {
+    int[] remainingCount = {loops.size()};
+    Runnable countDown =
+        () -> {
+          if (--remainingCount[0] == 0) {
+            onDone.run();
+          }
+        };
+    runOnEachLoop(
+        index -> dataPlanes.get(index).closeGatewayForStop(() -> controlLoop.execute(countDown)));
+  }
+
+  /** See {@link ControlPlane#hasRejoined}. Called on loop 0. */
+  public boolean hasRejoined() {
+    return controlPlane != null && controlPlane.hasRejoined();
   }
 
   /** Returns the handler of a connection that the loop has accepted. Called on that loop. */

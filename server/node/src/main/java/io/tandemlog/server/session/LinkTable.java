@@ -7,8 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,18 +41,6 @@ final class LinkTable {
     return state == null ? Long.MIN_VALUE : state.detector.getLastHeardNanos();
   }
 
-  Map<Integer, Long> getCommitDelays(long nowNanos) {
-    Map<Integer, Long> delayNanosByNode = new TreeMap<>();
-    statesByNode.forEach(
-        (nodeId, state) -> {
-          long delayNanos = state.outbound.getCommitDelayNanos(nowNanos);
-          if (state.isConnected && delayNanos > 0) {
-            delayNanosByNode.put(nodeId, delayNanos);
-          }
-        });
-    return delayNanosByNode;
-  }
-
   /** Returns up to {@code maxCount} random, directly connected nodes other than the target. */
   IntList selectRelays(int targetNodeId, int maxCount, RandomGenerator random) {
     IntList candidateIds = new IntArrayList(directNodeIds);
@@ -66,13 +52,8 @@ final class LinkTable {
     return selectedIds;
   }
 
-  void markConnected(
-      int nodeId,
-      String address,
-      boolean isRelayed,
-      SilenceDetector detector,
-      OutboundLanes outbound) {
-    statesByNode.put(nodeId, new LinkState(true, detector, outbound));
+  void markConnected(int nodeId, String address, boolean isRelayed, SilenceDetector detector) {
+    statesByNode.put(nodeId, new LinkState(true, detector));
     if (!isRelayed) {
       directNodeIds.add(nodeId);
     }
@@ -82,7 +63,7 @@ final class LinkTable {
   void markDisconnected(int nodeId, Cause cause) {
     LinkState state = statesByNode.get(nodeId);
     if (state != null && state.isConnected) {
-      statesByNode.put(nodeId, new LinkState(false, state.detector, state.outbound));
+      statesByNode.put(nodeId, new LinkState(false, state.detector));
       directNodeIds.rem(nodeId);
     }
     listeners.forEach(listener -> listener.onDisconnected(nodeId, cause));
@@ -107,5 +88,5 @@ final class LinkTable {
     directNodeIds.rem(nodeId);
   }
 
-  private record LinkState(boolean isConnected, SilenceDetector detector, OutboundLanes outbound) {}
+  private record LinkState(boolean isConnected, SilenceDetector detector) {}
 }

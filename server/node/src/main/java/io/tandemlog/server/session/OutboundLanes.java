@@ -2,7 +2,6 @@ package io.tandemlog.server.session;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
-import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.session.Outbox.Batch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -18,16 +17,11 @@ final class OutboundLanes {
   /** Above this unused capacity of all queued batches, a half-empty one is shrunk. */
   private static final int MAX_UNUSED_BYTES = 256 << 10;
 
-  private static final long NO_BATCH = Long.MIN_VALUE;
-
   private final SessionShard shard;
   private final LaneQueue[] queues = new LaneQueue[PeerFrames.LANE_COUNT];
   private long virtualTime;
   private long queuedBytes;
   private long unusedBytes;
-
-  /** When the oldest batch of the commit lane was queued. Loop 0 reads it too. */
-  private volatile long oldestCommitNanos = NO_BATCH;
 
   private int largeMessageCount;
   private int peerWindowBytes;
@@ -41,16 +35,10 @@ final class OutboundLanes {
     return queuedBytes;
   }
 
-  /** Returns the age of the oldest unsent commit message, or 0. May be called on any loop. */
-  long getCommitDelayNanos(long nowNanos) {
-    long enqueuedNanos = oldestCommitNanos;
-    return enqueuedNanos == NO_BATCH ? 0 : nowNanos - enqueuedNanos;
-  }
-
   /** Queues {@code batch}, and returns false if its lane now exceeds the hard limit. */
   boolean add(Batch batch) {
     LaneQueue queue = queues[PeerFrames.getIndex(batch.outbox.lane)];
-    batch.enqueuedNanos = shard.loop.getNanos();
+
     ByteBuf messages = batch.messages;
     if (unusedBytes + messages.writableBytes() > MAX_UNUSED_BYTES
         && messages.writableBytes() > messages.writerIndex()) {
@@ -58,7 +46,7 @@ final class OutboundLanes {
     }
     unusedBytes += messages.writableBytes();
     queue.batches.add(batch);
-    publishOldestCommit(queue);
+
     largeMessageCount += batch.largeMessageBytes > 0 ? 1 : 0;
     queue.queuedBytes += batch.messages.readableBytes();
     queuedBytes += batch.messages.readableBytes();
@@ -119,7 +107,7 @@ final class OutboundLanes {
         releaseBatch(batch);
       }
       queue.batches.clear();
-      publishOldestCommit(queue);
+
       queue.queuedBytes = 0;
       queue.remainingFragmentBytes = 0;
       queue.isAwaitingGrant = false;
@@ -151,20 +139,12 @@ final class OutboundLanes {
     }
     if (!messages.isReadable()) {
       releaseBatch(queue.batches.remove());
-      publishOldestCommit(queue);
     }
     queue.creditBytes -= bodyBytes;
     queue.queuedBytes -= bodyBytes;
     queuedBytes -= bodyBytes;
     shard.reportDequeued(batch.outbox, bodyBytes);
     return bodyBytes;
-  }
-
-  private void publishOldestCommit(LaneQueue queue) {
-    if (queue.index == PeerFrames.getIndex(Lane.COMMIT)) {
-      oldestCommitNanos =
-          queue.batches.isEmpty() ? NO_BATCH : queue.batches.element().enqueuedNanos;
-    }
   }
 
   private void releaseBatch(Batch batch) {

@@ -55,8 +55,6 @@ final class Outbox {
     /** The size of its last message if that is above the lane window, and otherwise 0. */
     int largeMessageBytes;
 
-    long enqueuedNanos;
-
     Batch(Outbox outbox, ByteBuf messages) {
       this.outbox = outbox;
       this.messages = messages;

@@ -326,8 +326,7 @@ final class PeerSession implements Dial.Outcome {
                 nodeId,
                 peer.advertisedAddress(),
                 newLink.isRelayed(),
-                newLink.getSilenceDetector(),
-                outbound));
+                newLink.getSilenceDetector()));
     if (hasLostMessages || peer.hasLostMessages()) {
       hasLostMessages = false;
       LOGGER.info("session with node {} resumed with {}", nodeId, connection.getRemoteAddress());

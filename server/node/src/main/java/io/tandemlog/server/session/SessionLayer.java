@@ -202,12 +202,4 @@ public final class SessionLayer {
   public int countSessions(boolean isRelayed) {
     return links.countSessions(isRelayed);
   }
-
-  /**
-   * Returns the age of the oldest unsent commit message, by the id of each connected node that has
-   * one. Called on loop 0.
-   */
-  public Map<Integer, Long> getCommitDelays() {
-    return links.getCommitDelays(getShard(0).loop.getNanos());
-  }
 }

@@ -141,6 +141,7 @@ final class FaultInjector {
       }
       case GRACEFUL_STOP -> transientFaults.stopGracefully(node);
       case PAUSE -> transientFaults.pause(node.getProcess());
+      case STARVED_CPU -> transientFaults.starve(node.getProcess());
       case CLIENT_PAUSE -> transientFaults.pause(pickClient().getProcess());
       case STALE_LEADER -> resumeStaleLeader();
       case CONNECTION_RESET -> {

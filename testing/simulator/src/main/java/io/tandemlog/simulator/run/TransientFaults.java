@@ -63,6 +63,11 @@ final class TransientFaults {
     scheduleRepair("pause of " + process.getHost(), process::resume);
   }
 
+  void starve(SimulatedProcess process) {
+    process.setStoppedShare(random.nextDouble(0.3, 0.9));
+    scheduleRepair("starved CPU of " + process.getHost(), () -> process.setStoppedShare(0));
+  }
+
   void delayNetwork(SimulatedHost host) {
     long delayNanos = MILLISECOND << random.nextInt(9);
     network.setExtraDelay(host, delayNanos);

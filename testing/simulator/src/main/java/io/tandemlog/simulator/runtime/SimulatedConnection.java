@@ -224,10 +224,8 @@ final class SimulatedConnection implements Connection {
   private void sendSegment(byte[] segment) {
     long nowNanos = scheduler.getNanos();
     transmitterFreeNanos =
-        Math.max(transmitterFreeNanos, nowNanos)
-            + segment.length
-                * Scheduler.SECOND
-                / network.getBytesPerSecond(getHost(), getRemoteHost());
+        network.transmitSegment(
+            getHost(), getRemoteHost(), segment.length, Math.max(transmitterFreeNanos, nowNanos));
     lastArrivalNanos =
         Math.max(
             lastArrivalNanos, transmitterFreeNanos + network.drawDelay(getHost(), getRemoteHost()));

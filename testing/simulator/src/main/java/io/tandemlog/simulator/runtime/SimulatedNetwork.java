@@ -31,6 +31,8 @@ public final class SimulatedNetwork {
   private final Set<ConnectAttempt> pendingAttempts = new LinkedHashSet<>();
   private final Map<List<SimulatedHost>, Integer> maxSegmentBytesByLink = new HashMap<>();
   private final Map<SimulatedHost, Long> bytesPerSecondByHost = new HashMap<>();
+  private final Map<SimulatedHost, SharedLink> uplinksByHost = new HashMap<>();
+  private final Map<SimulatedHost, SharedLink> downlinksByHost = new HashMap<>();
   private FrameObserver frameObserver = (_, _, _, _) -> {};
   private int nextEphemeralPort = 32768;
   private int pendingCorruptionCount;
@@ -73,6 +75,8 @@ public final class SimulatedNetwork {
   /** Restores every link. Connections that are still open retransmit what was dropped. */
   public void heal() {
     bytesPerSecondByHost.clear();
+    uplinksByHost.clear();
+    downlinksByHost.clear();
     maxSegmentBytesByLink.clear();
     cutDestinations.forEach(BitSet::clear);
     resumeConnections();
@@ -171,10 +175,42 @@ public final class SimulatedNetwork {
     bytesPerSecondByHost.put(host, bytesPerSecond);
   }
 
-  long getBytesPerSecond(SimulatedHost source, SimulatedHost destination) {
-    return Math.min(
-        bytesPerSecondByHost.getOrDefault(source, settings.bytesPerSecond()),
-        bytesPerSecondByHost.getOrDefault(destination, settings.bytesPerSecond()));
+  /** Like {@link #limitBandwidth}, but all connections of {@code host} share the limit. */
+  public void limitSharedBandwidth(SimulatedHost host, long bytesPerSecond) {
+    uplinksByHost.put(host, new SharedLink(bytesPerSecond));
+    downlinksByHost.put(host, new SharedLink(bytesPerSecond));
+  }
+
+  /**
+   * Returns when a segment has been transmitted whose connection is free from {@code startNanos}.
+   */
+  long transmitSegment(
+      SimulatedHost source, SimulatedHost destination, int bytes, long startNanos) {
+    long bytesPerSecond =
+        Math.min(
+            bytesPerSecondByHost.getOrDefault(source, settings.bytesPerSecond()),
+            bytesPerSecondByHost.getOrDefault(destination, settings.bytesPerSecond()));
+    long endNanos = startNanos + bytes * Scheduler.SECOND / bytesPerSecond;
+    SharedLink uplink = uplinksByHost.get(source);
+    SharedLink downlink = downlinksByHost.get(destination);
+    endNanos = uplink == null ? endNanos : Math.max(endNanos, uplink.enqueueSegment(bytes));
+    return downlink == null ? endNanos : Math.max(endNanos, downlink.enqueueSegment(bytes));
+  }
+
+  /** One direction of a host's limited link, which sends segments in the order of their arrival. */
+  private final class SharedLink {
+    private final long bytesPerSecond;
+    private long freeNanos;
+
+    SharedLink(long bytesPerSecond) {
+      this.bytesPerSecond = bytesPerSecond;
+    }
+
+    long enqueueSegment(int bytes) {
+      freeNanos =
+          Math.max(freeNanos, scheduler.getNanos()) + bytes * Scheduler.SECOND / bytesPerSecond;
+      return freeNanos;
+    }
   }
 
   boolean isSegmentDropped(SimulatedHost source, SimulatedHost destination, int bytes) {

@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 
 /** One run of a program on a {@link SimulatedHost}: its loops, workers and sockets. */
 public final class SimulatedProcess {
+  private static final long MIN_SLICE_NANOS = 5 * Scheduler.MILLISECOND;
+  private static final long MAX_SLICE_NANOS = 30 * Scheduler.MILLISECOND;
+
   final Scheduler scheduler;
   final SimulatedHost host;
 
@@ -37,6 +40,9 @@ public final class SimulatedProcess {
   private long lastSampleNanos;
   private boolean isAlive = true;
   private boolean isPaused;
+  private double stoppedShare;
+  private boolean isSlicing;
+  private boolean isDescheduled;
   private boolean areWorkersBlocked;
 
   SimulatedProcess(SimulatedHost host, int loopCount) {
@@ -101,9 +107,36 @@ public final class SimulatedProcess {
 
   public void resume() {
     isPaused = false;
+    runPausedTasks();
+  }
+
+  private void runPausedTasks() {
     List<Runnable> tasks = pausedTasks;
     pausedTasks = new ArrayList<>();
     tasks.forEach(task -> schedule(drawWakeDelay(), task));
+  }
+
+  /** Stops the process for {@code share} of the time in short slices, as a busy hypervisor does. */
+  public void setStoppedShare(double share) {
+    stoppedShare = share;
+    if (!isSlicing) {
+      runSlice();
+    }
+  }
+
+  private void runSlice() {
+    isSlicing = stoppedShare > 0 && isAlive;
+    if (isSlicing) {
+      long stoppedNanos = scheduler.getRandom().nextLong(MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+      isDescheduled = true;
+      scheduler.schedule(
+          stoppedNanos,
+          () -> {
+            isDescheduled = false;
+            runPausedTasks();
+          });
+      scheduler.schedule((long) (stoppedNanos / stoppedShare), this::runSlice);
+    }
   }
 
   /** Sets the typical delay before a worker's job runs, and before it completes. */
@@ -233,7 +266,7 @@ public final class SimulatedProcess {
     if (!isAlive) {
       return;
     }
-    if (isPaused) {
+    if (isPaused || isDescheduled) {
       pausedTasks.add(task);
       return;
     }

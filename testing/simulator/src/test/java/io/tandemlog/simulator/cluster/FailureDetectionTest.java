@@ -110,8 +110,10 @@ class FailureDetectionTest {
     fixture.commitRecords();
 
     fixture.cluster.waitUntil("no leader", () -> fixture.getNodeFields("leader_count").get(1) == 0);
+    fixture.runFor(SECOND); // The node is slow before its disk-timeout has passed.
     assertThat(fixture.getStatus().path("nodes").get(1).path("disk").asString())
         .isEqualTo("stalled");
+    assertThat(fixture.getNodeFields("leader_count").get(1)).isZero();
     fixture.cluster.getNode(1).getDisk().setHung(false);
     fixture.cluster.waitUntil(
         "balance", () -> fixture.getNodeFields("leader_count").equals(List.of(2, 2, 2)));

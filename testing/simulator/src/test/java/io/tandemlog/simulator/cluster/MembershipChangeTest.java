@@ -68,6 +68,7 @@ class MembershipChangeTest {
     ControlFixture fixture = startCluster(6, 3, 24);
     SimulatedNode node = fixture.cluster.getNode(0);
     TandemClient client = fixture.cluster.addClient().client();
+    fixture.cluster.getNodes().forEach(each -> each.getHost().setLoopUtilization(0.5));
     applyLoad(fixture, client, 3);
     assertThat(countLeaderships(node)).isEqualTo(8);
 
@@ -129,6 +130,10 @@ class MembershipChangeTest {
       var _ = ControlFixture.startCommand(node, command, nameNode(node));
     }
     fixture.runFor(10 * SECOND);
+    // Any of the commands may win, and a removed node reaches no member.
+    nodes.stream()
+        .filter(node -> fixture.runCommand(node, "status", "{}").toString().contains("was removed"))
+        .forEach(fixture.cluster::retireNode);
 
     // A removed node knows nothing of the others, so each node reports only on itself.
     List<SimulatedNode> upNodes =

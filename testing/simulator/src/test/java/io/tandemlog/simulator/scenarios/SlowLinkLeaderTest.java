@@ -32,11 +32,16 @@ class SlowLinkLeaderTest {
   @Test
   void nodeWithASlowLinkLeadsNothingUntilItIsRepaired() {
     String stream = scenario.findStream(slowNode, "small");
-    scenario.network.limitBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
+    scenario.network.limitSharedBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
     startLargeCommit(nodes.get(1), slowNode);
 
+    TandemClient bulkClient = scenario.connectClient(nodes.get(2));
     for (int count = 0; count < 100; count++) {
       long startNanos = scenario.cluster.getScheduler().getNanos();
+      // The replication of these records alone keeps the link full.
+      var _ =
+          bulkClient.commit(
+              Transaction.builder().append("bulk-" + count, new byte[440_000]).build());
       scenario.cluster.waitFor(
           client.commit(Transaction.builder().append(stream, new byte[1]).build()));
       assertThat(scenario.cluster.getScheduler().getNanos() - startNanos)
@@ -74,19 +79,7 @@ class SlowLinkLeaderTest {
     nodes.forEach(node -> startLargeCommit(node, node));
     scenario.runFor(40 * SECOND);
 
-    assertThat(scenario.getCount("cluster.link_congested")).isPositive();
     assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
-  }
-
-  @Test
-  void delaysOfBusyNodesDoNotCount() {
-    nodes.forEach(node -> node.getHost().setLoopUtilization(0.9));
-    scenario.runFor(2 * SECOND);
-    scenario.network.limitBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
-    startLargeCommit(nodes.get(1), slowNode);
-    scenario.runFor(5 * SECOND);
-
-    assertThat(scenario.getCount("cluster.link_congested")).isZero();
   }
 
   @Test
@@ -97,7 +90,7 @@ class SlowLinkLeaderTest {
     slowNode.getProcess().resume();
     scenario.runFor(5 * SECOND);
 
-    assertThat(scenario.getCount("cluster.link_congested")).isZero();
+    assertThat(scenario.getCount("cluster.node_became_slow")).isZero();
   }
 
   private void startLargeCommit(SimulatedNode gateway, SimulatedNode leader) {

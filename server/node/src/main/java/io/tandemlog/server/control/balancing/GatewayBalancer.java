@@ -54,6 +54,7 @@ public final class GatewayBalancer {
 
   private final ProbeService probes;
   private final LocalReplicas replicas;
+  private final LeadershipRequester requester;
   private final LoopView view;
   private final PeerAdmission admission;
   private final LongSupplier freeFollowBytes;
@@ -109,12 +110,14 @@ public final class GatewayBalancer {
       NodeServices services,
       ProbeService probes,
       LocalReplicas replicas,
+      LeadershipRequester requester,
       LoopView view,
       PeerAdmission admission) {
     this.context = context;
 
     this.probes = probes;
     this.replicas = replicas;
+    this.requester = requester;
     this.view = view;
     this.admission = admission;
     freeFollowBytes = services.freeFollowBytes();
@@ -170,8 +173,9 @@ public final class GatewayBalancer {
     if (difference <= sourceLoad * (isRebalancing ? STOP_SHARE : START_SHARE)
         || context.getNanos() - nextAcceptNanos < 0
         || wasPaused()
-        || view.isRecoveringFromFault()
         || !view.isAcceptingWrites()
+        || view.isNodeAvoided(context.nodeId())
+        || !requester.canTakeWork()
         || !view.getMetadata().hasState(context.nodeId(), NodeState.ACTIVE)) {
       return;
     }

@@ -25,10 +25,12 @@ import org.jspecify.annotations.Nullable;
  * they say otherwise.
  */
 public final class LocalReplicas {
-  private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  /** The shortest interval between a stopping loop's steps, which covers an idle transfer. */
+  private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final NodeServices services;
   private final ProbeService probes;
+  private final LeadershipRequester requester;
   private final Runnable memberListener;
   private final Map<Integer, Configuration> configurations = new TreeMap<>();
 
@@ -36,7 +38,12 @@ public final class LocalReplicas {
   private final @Nullable ReplicaManager[] managers;
 
   /** {@code memberListener} runs when {@link #addMembers} would give another result. */
-  public LocalReplicas(NodeServices services, ProbeService probes, Runnable memberListener) {
+  public LocalReplicas(
+      NodeServices services,
+      ProbeService probes,
+      LeadershipRequester requester,
+      Runnable memberListener) {
+    this.requester = requester;
     this.services = services;
     this.probes = probes;
     this.memberListener = memberListener;
@@ -77,7 +84,9 @@ public final class LocalReplicas {
   /** Called on the manager's loop. */
   public void startManager(int loopIndex, ReplicaManager manager) {
     managers[loopIndex] = manager;
-    manager.start();
+    manager.start(
+        summary ->
+            services.getControlLoop().execute(() -> requester.setSummary(loopIndex, summary)));
   }
 
   /** Adds the members of the groups hosted here, by the placement and by their configurations. */
@@ -137,13 +146,22 @@ public final class LocalReplicas {
         () -> consumer.accept(total));
   }
 
-  /** Hands over every leadership that another node can take, then runs {@code onDone}. */
+  /** Hands over a stopping node's leaderships that others can take, then runs {@code onDone}. */
   public void handOverLeaderships(Runnable onDone) {
-    visitManagers(LocalReplicas::pollHandover, onDone);
+    long stepNanos = Math.max(HANDOVER_POLL_NANOS, requester.getStepNanos());
+    // The loops take turns, so that each sees the routes of the others' transfers.
+    visitManagers(
+        (manager, done) ->
+            manager
+                .getLoop()
+                .schedule(
+                    stepNanos * manager.getLoop().getIndex() / managers.length,
+                    () -> pollHandover(manager, done)),
+        onDone);
   }
 
   private static void pollHandover(ReplicaManager manager, Runnable done) {
-    if (manager.handOverLeaderships()) {
+    if (manager.startTransfers()) {
       manager.getLoop().schedule(HANDOVER_POLL_NANOS, () -> pollHandover(manager, done));
     } else {
       done.run();

@@ -61,10 +61,10 @@ public final class MoveDriver {
     }
   }
 
-  /** Takes an active leader's next step. Returns false if the group needs none now. */
-  boolean advanceMove(ReplicaStatus status) {
+  /** Takes an active leader's next step, if the group needs one. */
+  void advanceMove(ReplicaStatus status) {
     if (!status.isConfigurationCommitted()) {
-      return true;
+      return;
     }
     int groupId = status.groupId();
     Placement placement = view.getMetadata().getPlacement(groupId);
@@ -74,13 +74,12 @@ public final class MoveDriver {
       // The report can retire a disk, so it must not come from a deposed leader.
       host.confirmLeadership(groupId, () -> reporter.reportMove(permit, true));
     } else if (step.action() == Action.FINISH || step.action() == Action.WAIT) {
-      return placement.isMoving();
+      return;
     } else if (!permit.equals(permitsByGroup.get(groupId))) {
       reporter.reportMove(permit, false);
     } else if (startStep(status, step) == ChangeResult.STARTED) {
       counters.increment("cluster.move_step_started");
     }
-    return true;
   }
 
   private ChangeResult startStep(ReplicaStatus status, MoveStep step) {

@@ -1,66 +1,136 @@
 package io.tandemlog.server.control.liveness;
 
+import static io.tandemlog.server.control.liveness.PeerMonitor.INTERVAL_NANOS;
+
+import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.control.context.ControlContext;
-import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
-import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 
 /**
- * Measures how slow this node is, and exchanges that with its replica peers. The measure is the
- * mean round trip of its probes to random nodes, which rises with whatever delays it: a busy loop,
- * a full link, or a host that withholds the CPU. See {@code journal/decisions/slow-nodes.md}.
+ * Measures how much this node delays commit messages: the round trip on the commit lane to its
+ * fastest replica peer, plus the waits for its own loops and log. A slow node raises one round trip
+ * of each peer and all of its own, so the minimum attributes the delay. See {@code
+ * journal/decisions/node-delay.md}.
  */
 public final class DelayMonitor {
-  /** The sender's mean round trip in nanoseconds. */
-  private static final MessageType<Long> DELAY_REPORT =
-      MessageType.ofLong(MessageId.DELAY_REPORT, Lane.CONTROL);
+  private static final int UTILIZATION_TICK_COUNT = 10;
+  private static final long NO_ECHO = -1;
 
-  private static final int TICKS_PER_REPORT = 10;
+  private static final int TICKS_PER_PROBE = 2;
 
-  /** The mean covers about this many probes, which take 4 s. */
-  private static final int SAMPLE_COUNT = 128;
-
-  /** Keeps one pause, or one unreachable peer's late answer, from looking like lasting slowness. */
-  private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** Covers the waits for the next probe and for its echo, and one late tick. */
+  private static final long ECHO_ALLOWANCE_NANOS = (2 * TICKS_PER_PROBE + 1) * INTERVAL_NANOS;
 
   private final ControlContext context;
-  private final LoopViews views;
-  private long meanNanos;
-  private int ticksUntilReport;
+  private final PeerMonitor peers;
+  private final ProgressMonitor progress;
+  private final Map<Integer, Link> linksByNode = new TreeMap<>();
+  private final DelayWindow localDelays = new DelayWindow();
+  private double utilization;
+  private long lastTickNanos;
+  private long tickCount;
 
-  public DelayMonitor(ControlContext context, LoopViews views) {
-    this.context = context;
-    this.views = views;
-    context
-        .messenger()
-        .register(DELAY_REPORT, (source, _, delayNanos) -> publishDelay(source, delayNanos));
-  }
+  /**
+   * Sent along with a heartbeat, so it needs no packet of its own.
+   *
+   * @param echoNanos the {@code sentNanos} of the last probe received
+   * @param heldNanos the time since that probe arrived, or {@link #NO_ECHO}
+   */
+  private record DelayProbe(long sentNanos, long echoNanos, long heldNanos) {
+    static final MessageType<DelayProbe> TYPE =
+        MessageType.of(MessageId.DELAY_PROBE, Lane.COMMIT, DelayProbe::read, DelayProbe::write);
 
-  long getDelayNanos() {
-    return meanNanos;
-  }
+    private static DelayProbe read(ByteBuf input) {
+      return new DelayProbe(input.readLong(), input.readLong(), input.readLong());
+    }
 
-  public void recordRoundTrip(long roundTripNanos) {
-    meanNanos += (Math.clamp(roundTripNanos, 0, MAX_SAMPLE_NANOS) - meanNanos) / SAMPLE_COUNT;
-  }
-
-  /** Called along with the heartbeats to {@code peerIds}, so that a report shares their packets. */
-  public void onTick(BitSet peerIds, IntPredicate isConnected) {
-    if (--ticksUntilReport <= 0) {
-      ticksUntilReport = TICKS_PER_REPORT;
-      publishDelay(context.nodeId(), meanNanos);
-      peerIds.stream()
-          .filter(isConnected)
-          .forEach(nodeId -> context.sendMessage(nodeId, DELAY_REPORT, meanNanos));
+    private void write(ByteBuf output) {
+      output.writeLong(sentNanos).writeLong(echoNanos).writeLong(heldNanos);
     }
   }
 
-  private void publishDelay(int nodeId, long delayNanos) {
-    views.publishUpdate(
-        view -> view.getDelays().recordDelay(nodeId, delayNanos, view.getLoop().getNanos()));
+  private static final class Link {
+    final DelayWindow roundTrips = new DelayWindow();
+    boolean hasProbe;
+
+    /** The peer's clock in its last probe, and this node's clock when that arrived. */
+    long peerSentNanos;
+
+    long arrivalNanos;
+
+    /** No probe that this node has sent after this time has been echoed. */
+    long echoedNanos;
+
+    long roundTripNanos;
+
+    Link(long nowNanos) {
+      echoedNanos = nowNanos;
+    }
+  }
+
+  public DelayMonitor(ControlContext context, PeerMonitor peers, ProgressMonitor progress) {
+    this.context = context;
+    this.peers = peers;
+    this.progress = progress;
+    lastTickNanos = context.getNanos();
+    context.messenger().register(DelayProbe.TYPE, (source, _, probe) -> onProbe(source, probe));
+  }
+
+  /** Called along with the heartbeats. Takes one sample of each delay, and returns the result. */
+  public NodeDelay measureDelay(boolean isAvailable) {
+    long nowNanos = context.getNanos();
+    localDelays.addSample(nowNanos - lastTickNanos - INTERVAL_NANOS + progress.getWaitNanos());
+    lastTickNanos = nowNanos;
+    utilization += (progress.getUtilization() - utilization) / UTILIZATION_TICK_COUNT;
+    linksByNode.keySet().retainAll(peers.getPeerIds());
+    boolean isProbeDue = tickCount++ % TICKS_PER_PROBE == 0;
+    long minRoundTripNanos = Long.MAX_VALUE;
+    for (int nodeId : peers.getPeerIds()) {
+      Link link = linksByNode.computeIfAbsent(nodeId, _ -> new Link(nowNanos));
+      if (peers.isResponsive(nodeId)) {
+        // A congested link shows in the age of its unanswered probes long before they return.
+        link.roundTrips.addSample(
+            Math.max(link.roundTripNanos, nowNanos - link.echoedNanos - ECHO_ALLOWANCE_NANOS));
+        minRoundTripNanos = Math.min(minRoundTripNanos, link.roundTrips.computeUpperQuartile());
+        if (isProbeDue) {
+          long heldNanos = link.hasProbe ? nowNanos - link.arrivalNanos : NO_ECHO;
+          context.sendMessage(
+              nodeId, DelayProbe.TYPE, new DelayProbe(nowNanos, link.peerSentNanos, heldNanos));
+        }
+      } else {
+        link.hasProbe = false;
+        link.echoedNanos = nowNanos;
+      }
+    }
+    long delayNanos =
+        localDelays.computeUpperQuartile()
+            + (minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos);
+    return new NodeDelay(
+        Math.clamp(TimeUnit.NANOSECONDS.toMicros(delayNanos), 0, Integer.MAX_VALUE),
+        Math.clamp(Math.round(100 * utilization), 0, 100),
+        isAvailable);
+  }
+
+  private void onProbe(int sourceId, DelayProbe probe) {
+    Link link = linksByNode.get(sourceId);
+    if (link == null) {
+      return;
+    }
+    long nowNanos = context.getNanos();
+    link.hasProbe = true;
+    link.peerSentNanos = probe.sentNanos;
+    link.arrivalNanos = nowNanos;
+    // An echo from the future is of a probe that an earlier process has sent.
+    if (probe.heldNanos >= 0
+        && probe.echoNanos - link.echoedNanos >= 0
+        && nowNanos - probe.echoNanos >= 0) {
+      link.echoedNanos = probe.echoNanos;
+      link.roundTripNanos = nowNanos - probe.echoNanos - probe.heldNanos;
+    }
   }
 }

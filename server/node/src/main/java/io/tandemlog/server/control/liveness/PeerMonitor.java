@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -89,10 +90,6 @@ public final class PeerMonitor {
 
     long requestedNanos;
 
-    /** The age of the latest new echo when it arrived, and the time of that arrival. */
-    long echoAgeNanos;
-
-    long echoArrivalNanos;
     boolean isResponsive;
     boolean isSuspect;
     NodeCondition reported = NodeCondition.DOWN;
@@ -138,19 +135,14 @@ public final class PeerMonitor {
     }
   }
 
-  /**
-   * Returns a lower bound of the heartbeats' round trip, for each peer whose echoes still arrive.
-   */
-  public Map<Integer, Long> getRoundTrips() {
-    Map<Integer, Long> nanosByNode = new TreeMap<>();
-    for (Peer peer : peers.values()) {
-      // An echo waits at the peer for up to one interval.
-      if (peer.echoAgeNanos > INTERVAL_NANOS
-          && context.getNanos() - peer.echoArrivalNanos < 2 * INTERVAL_NANOS) {
-        nanosByNode.put(peer.nodeId, peer.echoAgeNanos - INTERVAL_NANOS);
-      }
-    }
-    return nanosByNode;
+  /** Returns the nodes with which heartbeats are exchanged. */
+  Set<Integer> getPeerIds() {
+    return peers.keySet();
+  }
+
+  boolean isResponsive(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer != null && peer.isResponsive;
   }
 
   public void onSessionLost(int nodeId) {
@@ -232,8 +224,6 @@ public final class PeerMonitor {
     long echoAgeNanos = (flags & HAS_ECHO) == 0 ? -1 : nowNanos - echoNanos;
     if (echoAgeNanos >= 0 && echoNanos - peer.confirmedNanos > 0) {
       peer.confirmedNanos = echoNanos;
-      peer.echoAgeNanos = echoAgeNanos;
-      peer.echoArrivalNanos = nowNanos;
     }
     // The margin keeps a peer whose round trip is near the timeout from flapping.
     if (echoAgeNanos >= 0

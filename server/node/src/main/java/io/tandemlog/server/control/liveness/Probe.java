@@ -27,7 +27,8 @@ record Probe(
     DiskStamp receiverStamp,
     DiskStamp senderStamp,
     Map<Integer, Long> claims,
-    BitSet connectedIds) {
+    BitSet connectedIds,
+    NodeDelay delay) {
   static final MessageType<Probe> TYPE =
       MessageType.of(MessageId.PROBE, Lane.CONTROL, Probe::read, Probe::write);
 
@@ -38,6 +39,7 @@ record Probe(
   static final int IS_TIME_CONFIRMED = 16;
   static final int IS_UNHEALTHY = 32;
   static final int IS_DISK_NEARLY_FULL = 64;
+  static final int IS_AVOIDED = 128;
 
   boolean hasFlag(int flag) {
     return (flags & flag) != 0;
@@ -54,7 +56,8 @@ record Probe(
         DiskStamp.read(input),
         DiskStamp.read(input),
         readClaims(input),
-        (flags & HAS_CONNECTED_IDS) == 0 ? new BitSet() : BitSet.valueOf(Wire.readBytes(input)));
+        (flags & HAS_CONNECTED_IDS) == 0 ? new BitSet() : BitSet.valueOf(Wire.readBytes(input)),
+        NodeDelay.read(input));
   }
 
   private static Map<Integer, Long> readClaims(ByteBuf input) {
@@ -79,5 +82,6 @@ record Probe(
     if (hasFlag(HAS_CONNECTED_IDS)) {
       Wire.writeBytes(output, connectedIds.toByteArray());
     }
+    delay.write(output);
   }
 }

@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,8 @@ public final class ProbeService {
   private final DialWindow dialWindow;
   private final ProbeTimeout timeout = new ProbeTimeout();
   private final Runnable changeListener;
-  private LongConsumer roundTripListener = _ -> {};
+  private BiConsumer<Integer, NodeDelay> delayListener = (_, _) -> {};
+  private NodeDelay ownDelay = NodeDelay.NONE;
   private final Map<Integer, ProbeState> probeStates = new TreeMap<>();
   private final Map<Integer, Long> ownClaims = new TreeMap<>();
   private final ArrayDeque<ProbeState> sendQueue = new ArrayDeque<>();
@@ -71,7 +72,8 @@ public final class ProbeService {
 
   /**
    * @param connectionTest whether there is a session to a node
-   * @param changeListener runs when a contact that was down answers, or a peer falls silent
+   * @param changeListener runs when a contact that was down answers, a peer falls silent, or {@link
+   *     #findAvoidedIds} changes
    */
   public ProbeService(
       ControlContext context,
@@ -93,8 +95,21 @@ public final class ProbeService {
     context.messenger().register(Probe.TYPE, this::onProbe);
   }
 
-  public void setRoundTripListener(LongConsumer listener) {
-    roundTripListener = listener;
+  /** {@code listener} gets the sender's id and delay from each probe. */
+  public void setDelayListener(BiConsumer<Integer, NodeDelay> listener) {
+    delayListener = listener;
+  }
+
+  public void setOwnDelay(NodeDelay delay) {
+    ownDelay = delay;
+  }
+
+  /** Returns the nodes, this one included, that have reported that they are slow or stopping. */
+  public BitSet findAvoidedIds() {
+    BitSet avoidedIds = new BitSet();
+    avoidedIds.set(context.nodeId(), (conditionFlags & Probe.IS_AVOIDED) != 0);
+    probeStates.forEach((nodeId, probeState) -> avoidedIds.set(nodeId, probeState.isAvoided));
+    return avoidedIds;
   }
 
   public Collection<ProbeState> getProbeStates() {
@@ -135,7 +150,12 @@ public final class ProbeService {
     int previousFlags = conditionFlags;
     conditionFlags =
         (condition.isHealthy() ? 0 : Probe.IS_UNHEALTHY)
-            | (condition.isDiskNearlyFull() ? Probe.IS_DISK_NEARLY_FULL : 0);
+            | (condition.isDiskNearlyFull() ? Probe.IS_DISK_NEARLY_FULL : 0)
+            | (condition.isAvoided() ? Probe.IS_AVOIDED : 0);
+    if (((conditionFlags ^ previousFlags) & Probe.IS_AVOIDED) != 0) {
+      probeAllNodes();
+      changeListener.run();
+    }
     return conditionFlags != previousFlags;
   }
 
@@ -170,7 +190,11 @@ public final class ProbeService {
   public void onLeaderStart(int groupId, long term) {
     ownClaims.put(groupId, term);
     routes.applyLeaderTerms(context.nodeId(), ownClaims);
-    // A contact that needs a probe gets the claims with it.
+    probeAllNodes();
+  }
+
+  private void probeAllNodes() {
+    // A contact that needs a probe gets one anyway.
     probeStates.values().stream()
         .filter(probeState -> !probeState.needsProbe)
         .forEach(this::enqueueProbe);
@@ -358,7 +382,8 @@ public final class ProbeService {
             rollbackDetector.getStamp(nodeId),
             rollbackDetector.getOwnStamp(),
             ownClaims,
-            (flags & Probe.HAS_CONNECTED_IDS) == 0 ? new BitSet() : findConnectedIds()));
+            (flags & Probe.HAS_CONNECTED_IDS) == 0 ? new BitSet() : findConnectedIds(),
+            ownDelay));
   }
 
   private void onProbe(int sourceId, int target, Probe probe) {
@@ -376,15 +401,15 @@ public final class ProbeService {
 
     ProbeState probeState = probeStates.computeIfAbsent(sourceId, ProbeState::new);
     boolean wasDown = probeState.isDown;
+    boolean wasAvoided = probeState.isAvoided;
+    delayListener.accept(sourceId, probe.delay());
     probeState.recordCondition(probe, context.getNanos());
     if (probe.hasFlag(Probe.IS_ANSWER)) {
       probeState.isAwaited = false;
       probeState.isDown = false;
       probeState.isResolved = true;
       probeState.attemptCount = 0;
-      long roundTripNanos = context.getNanos() - probe.echoNanos();
-      timeout.recordRoundTrip(roundTripNanos, probeStates.size());
-      roundTripListener.accept(roundTripNanos);
+      timeout.recordRoundTrip(context.getNanos() - probe.echoNanos(), probeStates.size());
       clock.onProbeAnswer(
           sourceId, probe.wallMicros(), probe.echoNanos(), probe.hasFlag(Probe.IS_TIME_CONFIRMED));
     }
@@ -397,7 +422,7 @@ public final class ProbeService {
           answerFlags | (probeState.needsProbe ? startAttempt(probeState) : 0),
           probe.sentNanos());
     }
-    if (wasDown && !probeState.isDown) {
+    if ((wasDown && !probeState.isDown) || wasAvoided != probeState.isAvoided) {
       changeListener.run();
     }
   }

@@ -36,6 +36,7 @@ public final class ProbeState {
   @Nullable Long unhealthySinceNanos;
 
   boolean isDiskNearlyFull;
+  boolean isAvoided;
   boolean isQueued;
   boolean isAnswerRequested;
 
@@ -61,6 +62,7 @@ public final class ProbeState {
 
   void recordCondition(Probe probe, long nowNanos) {
     isDiskNearlyFull = probe.hasFlag(Probe.IS_DISK_NEARLY_FULL);
+    isAvoided = probe.hasFlag(Probe.IS_AVOIDED);
     unhealthySinceNanos =
         probe.hasFlag(Probe.IS_UNHEALTHY)
             ? requireNonNullElse(getFaultySinceNanos(), nowNanos)

@@ -16,6 +16,7 @@ public final class ProgressMonitor {
   private final LoopMonitor loops;
   private final long timeoutNanos;
   private boolean isLoopBlocked;
+  private long waitNanos;
   private boolean isLogStalled;
   private boolean isDiskStalled;
 
@@ -30,8 +31,11 @@ public final class ProgressMonitor {
   public void onTick() {
     boolean wasLoopBlocked = isLoopBlocked;
     boolean wasDiskStalled = isDiskStalled;
-    isLoopBlocked = loops.pollDelayNanos() >= timeoutNanos;
-    isLogStalled = storage.getSyncDelayNanos(context.getNanos()) >= timeoutNanos;
+    long blockedNanos = loops.pollBlockedNanos();
+    long syncDelayNanos = storage.getSyncDelayNanos(context.getNanos());
+    waitNanos = Math.max(blockedNanos, loops.getWaitNanos()) + syncDelayNanos;
+    isLoopBlocked = blockedNanos >= timeoutNanos;
+    isLogStalled = syncDelayNanos >= timeoutNanos;
     isDiskStalled =
         storage.getOperationDelayNanos(context.getNanos()) >= timeoutNanos || isLogStalled;
     if (isLoopBlocked != wasLoopBlocked) {
@@ -56,5 +60,14 @@ public final class ProgressMonitor {
   /** Returns whether any read, write or sync hangs. */
   public boolean isDiskStalled() {
     return isDiskStalled;
+  }
+
+  /** Returns the wait for the slowest loop, plus that for a sync that has outlasted a tick. */
+  long getWaitNanos() {
+    return waitNanos;
+  }
+
+  double getUtilization() {
+    return loops.getUtilization();
   }
 }

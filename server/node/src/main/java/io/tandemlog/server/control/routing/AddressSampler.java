@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +39,12 @@ public final class AddressSampler {
    * Returns a new sample, or null if the previous one is current.
    *
    * @param usableAddressFinder returns the address of a node that serves clients now, or null
-   * @param isInMajority if false, the reachable nodes are cut off too, and are not preferred
+   * @param isPreferred whether clients should prefer the usable node with that id
    */
   public @Nullable Sample updateSample(
       Collection<NodeRecord> nodes,
       Function<NodeRecord, @Nullable String> usableAddressFinder,
-      boolean isInMajority) {
+      IntPredicate isPreferred) {
     Map<Integer, String> gateways = new LinkedHashMap<>();
     Map<Integer, String> members = new LinkedHashMap<>();
     boolean isComplete = true;
@@ -52,7 +53,7 @@ public final class AddressSampler {
         String address = usableAddressFinder.apply(node);
         if (address == null) {
           address = addressesByNode.get(node.id());
-        } else if (isInMajority) {
+        } else if (isPreferred.test(node.id())) {
           gateways.put(node.id(), address);
         }
         if (address == null) {

@@ -5,6 +5,7 @@ import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
@@ -12,7 +13,7 @@ import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.kernel.security.TokenVersions;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -41,10 +42,10 @@ public final class LoopView implements ClusterView {
   private final BitSet suspectPeers = new BitSet();
   private final IntSet lostRoutes = new IntOpenHashSet();
   private final BitSet retiredIds = new BitSet();
-  private final BitSet nearlyFullPeers = new BitSet();
+
   private final BitSet misrouteSenders = new BitSet();
-  private final Int2LongOpenHashMap leadableSinceNanos = new Int2LongOpenHashMap();
-  private final NodeDelays delays;
+  private final Int2ObjectOpenHashMap<NodeCondition> conditions = new Int2ObjectOpenHashMap<>();
+  private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
   private final ClusterTime time;
   private final TokenVersions tokenVersions;
   private final WindowPolicy undecidedWindows;
@@ -58,8 +59,8 @@ public final class LoopView implements ClusterView {
   private long electionEndNanos;
   private boolean isAcceptingWrites;
   private boolean isClockConfirmed;
-  private boolean isLocalDiskStalled;
-  private Map<Integer, LinkBacklog> linkBacklogs = Map.of();
+  private BitSet avoidedIds = new BitSet();
+  private long handoverStepNanos;
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
   public LoopView(
@@ -79,7 +80,7 @@ public final class LoopView implements ClusterView {
     this.tokenVersions = tokenVersions;
     undecidedWindows = WindowPolicy.createUndecided(windowSettings);
     this.misrouteHandler = misrouteHandler;
-    delays = new NodeDelays(localNodeId);
+
     leaders.defaultReturnValue(NO_NODE);
     alivePeers.set(localNodeId);
     recoveryEndNanos = loop.getNanos();
@@ -214,7 +215,13 @@ public final class LoopView implements ClusterView {
 
   @Override
   public boolean isPeerDiskNearlyFull(int nodeId) {
-    return nearlyFullPeers.get(nodeId);
+    NodeCondition condition = getCondition(nodeId);
+    return condition.isWorking() && condition.isDiskNearlyFull();
+  }
+
+  @Override
+  public boolean isNodeAvoided(int nodeId) {
+    return avoidedIds.get(nodeId);
   }
 
   @Override
@@ -234,10 +241,6 @@ public final class LoopView implements ClusterView {
     listeners.add(listener);
   }
 
-  public NodeDelays getDelays() {
-    return delays;
-  }
-
   public NodeLoop getLoop() {
     return loop;
   }
@@ -251,23 +254,28 @@ public final class LoopView implements ClusterView {
     return !suspectPeers.isEmpty() || loop.getNanos() - recoveryEndNanos < 0;
   }
 
-  /** Returns the backlog of this node or of a replica peer. */
-  public LinkBacklog getLinkBacklog(int nodeId) {
-    return linkBacklogs.getOrDefault(nodeId, LinkBacklog.NONE);
+  /** Returns the condition of this node or of a replica peer. Any other node counts as down. */
+  public NodeCondition getCondition(int nodeId) {
+    return conditions.getOrDefault(nodeId, NodeCondition.DOWN);
   }
 
-  public void setLinkBacklogs(Map<Integer, LinkBacklog> backlogsByNode) {
-    linkBacklogs = backlogsByNode;
+  /** Returns the number of partitions whose routes lead to the node. */
+  public int getLeaderCount(int nodeId) {
+    return leaderCounts.get(nodeId);
   }
 
-  public boolean isLocalDiskStalled() {
-    return isLocalDiskStalled;
+  @Override
+  public long getHandoverStepNanos() {
+    return handoverStepNanos;
   }
 
-  /** Returns whether the peer has been healthy and not stopping for {@code durationNanos}. */
-  public boolean canLead(int nodeId, long durationNanos) {
-    return leadableSinceNanos.containsKey(nodeId)
-        && loop.getNanos() - leadableSinceNanos.get(nodeId) >= durationNanos;
+  public void setHandoverStepNanos(long nanos) {
+    handoverStepNanos = nanos;
+  }
+
+  /** The caller must not change {@code nodeIds} afterwards. */
+  public void setAvoidedIds(BitSet nodeIds) {
+    avoidedIds = nodeIds;
   }
 
   public void setMetadata(ClusterMetadata newMetadata) {
@@ -286,7 +294,11 @@ public final class LoopView implements ClusterView {
       } else {
         lostRoutes.remove(routes[i]);
       }
-      leaders.put(routes[i], routes[i + 1]);
+      int previousLeaderId = leaders.put(routes[i], routes[i + 1]);
+      if (routes[i] != MessageTargets.CONTROLLER_GROUP) {
+        leaderCounts.addTo(previousLeaderId, -1);
+        leaderCounts.addTo(routes[i + 1], 1);
+      }
       recoveryNumbers.put(routes[i], routes[i + 2]);
     }
     for (int i = 0; i < routes.length; i += 3) {
@@ -299,14 +311,7 @@ public final class LoopView implements ClusterView {
 
   public void setPeerState(int nodeId, NodeCondition condition) {
     boolean isAlive = condition.isWorking();
-    nearlyFullPeers.set(nodeId, isAlive && condition.isDiskNearlyFull());
-    if (nodeId == localNodeId) {
-      isLocalDiskStalled = condition.isDiskStalled();
-    } else if (condition.isHealthy() && !condition.isStopping()) {
-      leadableSinceNanos.putIfAbsent(nodeId, loop.getNanos());
-    } else {
-      leadableSinceNanos.remove(nodeId);
-    }
+    conditions.put(nodeId, condition);
     if (alivePeers.get(nodeId) != isAlive) {
       alivePeers.set(nodeId, isAlive);
       if (!isAlive) {

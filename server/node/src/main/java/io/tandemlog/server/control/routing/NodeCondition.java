@@ -10,21 +10,35 @@ import io.netty.buffer.ByteBuf;
  *     quorums, and leads only the groups that no other node can take.
  */
 public record NodeCondition(
-    boolean isWorking, boolean isStopping, boolean isDiskNearlyFull, boolean isDiskStalled) {
-  public static final NodeCondition DOWN = new NodeCondition(false, false, false, false);
+    boolean isWorking,
+    boolean isStopping,
+    boolean isDiskNearlyFull,
+    boolean isDiskStalled,
+    LeaderReadiness readiness) {
+  public static final NodeCondition DOWN =
+      new NodeCondition(false, false, false, false, LeaderReadiness.INITIAL);
 
   public static NodeCondition read(ByteBuf input) {
     return new NodeCondition(
-        input.readBoolean(), input.readBoolean(), input.readBoolean(), input.readBoolean());
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        LeaderReadiness.read(input));
   }
 
   public void write(ByteBuf output) {
     output.writeBoolean(isWorking).writeBoolean(isStopping);
-    output.writeBoolean(isDiskNearlyFull).writeBoolean(isDiskStalled);
+    readiness.write(output.writeBoolean(isDiskNearlyFull).writeBoolean(isDiskStalled));
   }
 
   /** Returns whether the node is working, and its disk has not stalled. */
   public boolean isHealthy() {
     return isWorking && !isDiskStalled;
+  }
+
+  /** Returns whether clients should use other nodes. */
+  public boolean isAvoided() {
+    return isStopping || readiness.isSlow();
   }
 }

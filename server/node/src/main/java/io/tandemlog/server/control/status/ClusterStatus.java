@@ -1,6 +1,8 @@
 package io.tandemlog.server.control.status;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
@@ -151,6 +153,18 @@ public final class ClusterStatus {
       counts[getLeader(partitionId)]++;
     }
     return counts;
+  }
+
+  /**
+   * Returns the partition's preferred leader if that has restarted and will soon lead, or no node.
+   */
+  int findRejoiningLeader(Placement placement) {
+    int preferredId = placement.target().getInt(0);
+    boolean isRejoining =
+        getLeader(placement.groupId()) != preferredId
+            && metadata.hasState(preferredId, NodeState.ACTIVE)
+            && hasReport(preferredId, report -> !report.delay().hasRejoined());
+    return isRejoining ? preferredId : ClusterView.NO_NODE;
   }
 
   /** Returns whether every member that should be up has verified all its data since its start. */

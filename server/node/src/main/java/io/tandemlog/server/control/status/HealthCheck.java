@@ -28,6 +28,7 @@ final class HealthCheck {
   private final RestartAdvice restartAdvice;
   private final BitSet partitionLeaderIds = new BitSet();
   private final BitSet partitionVoterIds = new BitSet();
+  private final BitSet rejoiningIds = new BitSet();
 
   /** The next step for a problem that nodes without a report cause. */
   private final String restartStep;
@@ -38,6 +39,7 @@ final class HealthCheck {
     restartAdvice = new RestartAdvice(status);
     restartStep = restartAdvice.describeStep();
     for (int partitionId : metadata.partitions().getIds()) {
+      rejoiningIds.set(status.findRejoiningLeader(metadata.getPlacement(partitionId)));
       int leaderId = status.getLeader(partitionId);
       ReplicaReport leader = status.getReplica(partitionId, leaderId);
       if (leader != null) {
@@ -66,6 +68,12 @@ final class HealthCheck {
       }
     }
     addNetworkProblems(problems);
+    List<Integer> slowIds = status.findNodes(report -> report.delay().isSlow());
+    if (!slowIds.isEmpty()) {
+      problems.addWarning(
+          "a delay far above the median, so leaderships and clients use other nodes: %s; check the CPU, the network and the disk"
+              .formatted(ProblemList.formatIds("node", slowIds)));
+    }
     List<Integer> forkedIds = status.findNodes(report -> report.usage().hasForkFiles());
     if (!forkedIds.isEmpty()) {
       problems.addWarning(
@@ -287,6 +295,9 @@ final class HealthCheck {
     } else if (areGroupsHealthy && report.unroutedCount() > 0) {
       return Problem.ofDegraded(
           "leaders not known yet", "if this lasts, check the network between the nodes");
+    } else if (areGroupsHealthy && rejoiningIds.get(nodeId)) {
+      return Problem.ofDegraded(
+          "leaderships that have not returned since the start", "wait for their return");
     }
     return null;
   }

@@ -36,7 +36,8 @@ public record NodeReport(
     ScrubStatus scrub,
     LinkReport links,
     Windows windowSettings,
-    boolean areTokensUnverified) {
+    boolean areTokensUnverified,
+    DelayReport delay) {
 
   public static final String DISK_STALLED = "stalled";
   public static final String DISK_NEARLY_FULL = "nearly_full";
@@ -100,7 +101,8 @@ public record NodeReport(
         ScrubStatus.read(input),
         LinkReport.read(input),
         new Windows(Wire.readVarint(input), Wire.readVarint(input)),
-        input.readBoolean());
+        input.readBoolean(),
+        DelayReport.read(input));
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -138,5 +140,6 @@ public record NodeReport(
     Wire.writeVarint(output, windowSettings.retryMicros());
     Wire.writeVarint(output, windowSettings.keyMicros());
     output.writeBoolean(areTokensUnverified);
+    delay.write(output);
   }
 }

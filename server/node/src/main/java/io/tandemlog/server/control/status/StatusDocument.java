@@ -148,7 +148,9 @@ public final class StatusDocument {
                 : null)
         .put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
     if (report != null) {
-      node.put("continuity", report.continuity().getLabel());
+      node.put("continuity", report.continuity().getLabel())
+          .put("delay_micros", report.delay().delayMicros())
+          .put("slow", report.delay().isSlow());
     }
     if (includesCounters && report != null) {
       JsonObject counters = new JsonObject();

@@ -4,6 +4,7 @@ import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MemberCount;
 import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,10 @@ public final class StopCheck {
     this.stoppedId = stoppedId;
   }
 
-  /** Returns why stopping the node would make a group or the cluster unavailable. */
+  /**
+   * Returns why stopping the node would make a group or the cluster unavailable, or overload a
+   * node.
+   */
   public static List<String> findRisks(ClusterStatus status, int nodeId) {
     return new StopCheck(status, nodeId).findRisks();
   }
@@ -59,6 +63,16 @@ public final class StopCheck {
         risks.add("its continuity-dir is unusable, so its restart would not end the outage");
       }
     }
+    addRisk(
+        "a restarted node has not taken its leaderships back yet",
+        "node",
+        metadata.listPartitionPlacements().stream()
+            .filter(placement -> placement.isHostedBy(stoppedId))
+            .map(status::findRejoiningLeader)
+            .filter(id -> id != ClusterView.NO_NODE && id != stoppedId)
+            .distinct()
+            .sorted()
+            .toList());
     addRisk(
         "a link is down, and no relay would remain",
         "node",

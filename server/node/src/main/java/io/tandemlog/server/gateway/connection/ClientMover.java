@@ -3,11 +3,13 @@ package io.tandemlog.server.gateway.connection;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.kernel.BalancerMessages;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Tells the node's balancer this loop's client load, and moves the clients that it gives away. */
 final class ClientMover {
@@ -19,15 +21,24 @@ final class ClientMover {
 
   private static final int MAX_MOVES_PER_REQUEST = 32;
 
+  /** Keeps all clients of a slow node from opening their follows at once. */
+  private static final long MIN_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final LoopContext context;
   private final Collection<ClientConnection> clients;
   private long reportedLoad;
+
+  /** The most clients that the current shedding has had to move, or 0 outside of one. */
+  private int shedCount;
+
+  private long nextShedNanos;
   private long reportedLightestWeight = Long.MAX_VALUE;
 
   /** {@code clients} is a live view of the loop's connections. */
   ClientMover(LoopContext context, Collection<ClientConnection> clients) {
     this.context = context;
     this.clients = clients;
+
     context
         .messenger()
         .register(
@@ -55,6 +66,31 @@ final class ClientMover {
               BalancerMessages.ClientLoad.TYPE,
               new BalancerMessages.ClientLoad(context.loop().getIndex(), load, lightestWeight));
     }
+  }
+
+  /** Moves clients at an even pace while this node is slow or stopping. Called once per tick. */
+  void shedClients() {
+    long nowNanos = context.loop().getNanos();
+    if (!hasClientsToShed()) {
+      shedCount = 0;
+      return;
+    }
+    List<ClientConnection> movable = clients.stream().filter(ClientConnection::isMovable).toList();
+    nextShedNanos = shedCount == 0 ? nowNanos : nextShedNanos;
+    shedCount = Math.max(shedCount, movable.size());
+    long stepNanos = Math.max(MIN_STEP_NANOS, context.cluster().getHandoverStepNanos());
+    for (int index = 0; index < movable.size() && nowNanos - nextShedNanos >= 0; index++) {
+      nextShedNanos += ClusterView.HANDOVER_STEP_COUNT * stepNanos / shedCount;
+      context.counters().increment("connection.shed");
+      movable.get(index).sendMove(context.cluster().assignGateway().getFirst());
+    }
+  }
+
+  boolean hasClientsToShed() {
+    ClusterView cluster = context.cluster();
+    return cluster.isNodeAvoided(cluster.getLocalNodeId())
+        && !cluster.getNodeAddresses().gateways().isEmpty()
+        && clients.stream().anyMatch(ClientConnection::isMovable);
   }
 
   private static long getWeight(ClientConnection client) {

@@ -135,7 +135,17 @@ public final class Gateway {
     scheduleTick();
   }
 
-  public void sendGoAwayToAll(String reason) {
+  /** Waits until a stopping node has moved the clients that it can, and sends the others away. */
+  public void closeForStop(Runnable onDone) {
+    if (mover != null && mover.hasClientsToShed()) {
+      loop.schedule(TICK_NANOS, () -> closeForStop(onDone));
+    } else {
+      sendGoAwayToAll("the node is stopping");
+      onDone.run();
+    }
+  }
+
+  private void sendGoAwayToAll(String reason) {
     clients.values().forEach(client -> client.sendGoAway(reason, getGatewayAddresses()));
   }
 
@@ -238,6 +248,7 @@ public final class Gateway {
     partialFrames.evictStalledConnections();
     if (mover != null) {
       mover.reportChanges();
+      mover.shedClients();
     }
     if (services != null && !services.context().cluster().isAcceptingWrites()) {
       current.stream()

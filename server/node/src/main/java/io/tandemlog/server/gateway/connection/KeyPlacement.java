@@ -50,7 +50,9 @@ final class KeyPlacement {
   @Nullable String pollMoveAddress(long nowNanos) {
     if (getLeader() != leaderId) {
       leaderId = getLeader();
-      moveNanos = nowNanos + STABLE_LEADER_NANOS;
+      // The client of a slow or stopping node leaves together with its partition.
+      moveNanos =
+          nowNanos + (cluster.isNodeAvoided(cluster.getLocalNodeId()) ? 0 : STABLE_LEADER_NANOS);
     }
     String address = nowNanos - moveNanos >= 0 ? findLeaderAddress() : null;
     if (address != null) {

@@ -1,9 +1,12 @@
 package io.tandemlog.server.partition.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.AbortReason;
@@ -19,6 +22,8 @@ import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.TransactionResult;
 import io.tandemlog.server.replication.api.Replica;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +56,9 @@ public final class CommitDriver {
    */
   private long recoveryHorizonMicros;
 
+  /** The queries that wait for {@link Timeouts#RESEND_NANOS} to pass, or null outside that time. */
+  private @Nullable List<VoteMessage> deferredQueries;
+
   public CommitDriver(
       LoopContext context,
       Replica replica,
@@ -79,6 +87,10 @@ public final class CommitDriver {
     if (isRecovered) {
       recoveryHorizonMicros = overlay.context.cluster().getClusterMicros();
       Rows.writeHorizon(entries.addRow(), recoveryHorizonMicros);
+    }
+    if (overlay.replica.isLeaderByTransfer()) {
+      deferredQueries = new ArrayList<>();
+      overlay.timers.createTimer(this::answerDeferredQueries).scheduleWithin(Timeouts.RESEND_NANOS);
     }
     driver.inheritTransactions();
     overlay.watermarks.updateLocalWatermark();
@@ -282,6 +294,14 @@ public final class CommitDriver {
     if (attempt.stage == Attempt.Stage.FENCED && attempt.prepare == null) {
       overlay.setPrepare(attempt, prepare);
     }
+    if (prepare.isCoordinator()
+        && attempt.gatewayNodeId != ClusterView.NO_NODE
+        && (attempt.gatewayNodeId != gatewayNodeId
+            || attempt.gatewayLoopIndex != gatewayLoopIndex)) {
+      // This PREPARE may be a late one from a gateway that the client has left.
+      messages.sendResend(
+          attempt.gatewayNodeId, attempt.gatewayLoopIndex, attempt, prepare.contentDigest);
+    }
     attempt.gatewayNodeId = gatewayNodeId;
     attempt.gatewayLoopIndex = gatewayLoopIndex;
     attempt.isPrepareRepeated = true;
@@ -389,7 +409,10 @@ public final class CommitDriver {
     }
     Attempt attempt = placeholder != null ? placeholder : createPlaceholder(id);
     attempt.addListener(() -> onVote(message));
-    if (message.isQuery()) {
+    if (message.isQuery() && deferredQueries != null) {
+      overlay.countEvent("commit.fence_deferred");
+      deferredQueries.add(message);
+    } else if (message.isQuery()) {
       overlay.countEvent("commit.fenced");
       attempt.submitMicros = message.submitMicros();
       driver.logFence(attempt, AbortReason.UNKNOWN);
@@ -397,6 +420,17 @@ public final class CommitDriver {
       long timeoutNanos =
           message.mayPrecedeLargePrepare() ? Timeouts.LARGE_PREPARE_NANOS : Timeouts.RECOVERY_NANOS;
       overlay.timeouts.setDeadline(attempt, overlay.getNanos() + timeoutNanos);
+    }
+  }
+
+  private void answerDeferredQueries() {
+    List<VoteMessage> queries = requireNonNull(deferredQueries);
+    deferredQueries = null;
+    for (VoteMessage query : queries) {
+      Attempt attempt = overlay.findAttempt(query.id());
+      if (attempt == null || attempt.stage == Attempt.Stage.AWAITING_PREPARE) {
+        onVote(query);
+      }
     }
   }
 

@@ -17,6 +17,12 @@ final class Timeouts {
   /** How long after its own PREPARE has committed a last voter lets other records wait. */
   static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /**
+   * How long after a leadership transfer the new leader waits for the PREPAREs that its predecessor
+   * has dropped, before a query fences them. Clients resend them as soon as the route changes.
+   */
+  static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   /** How long a vote is kept for a large PREPARE that has not arrived. */
   static final long LARGE_PREPARE_NANOS =
       RECOVERY_NANOS + Prepare.getTransferNanos(Limits.MAX_TRANSACTION_BYTES);

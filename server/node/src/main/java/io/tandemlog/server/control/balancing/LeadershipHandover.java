@@ -1,0 +1,197 @@
+package io.tandemlog.server.control.balancing;
+
+import static io.tandemlog.server.kernel.ClusterView.NO_NODE;
+
+import io.tandemlog.raft.ChangeResult;
+import io.tandemlog.raft.Role;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.control.routing.NodeCondition;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.replication.ReplicationHost;
+import io.tandemlog.server.replication.api.ReplicaStatus;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Hands one loop's leaderships to voters of a better {@link Rank}, and to preferred leaders that
+ * request them. Runs on that loop. See {@code journal/decisions/leadership-handover.md}.
+ */
+final class LeadershipHandover {
+  /** A transfer waits for acknowledgements, which a congested link delays. */
+  private static final long TRANSFER_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  /** Limits the harm if the other voters cannot win, and this node is elected again. */
+  private static final long RESIGNATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final LoopView view;
+  private final int loopCount;
+  private final ReplicationHost host;
+  private final Counters counters;
+  private final Map<Integer, Long> resignationNanosByGroup = new HashMap<>();
+
+  /** By node id, the latest transfers, which the routes do not show yet. */
+  private final Int2IntOpenHashMap transferCounts = new Int2IntOpenHashMap();
+
+  private int transfersPerStep = 1;
+  private int remainingTransferCount;
+  private long lastStepNanos;
+
+  /** How well a node can lead, from best to worst. */
+  private enum Rank {
+    AVAILABLE,
+    SLOW,
+    DRAINING,
+    UNAVAILABLE
+  }
+
+  LeadershipHandover(LoopView view, int loopCount, ReplicationHost host, Counters counters) {
+    this.view = view;
+    this.loopCount = loopCount;
+    this.host = host;
+    this.counters = counters;
+    lastStepNanos = view.getLoop().getNanos();
+  }
+
+  /**
+   * Starts the transfers that are due, and returns whether this loop leads any group that should
+   * leave.
+   */
+  boolean startTransfers(List<ReplicaStatus> statuses) {
+    NodeCondition condition = view.getCondition(view.getLocalNodeId());
+    boolean isFaulty = condition.isDiskStalled() || condition.readiness().isSlow();
+    Rank ownRank = getRank(view.getLocalNodeId());
+    long nowNanos = view.getLoop().getNanos();
+    transferCounts.clear();
+    if (isFaulty) {
+      remainingTransferCount = statuses.size();
+    } else {
+      remainingTransferCount =
+          nowNanos - lastStepNanos >= view.getHandoverStepNanos() ? transfersPerStep : 0;
+    }
+    int leavingCount = 0;
+    for (ReplicaStatus status : statuses) {
+      // On a faulty node, a new leader may never become active.
+      boolean isLeader = isFaulty ? status.role() == Role.LEADER : status.isActiveLeader();
+      List<Integer> betterIds = isLeader ? listVotersAbove(status, ownRank) : List.of();
+      leavingCount += betterIds.isEmpty() ? 0 : 1;
+      if (isFaulty && betterIds.stream().anyMatch(id -> hasAppliedLog(id, status))) {
+        resignIfOverdue(status.groupId(), nowNanos);
+      } else {
+        resignationNanosByGroup.computeIfPresent(
+            status.groupId(),
+            (_, dueNanos) -> isFaulty && nowNanos - dueNanos < 0 ? dueNanos : null);
+      }
+      if (isLeader) {
+        returnIfRequested(status);
+        transferToBest(status, betterIds);
+      }
+    }
+    transfersPerStep =
+        leavingCount == 0
+            ? 1
+            : Math.max(
+                transfersPerStep, Math.ceilDiv(leavingCount, ClusterView.HANDOVER_STEP_COUNT));
+    return leavingCount > 0;
+  }
+
+  /** Hands over a group whose replica leaves this node, if the current step has capacity. */
+  ChangeResult transferForMove(ReplicaStatus status) {
+    return transferToBest(status, listVotersAbove(status, Rank.UNAVAILABLE));
+  }
+
+  /** The preferred leader paces its requests, so they are not limited here. */
+  private void returnIfRequested(ReplicaStatus status) {
+    int preferredId = view.getMetadata().getPlacement(status.groupId()).target().getInt(0);
+    if (view.getCondition(preferredId).readiness().requestedGroupIds().contains(status.groupId())
+        && getRank(preferredId) == Rank.AVAILABLE
+        && canServeAtOnce(preferredId, status)) {
+      transferTo(status, preferredId);
+    }
+  }
+
+  private ChangeResult transferToBest(ReplicaStatus status, List<Integer> voterIds) {
+    if (voterIds.isEmpty() || remainingTransferCount == 0) {
+      return ChangeResult.UNCHANGED;
+    }
+    List<Integer> candidateIds = new ArrayList<>(voterIds);
+    // Breaks ties differently for each group.
+    Collections.rotate(candidateIds, status.groupId());
+    int successorId =
+        candidateIds.stream()
+            .filter(id -> canServeAtOnce(id, status))
+            .min(Comparator.comparing(this::getRank).thenComparingInt(this::estimateLeaderCount))
+            .orElse(NO_NODE);
+    ChangeResult result =
+        successorId == NO_NODE ? ChangeResult.NOT_CAUGHT_UP : transferTo(status, successorId);
+    if (result == ChangeResult.STARTED) {
+      remainingTransferCount--;
+      lastStepNanos = view.getLoop().getNanos();
+    }
+    return result;
+  }
+
+  private ChangeResult transferTo(ReplicaStatus status, int successorId) {
+    ChangeResult result = host.transferLeadership(status.groupId(), successorId);
+    if (result == ChangeResult.STARTED) {
+      counters.increment("cluster.leader_transfer_started");
+      transferCounts.addTo(successorId, 1);
+    }
+    return result;
+  }
+
+  private void resignIfOverdue(int groupId, long nowNanos) {
+    long dueNanos =
+        resignationNanosByGroup.computeIfAbsent(groupId, _ -> nowNanos + TRANSFER_NANOS);
+    if (nowNanos - dueNanos >= 0) {
+      resignationNanosByGroup.put(groupId, nowNanos + RESIGNATION_INTERVAL_NANOS);
+      counters.increment("cluster.faulty_leader_resigned");
+      host.resignLeadership(groupId);
+    }
+  }
+
+  /** Returns the other voters of the group's target whose rank is better than {@code rank}. */
+  private List<Integer> listVotersAbove(ReplicaStatus status, Rank rank) {
+    return view.getMetadata()
+        .getPlacement(status.groupId())
+        .target()
+        .intStream()
+        .filter(
+            id ->
+                id != view.getLocalNodeId()
+                    && status.configuration().isVoter(id)
+                    && getRank(id).compareTo(rank) < 0)
+        .boxed()
+        .toList();
+  }
+
+  /** This node's other loops see the same routes, and are likely to make the same choices. */
+  private int estimateLeaderCount(int nodeId) {
+    return view.getLeaderCount(nodeId) + loopCount * transferCounts.get(nodeId);
+  }
+
+  private boolean canServeAtOnce(int nodeId, ReplicaStatus status) {
+    return status.isFollowerCaughtUp(nodeId) && hasAppliedLog(nodeId, status);
+  }
+
+  private boolean hasAppliedLog(int nodeId, ReplicaStatus status) {
+    return !view.getCondition(nodeId).readiness().laggingGroupIds().contains(status.groupId());
+  }
+
+  private Rank getRank(int nodeId) {
+    NodeCondition condition = view.getCondition(nodeId);
+    if (!condition.isHealthy() || condition.isStopping()) {
+      return Rank.UNAVAILABLE;
+    } else if (!view.getMetadata().hasState(nodeId, NodeState.ACTIVE)) {
+      return Rank.DRAINING;
+    }
+    return condition.readiness().isSlow() ? Rank.SLOW : Rank.AVAILABLE;
+  }
+}

@@ -1,0 +1,113 @@
+package io.tandemlog.server.control.balancing;
+
+import io.tandemlog.server.control.liveness.PeerMonitor;
+import io.tandemlog.server.control.liveness.SlowNodeDetector;
+import io.tandemlog.server.control.routing.LeaderReadiness;
+import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.kernel.ClusterView;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Asks for the leaderships of the groups that prefer this node, in steps. Each step needs the node
+ * to be fast and to have applied its log, so a node that its own load slows down stops early. Runs
+ * on loop 0.
+ */
+public final class LeadershipRequester {
+  private static final int MAX_TICKS_PER_STEP = 10;
+  private static final int UTILIZATION_PERCENT_PER_TICK = 5;
+
+  /** A restarted node that stays too slow for its leaderships has rejoined after these 30 s. */
+  private static final int MAX_REJOIN_TICK_COUNT = 300;
+
+  private final LoopView view;
+  private final int loopCount;
+  private final SlowNodeDetector detector;
+  private final Map<Integer, ReplicaSummary> summariesByLoop = new TreeMap<>();
+  private LeaderReadiness readiness = LeaderReadiness.INITIAL;
+  private int ticksSinceStep;
+  private int votingTickCount;
+  private boolean canTakeWork;
+  private boolean hasRejoined;
+
+  public LeadershipRequester(LoopView view, int loopCount, SlowNodeDetector detector) {
+    this.view = view;
+    this.loopCount = loopCount;
+    this.detector = detector;
+  }
+
+  public LeaderReadiness getReadiness() {
+    return readiness;
+  }
+
+  /** Returns whether, since this node started, its replicas have voted and led again. */
+  public boolean hasRejoined() {
+    return hasRejoined;
+  }
+
+  /** Returns whether this node is fast and has applied its log, and no peer has just failed. */
+  public boolean canTakeWork() {
+    return canTakeWork;
+  }
+
+  /**
+   * Returns the interval between this node's steps, in either direction. The busier the nodes are,
+   * the longer a receiver needs to compile code, load streams and open follows. A slow node does
+   * not wait.
+   */
+  public long getStepNanos() {
+    int tickCount = detector.getMedianUtilizationPercent() / UTILIZATION_PERCENT_PER_TICK;
+    return detector.isSlow()
+        ? 0
+        : Math.min(tickCount, MAX_TICKS_PER_STEP) * PeerMonitor.INTERVAL_NANOS;
+  }
+
+  void setSummary(int loopIndex, ReplicaSummary summary) {
+    summariesByLoop.put(loopIndex, summary);
+  }
+
+  /** Called with each heartbeat. */
+  public void onTick() {
+    ReplicaSummary total = new ReplicaSummary();
+    summariesByLoop.values().forEach(total::addSummary);
+    boolean isComplete = summariesByLoop.size() == loopCount;
+    IntList requestedIds = IntList.of();
+    canTakeWork =
+        isComplete && detector.isFast() && !total.isCatchingUp && !view.isRecoveringFromFault();
+    if (canTakeWork) {
+      boolean isStepDue = ++ticksSinceStep * PeerMonitor.INTERVAL_NANOS >= getStepNanos();
+      ticksSinceStep = isStepDue ? 0 : ticksSinceStep;
+      requestedIds =
+          selectGroups(
+              total,
+              isStepDue ? Math.ceilDiv(total.preferredCount, ClusterView.HANDOVER_STEP_COUNT) : 0);
+    } else {
+      ticksSinceStep = 0;
+    }
+    readiness =
+        new LeaderReadiness(
+            detector.isSlow(), new IntImmutableList(total.laggingGroupIds), requestedIds);
+
+    if (!hasRejoined && isComplete && !total.isVoterMissing) {
+      hasRejoined = total.missingGroupIds.isEmpty() || ++votingTickCount == MAX_REJOIN_TICK_COUNT;
+    }
+  }
+
+  /** Returns the groups that are requested and still missing, and {@code addedCount} others. */
+  private IntList selectGroups(ReplicaSummary total, int addedCount) {
+    IntSet earlierIds = new IntOpenHashSet(readiness.requestedGroupIds());
+    IntList selectedIds = new IntArrayList();
+    int remainingCount = addedCount;
+    for (int groupId : total.missingGroupIds) {
+      if (earlierIds.contains(groupId) || remainingCount-- > 0) {
+        selectedIds.add(groupId);
+      }
+    }
+    return new IntImmutableList(selectedIds);
+  }
+}

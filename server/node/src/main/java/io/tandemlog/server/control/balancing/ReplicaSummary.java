@@ -1,0 +1,73 @@
+package io.tandemlog.server.control.balancing;
+
+import io.tandemlog.raft.Role;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.replication.api.RebuildState;
+import io.tandemlog.server.replication.api.ReplicaStatus;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+
+/** What {@link LeadershipRequester} needs to know of the replicas of one loop, or of several. */
+final class ReplicaSummary {
+  /** The followers that could not serve at once as leaders. */
+  final IntList laggingGroupIds = new IntArrayList();
+
+  /** The groups that prefer this node, and that it does not lead. */
+  final IntList missingGroupIds = new IntArrayList();
+
+  int preferredCount;
+
+  /** Whether a voter lags behind a leader that it knows. */
+  boolean isCatchingUp;
+
+  /** Whether a replica that the placement gives this node is not a caught-up voter. */
+  boolean isVoterMissing;
+
+  /**
+   * @param earlierCommitIndexes each replica's commit index one tick ago, by group id
+   */
+  static ReplicaSummary summarizeReplicas(
+      List<ReplicaStatus> statuses,
+      Int2LongMap earlierCommitIndexes,
+      ClusterMetadata metadata,
+      int nodeId) {
+    ReplicaSummary summary = new ReplicaSummary();
+    for (ReplicaStatus status : statuses) {
+      int groupId = status.groupId();
+      Placement placement = metadata.getPlacement(groupId);
+      boolean isLeader = status.role() == Role.LEADER;
+      boolean isVoter = status.configuration().isVoter(nodeId);
+      if (!isLeader
+          && (!status.isCaughtUp() || status.appliedIndex() < earlierCommitIndexes.get(groupId))) {
+        summary.laggingGroupIds.add(groupId);
+        summary.isCatchingUp |=
+            isVoter
+                && status.leaderId() != ClusterView.NO_NODE
+                && status.rebuildState() != RebuildState.HALTED;
+      }
+      summary.isVoterMissing |=
+          placement.target().contains(nodeId) && !(isVoter && status.isCaughtUp());
+      if (placement.target().getInt(0) == nodeId && metadata.hasState(nodeId, NodeState.ACTIVE)) {
+        summary.preferredCount++;
+        // A new leader would start the transfer of a moving replica again.
+        if (isVoter && !status.isActiveLeader() && !placement.isMoving()) {
+          summary.missingGroupIds.add(groupId);
+        }
+      }
+    }
+    return summary;
+  }
+
+  void addSummary(ReplicaSummary other) {
+    laggingGroupIds.addAll(other.laggingGroupIds);
+    missingGroupIds.addAll(other.missingGroupIds);
+    preferredCount += other.preferredCount;
+    isCatchingUp |= other.isCatchingUp;
+    isVoterMissing |= other.isVoterMissing;
+  }
+}

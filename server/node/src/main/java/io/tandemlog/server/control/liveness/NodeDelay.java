@@ -1,0 +1,24 @@
+package io.tandemlog.server.control.liveness;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.Wire;
+
+/**
+ * The result of a node's {@link DelayMonitor}.
+ *
+ * @param utilizationPercent that of its busiest loop
+ * @param isAvailable whether it has rejoined, and is neither slow nor stopping
+ */
+public record NodeDelay(int delayMicros, int utilizationPercent, boolean isAvailable) {
+  public static final NodeDelay NONE = new NodeDelay(0, 0, false);
+
+  static NodeDelay read(ByteBuf input) {
+    return new NodeDelay(
+        Wire.readVarintAsInt(input), input.readUnsignedByte(), input.readBoolean());
+  }
+
+  void write(ByteBuf output) {
+    Wire.writeVarint(output, delayMicros);
+    output.writeByte(utilizationPercent).writeBoolean(isAvailable);
+  }
+}

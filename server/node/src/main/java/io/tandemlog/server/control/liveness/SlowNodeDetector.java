@@ -1,0 +1,159 @@
+package io.tandemlog.server.control.liveness;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this node is slow, by comparing its {@link NodeDelay} with the median of those in
+ * other nodes' probes. See {@code journal/decisions/node-delay.md}.
+ */
+public final class SlowNodeDetector {
+  /** Bounds the work in a large cluster, in which probes come from random nodes. */
+  private static final int MAX_REPORT_COUNT = 64;
+
+  /** A zone with fewer reports cannot show whether a delay is distance or a fault. */
+  private static final int MIN_ZONE_REPORT_COUNT = 3;
+
+  private static final double SLOW_FACTOR = 2;
+  private static final int SLOW_MARGIN_MICROS = 6000;
+  private static final double FAST_FACTOR = 1.5;
+  private static final int FAST_MARGIN_MICROS = 3000;
+
+  /** Above this median utilization, the other nodes cannot take this node's work. */
+  private static final int MAX_UTILIZATION_PERCENT = 75;
+
+  /** Lets the reports of the other nodes arrive if all have become slow together. */
+  private static final int SLOW_TICK_COUNT = 10;
+
+  private static final int FAST_TICK_COUNT = 10;
+
+  /**
+   * The minimum duration of a slow period. It doubles if the node is slow again within {@link
+   * #REPEAT_NANOS}, because some nodes look fast only while they have no work.
+   */
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(320);
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final int localNodeId;
+  private final IntFunction<@Nullable String> zoneFinder;
+  private final IntPredicate reachabilityTest;
+
+  /** The oldest report comes first. */
+  private final LinkedHashMap<Integer, NodeDelay> delaysByNode = new LinkedHashMap<>();
+
+  private int baselineMicros;
+  private int medianUtilizationPercent;
+  private int slowTickCount;
+  private int fastTickCount;
+  private boolean isSlow;
+  private long changeNanos;
+  private long backoffNanos;
+
+  /** {@code zoneFinder} returns a node's zone, or null if the node is no member. */
+  public SlowNodeDetector(
+      int localNodeId, IntFunction<@Nullable String> zoneFinder, IntPredicate reachabilityTest) {
+    this.zoneFinder = zoneFinder;
+    this.reachabilityTest = reachabilityTest;
+    this.localNodeId = localNodeId;
+  }
+
+  public boolean isSlow() {
+    return isSlow;
+  }
+
+  /** Returns whether this node has been close to the median for a second, and may get more work. */
+  public boolean isFast() {
+    return !isSlow && fastTickCount >= FAST_TICK_COUNT;
+  }
+
+  public int getDelayMicros() {
+    return delaysByNode.getOrDefault(localNodeId, NodeDelay.NONE).delayMicros();
+  }
+
+  /** Returns the delay with which {@link #getDelayMicros} was last compared. */
+  public int getBaselineMicros() {
+    return baselineMicros;
+  }
+
+  public int getMedianUtilizationPercent() {
+    return medianUtilizationPercent;
+  }
+
+  public void recordDelay(int nodeId, NodeDelay delay) {
+    delaysByNode.putLast(nodeId, delay);
+    if (delaysByNode.size() > MAX_REPORT_COUNT) {
+      delaysByNode.pollFirstEntry();
+    }
+  }
+
+  /** Called every {@link PeerMonitor#INTERVAL_NANOS}. */
+  public void onTick(NodeDelay ownDelay, long nowNanos) {
+    delaysByNode.keySet().removeIf(nodeId -> zoneFinder.apply(nodeId) == null);
+    recordDelay(localNodeId, ownDelay);
+    List<NodeDelay> clusterDelays = List.copyOf(delaysByNode.values());
+    List<NodeDelay> zoneDelays = new ArrayList<>();
+    String ownZone = zoneFinder.apply(localNodeId);
+    for (Map.Entry<Integer, NodeDelay> entry : delaysByNode.entrySet()) {
+      if (ownZone != null && ownZone.equals(zoneFinder.apply(entry.getKey()))) {
+        zoneDelays.add(entry.getValue());
+      }
+    }
+    baselineMicros = computeMedian(clusterDelays, NodeDelay::delayMicros);
+    if (zoneDelays.size() >= MIN_ZONE_REPORT_COUNT) {
+      baselineMicros = Math.max(baselineMicros, computeMedian(zoneDelays, NodeDelay::delayMicros));
+    }
+    medianUtilizationPercent = computeMedian(clusterDelays, NodeDelay::utilizationPercent);
+    boolean isAboveLimit =
+        ownDelay.delayMicros() > SLOW_FACTOR * baselineMicros + SLOW_MARGIN_MICROS;
+    boolean isNearBaseline =
+        ownDelay.delayMicros() <= FAST_FACTOR * baselineMicros + FAST_MARGIN_MICROS;
+    slowTickCount = isAboveLimit ? Math.min(slowTickCount + 1, SLOW_TICK_COUNT) : 0;
+    fastTickCount = isNearBaseline ? Math.min(fastTickCount + 1, FAST_TICK_COUNT) : 0;
+    updateState(nowNanos);
+  }
+
+  private void updateState(long nowNanos) {
+    if (!isSlow && slowTickCount == SLOW_TICK_COUNT && canOthersTakeOver()) {
+      backoffNanos =
+          Math.clamp(
+              nowNanos - changeNanos < REPEAT_NANOS ? 2 * backoffNanos : 0,
+              MIN_BACKOFF_NANOS,
+              MAX_BACKOFF_NANOS);
+      isSlow = true;
+      changeNanos = nowNanos;
+    } else if (isSlow
+        && fastTickCount == FAST_TICK_COUNT
+        && nowNanos - changeNanos >= backoffNanos) {
+      isSlow = false;
+      changeNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether at least half of the nodes would remain, and have spare capacity. */
+  private boolean canOthersTakeOver() {
+    long availableCount =
+        delaysByNode.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getKey() != localNodeId
+                        && entry.getValue().isAvailable()
+                        && reachabilityTest.test(entry.getKey()))
+            .count();
+    return 2 * availableCount >= delaysByNode.size()
+        && medianUtilizationPercent <= MAX_UTILIZATION_PERCENT;
+  }
+
+  /** Of two middle values it returns the higher, so under half of the nodes are above it. */
+  private static int computeMedian(List<NodeDelay> delays, ToIntFunction<NodeDelay> field) {
+    return delays.stream().mapToInt(field).sorted().toArray()[delays.size() / 2];
+  }
+}

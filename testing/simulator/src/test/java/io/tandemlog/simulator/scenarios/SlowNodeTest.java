@@ -1,0 +1,184 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.SteadyLoad.countLeaderships;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node whose delay is far above the median sheds its work, whatever the cause. */
+class SlowNodeTest {
+  private static final String SLOW_COUNTER = "cluster.node_became_slow";
+  private static final String TRANSFER_COUNTER = "cluster.leader_transfer_started";
+  private static final int PARTITIONS_PER_NODE = 4;
+
+  private Scenario scenario;
+  private SteadyLoad load;
+  private List<SimulatedNode> nodes;
+  private long initialTransferCount;
+
+  enum Cause {
+    LINK,
+    CPU,
+    DISK
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, LINK", "3, CPU", "3, DISK", "9, LINK", "9, CPU"})
+  void slowNodeShedsItsWorkAndGetsItBack(int nodeCount, Cause cause) {
+    startCluster(nodeCount, 0);
+    SimulatedNode node = nodes.get(1);
+    assertThat(load.countClients(node)).isPositive();
+
+    setSlow(node, cause, true);
+    load.runFor(4 * SECOND);
+    assertThat(countLeaderships(node)).isZero();
+    assertThat(load.countClients(node)).isZero();
+    assertThat(getStatus()).contains("\"healthy\":true", "far above the median", "\"slow\":true");
+
+    long transferCount = scenario.getCount(TRANSFER_COUNTER);
+    load.takeMaxLatencyNanos();
+    load.runFor(15 * SECOND);
+    assertThat(load.takeMaxLatencyNanos()).isLessThan(40 * MILLISECOND);
+    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
+    assertThat(scenario.findGateway(scenario.connectClient())).isNotEqualTo(node);
+
+    setSlow(node, cause, false);
+    load.runUntil(() -> countLeaderships(node) > 0, 6 * SECOND);
+    assertThat(countLeaderships(node)).as("the first step").isEqualTo(1);
+    load.runUntil(() -> countLeaderships(node) == PARTITIONS_PER_NODE, 4 * SECOND);
+    load.runUntil(() -> load.countClients(node) > 0, 30 * SECOND);
+    assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(1);
+  }
+
+  @Test
+  void severalSlowNodesShedTheirWorkOnlyToFastOnes() {
+    startCluster(12, 0);
+    List<SimulatedNode> slowNodes = List.of(nodes.get(0), nodes.get(1), nodes.get(5), nodes.get(8));
+    slowNodes.forEach(node -> setSlow(node, Cause.LINK, true));
+    load.runFor(5 * SECOND);
+    long transferCount = scenario.getCount(TRANSFER_COUNTER);
+    load.runFor(10 * SECOND);
+
+    assertThat(slowNodes).allMatch(node -> countLeaderships(node) + load.countClients(node) == 0);
+    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
+    assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(slowNodes.size());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void equallySlowNodesMoveNothing(Cause cause) {
+    startCluster(6, 0);
+    nodes.forEach(node -> setSlow(node, cause, true));
+    load.runFor(15 * SECOND);
+    nodes.forEach(node -> setSlow(node, cause, false));
+    load.runFor(5 * SECOND);
+
+    assertNothingMoved();
+  }
+
+  @Test
+  void bottleneckOfABusyClusterKeepsItsWork() {
+    startCluster(3, 0);
+    nodes.forEach(node -> node.getHost().setLoopUtilization(0.9));
+    load.runFor(3 * SECOND);
+    setSlow(nodes.get(1), Cause.CPU, true);
+    load.runFor(10 * SECOND);
+
+    assertNothingMoved();
+  }
+
+  @Test
+  void slowNodeKeepsItsWorkIfOnlyOneOfThreeNodesWouldRemain() {
+    startCluster(3, 0);
+    nodes.get(2).kill();
+    load.runFor(3 * SECOND);
+    setSlow(nodes.get(1), Cause.DISK, true);
+    load.runFor(10 * SECOND);
+
+    assertNothingMoved();
+  }
+
+  @Test
+  void shortPausesMoveNothing() {
+    startCluster(3, 0);
+    for (int count = 0; count < 4; count++) {
+      nodes.get(1).getProcess().pause();
+      load.runFor(250 * MILLISECOND);
+      nodes.get(1).getProcess().resume();
+      load.runFor(3 * SECOND);
+    }
+
+    assertNothingMoved();
+  }
+
+  @Test
+  void distantZoneKeepsItsWorkButItsSlowNodeDoesNot() {
+    startCluster(9, 3);
+    List<SimulatedNode> zone =
+        nodes.stream().filter(node -> node.getZone().equals(nodes.get(1).getZone())).toList();
+    zone.forEach(node -> scenario.network.setExtraDelay(node.getHost(), 10 * MILLISECOND));
+    load.runFor(10 * SECOND);
+    assertNothingMoved();
+
+    setSlow(zone.getFirst(), Cause.LINK, true);
+    load.runFor(4 * SECOND);
+    assertThat(countLeaderships(zone.getFirst())).isZero();
+    assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(1);
+  }
+
+  @Test
+  void nodeThatIsSlowOnlyAsALeaderTriesLessAndLessOften() {
+    startCluster(3, 0);
+    SimulatedNode node = nodes.get(1);
+    List<Long> idleNanos = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      setSlow(node, Cause.LINK, true);
+      load.runUntil(() -> countLeaderships(node) == 0, 5 * SECOND);
+      setSlow(node, Cause.LINK, false);
+      long startNanos = scenario.getNanos();
+      scenario.cluster.waitUntil("a leadership", () -> countLeaderships(node) > 0);
+      idleNanos.add(scenario.getNanos() - startNanos);
+    }
+
+    assertThat(idleNanos).isSorted();
+    assertThat(idleNanos.getLast()).isGreaterThan(35 * SECOND);
+  }
+
+  private void startCluster(int nodeCount, int zoneCount) {
+    ClusterSettings settings =
+        ClusterSettings.createDefault(nodeCount, PARTITIONS_PER_NODE * nodeCount);
+    scenario = new Scenario(1, settings.withPlacement(zoneCount, Duration.ofMinutes(10)));
+    nodes = scenario.cluster.getNodes();
+    nodes.forEach(node -> node.getHost().setLoopUtilization(0.3));
+    load = new SteadyLoad(scenario, 3 * nodeCount, 100);
+    load.runFor(6 * SECOND);
+    initialTransferCount = scenario.getCount(TRANSFER_COUNTER);
+  }
+
+  private void setSlow(SimulatedNode node, Cause cause, boolean isSlow) {
+    switch (cause) {
+      case LINK -> scenario.network.setExtraDelay(node.getHost(), isSlow ? 50 * MILLISECOND : 0);
+      case CPU -> node.getProcess().setStoppedShare(isSlow ? 0.7 : 0);
+      case DISK -> node.getDisk().setExtraSyncDelayNanos(isSlow ? 400 * MILLISECOND : 0);
+    }
+  }
+
+  private String getStatus() {
+    return scenario.cluster.waitFor(scenario.connectClient(nodes.get(0)).admin("status", "{}"));
+  }
+
+  private void assertNothingMoved() {
+    assertThat(scenario.getCount(SLOW_COUNTER)).isZero();
+    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(initialTransferCount);
+  }
+}
