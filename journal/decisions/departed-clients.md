@@ -27,6 +27,10 @@ That table already has filters, snapshots, and generations that expire whole, he
 The leader consults the filter for a client that is not in memory. If it passes, the leader holds the client's messages, reads the history on a worker, and logs it in
 `RESTORE_CLIENT`, so followers read nothing. A returning client pays one more replication round.
 
+The share was first the node's budget divided by the cluster's partition count. By arithmetic that left 76 clients per partition on 1,000 small nodes, where each of `fleet`'s 1,000 clients returns to a
+partition every 13 s, so about 70% of the `PREPARE`s would have waited for `RESTORE_CLIENT`. It is now divided by the node's own replicas. The limit of 256 KiB held about 1,090 clients with one result each, which was too close.
+It became 12 MiB per node, as before for 48 replicas, and 1 MiB per replica. In the simulator, with 16 nodes and 32 partitions, no client of 20 is now restored. Nothing was measured on machines.
+
 [Results have their own keys](client-results-in-the-store.md) in that table, so the row has a bounded size.
 
 A client with a live transaction is never archived, even if this leader has forgotten that transaction. The next leader would log a result for it, and so start a

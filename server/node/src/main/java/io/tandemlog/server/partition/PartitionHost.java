@@ -57,6 +57,10 @@ public final class PartitionHost
 
   private static final long MAX_KEY_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(30);
 
+  // Each checkpoint encodes a replica's idle clients on the loop.
+  private static final long MAX_IDLE_CLIENT_BYTES = 12 << 20;
+  private static final long MAX_REPLICA_IDLE_CLIENT_BYTES = 1 << 20;
+
   public final LoopContext context;
   final LeaderServices leaderServices;
   final UndoQueue undoQueue;
@@ -93,7 +97,7 @@ public final class PartitionHost
             (int) Math.min(256 << 10, settings.admissionBytes() / 16),
             settings.admissionBytes(),
             settings.clientBufferBytes() / loopCount,
-            settings.memory().streamCacheBytes() / 8,
+            this::getIdleClientShareBytes,
             settings.maintenanceInterval().toNanos());
     leaderServices =
         new LeaderServices(
@@ -270,6 +274,11 @@ public final class PartitionHost
   private long getKeyExpiryNanos() {
     long windowMicros = context.cluster().getWindowPolicy().target().keyMicros();
     return Math.min(TimeUnit.MICROSECONDS.toNanos(windowMicros / 8), MAX_KEY_EXPIRY_NANOS);
+  }
+
+  private long getIdleClientShareBytes() {
+    long nodeBytes = Math.min(settings.memory().streamCacheBytes() / 8, MAX_IDLE_CLIENT_BYTES);
+    return Math.min(getShare(nodeBytes), MAX_REPLICA_IDLE_CLIENT_BYTES);
   }
 
   private long getShare(long nodeBudget) {

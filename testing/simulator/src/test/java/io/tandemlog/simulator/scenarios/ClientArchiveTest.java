@@ -20,7 +20,7 @@ class ClientArchiveTest {
   private static final int CLIENT_COUNT = 20;
   private static final int RESULT_COUNT = 1000;
 
-  private final Scenario scenario = new Scenario(1, createSettings());
+  private final Scenario scenario = new Scenario(1, createSettings(3, 1, 1));
   private final SimulatedCluster cluster = scenario.cluster;
   private final RawClient.Commit finished = RawClient.Commit.of(1, "finished", "inbox");
   private final RawClient.Commit last =
@@ -94,8 +94,25 @@ class ClientArchiveTest {
     assertThat(client.commit(last)).isEqualTo(RawClient.Result.ABORTED);
   }
 
-  private static ClusterSettings createSettings() {
-    ClusterSettings settings = ClusterSettings.createDefault(3, 1);
+  @Test
+  void budgetForIdleClientsDependsOnlyOnTheLocalReplicas() {
+    // The nodes' 80 KB for idle clients hold 20 for each of 6 replicas, but not for 32.
+    Scenario large = new Scenario(1, createSettings(16, 32, 4000));
+    List<RawClient> clients = new ArrayList<>();
+    for (int i = 0; i < CLIENT_COUNT; i++) {
+      clients.add(new RawClient(large, large.cluster.getNode(0)));
+      clients.getLast().commit(finished);
+    }
+    large.runFor(5 * SECOND);
+    large.commit(large.connectClient(), appendToAll("", "inbox"));
+
+    clients.forEach(client -> client.commit(last));
+    assertThat(large.getCount("commit.client_restored")).isZero();
+  }
+
+  private static ClusterSettings createSettings(
+      int nodeCount, int partitionCount, int cachedStreamCount) {
+    ClusterSettings settings = ClusterSettings.createDefault(nodeCount, partitionCount);
     DataSettings data = settings.data();
     return settings.withData(
         new DataSettings(
@@ -104,7 +121,7 @@ class ClientArchiveTest {
             data.admissionBytes(),
             data.clientBufferBytes(),
             data.followBytes(),
-            data.memory().withCounts(1, data.memory().getRecentRecordCount()),
+            data.memory().withCounts(cachedStreamCount, data.memory().getRecentRecordCount()),
             data.keyFilterBytes(),
             data.maintenanceInterval()));
   }

@@ -122,7 +122,7 @@ final class ClientArchiver {
     LongArrayList clientIds =
         clients.listExcessIdleClients(
             overlay.state.getClock() - IDLE_MICROS,
-            overlay.settings.getIdleClientShareBytes(overlay.context.cluster().getPartitions()));
+            overlay.settings.idleClientShareBytes().getAsLong());
     if (clientIds.isEmpty()) {
       return;
     }
