@@ -16,6 +16,9 @@ from pathlib import Path
 
 from operator_rig import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario, wait_until
 
+# isort: split
+from cluster_identity import set_cluster
+
 NODES = [0, 1, 2]
 STREAMS = [f"agent-{index}" for index in range(100)]
 
@@ -56,6 +59,8 @@ def check_store_repair():
         servers.stop_nodes([1, 2])
         if not IS_CONTROL:
             servers.ports[1] = BASE_PORT + 10 + index
+            # Without the command, the moved node would wait for the stopped one.
+            set_cluster([servers.get_data_directory(1)], servers.cluster_id)
         servers.start_nodes([1])
         assert wait_until(lambda: servers.call_http(1, "GET", "/ready")[0] == 200, 30)
         time.sleep(2)
