@@ -151,6 +151,8 @@ class StatusAccuracyTest {
     target.powerOff();
     source.powerOff();
     target.getDisk().getStorage().restore(source.getDisk().getStorage());
+    // Without the command, node 5 would wait for node 4, with which it shares partitions.
+    target.setCluster(fixture.cluster.getIdentity());
     target.start();
     fixture.runFor(10 * SECOND);
 
