@@ -677,6 +677,8 @@ class RestoreTest {
     scenario.runFor(SECOND);
     List<MemoryStorage> backup = copyDisks();
     appendTexts("lost");
+    // A disk is older only if its node has stored that record, which the commit does not ensure.
+    scenario.runFor(SECOND);
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
     nodes.getLast().powerOff();
     nodes.subList(0, 2).forEach(SimulatedNode::kill);
