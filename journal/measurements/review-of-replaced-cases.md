@@ -67,13 +67,17 @@ This part covers every hunk that removes a line from a test, a rig or the simula
 | The audit's `P3.chain` | A predecessor with an unknown outcome is exempt only if another stored transaction has its key, or if its condition can have found another value. The recorded history that had caused the exemption has no violation of this rule. |
 | The five weaker unit tests | They have their assertions again. |
 
-`machine_snapshot.py partition` no longer waits until its copy is ready, because that copy does not start now. Its final assertions are unchanged.
+`machine_snapshot.py partition` no longer waits until its copy is ready, because that copy does not start now. Its final assertions are unchanged. For the same reason, `store_backup_race.py` and
+`StatusAccuracyTest.addressNamesTheNodeThatRunsThere` confirm their moves with `disk set-cluster`, and `RevocationTest` also tries the former address.
+
+`RestoreTest.restoreWithOneRebootNamesTheOlderDisks` failed with 4 of 40 other seeds. It restored the disks at once after a commit, which a majority acknowledges, so not every disk had to be older.
+It now waits for a second first, and passes with 60 seeds.
 
 ## Two cases that were unreliable
 
 `mixed_releases.py` sometimes found no advice to upgrade in `status`. That advice came only from a session's dial to a join address. A node that stops before it has stored its peers' new addresses
-dials the old ones, and reaches the older release only through the calls to its join list, whose errors were dropped. `status` now reports those too.
+dials the old ones, and reaches the older release only through the calls to its join list, whose errors were dropped. Killing the node as soon as it served gave the failed run's summary on real processes. `status` now reports those errors too.
 `UpgradeTest.statusNamesAnOlderReleaseThatOnlyTheJoinListReaches` fails without that.
 
-`old_overload_log_exit.py` was reported not to stage. It did stage in a later run, and its bug showed: one node exited, and recovered with 2 GB. The script needs two old nodes to run out of memory within 45 s, which depends on
+`old_overload_log_exit.py` was reported not to stage. It did stage in both of two later runs, and its bug showed: one node exited, and recovered with 2 GB. We did not find the cause of the earlier result. The script needs two old nodes to run out of memory within 45 s, which may depend on
 the load that the machine lets its clients produce. It stays open.

@@ -263,9 +263,18 @@ class RevocationTest {
     movedNode.getDisk().getStorage().restore(staleNode.getDisk().getStorage());
     movedNode.start();
     scenario.runFor(5 * SECOND);
-    TandemClient holder = scenario.addPinnedClient(movedNode, token);
+    String arguments = "{\"lost\":[\"1\",\"2\"]}";
 
-    assertThat(scenario.awaitError(holder.admin("recover", "{\"lost\":[\"1\",\"2\"]}")))
+    TandemClient holder = scenario.addPinnedClient(movedNode, token);
+    assertThat(scenario.awaitError(holder.admin("recover", arguments)))
+        .hasMessageContaining("knows no token yet");
+
+    // At its former address the node starts, and loads its outdated tokens.
+    movedNode.kill();
+    staleNode.start();
+    scenario.runFor(5 * SECOND);
+    holder = scenario.addPinnedClient(staleNode, token);
+    assertThat(scenario.awaitError(holder.admin("recover", arguments)))
         .hasMessageContaining("use --secret-file");
   }
 
