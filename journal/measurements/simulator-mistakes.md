@@ -9,3 +9,6 @@ An independent tester (a model) ran 100,000 seeds at 8fe76806, and traced seven 
 | `recover` may also restart a group of three, but only groups of two could change their history | A group without a leader may too, if a lost node is among its voters. | `HISTORY_CHANGED` in a group that had a leader, or none of the lost nodes |
 
 Seeds 202309 and 202338 later showed a fourth. The check of `HISTORY_CHANGED` took a keyed transaction with one stream for a transaction of one partition, although its sender's partition takes part.
+
+Seed 9202892 (7ba909f6) showed a fifth. The recovery from an inconsistent replica had to finish within 90 s, while the simulator went on crashing nodes, 198 times in all. A halted follower
+never had the time for its snapshot. The crashes now end after 90 s, and the usual limit starts then. In that seed the snapshot is installed 0.25 s later. A recovery that is stuck without faults still fails.

@@ -64,7 +64,11 @@ final class InconsistentLeader {
 
     var commit = client.commit(createTransaction("second"), LONG_TIMEOUT);
     cluster.waitUntil("the disputed commit", commit::isDone);
-    cluster.waitUntilNoProblem(() -> advanceRecovery(node));
+    // A rebuild can take longer than the time between two crashes, so only the second wait must
+    // end.
+    if (cluster.pollUntilNoProblem(() -> advanceRecovery(node, /* mayCrash= */ true)) != null) {
+      cluster.waitUntilNoProblem(() -> advanceRecovery(node, /* mayCrash= */ false));
+    }
     cluster.waitFor(client.commit(createTransaction("third"), LONG_TIMEOUT));
     cluster.waitUntilQuiescent();
     List<String> texts =
@@ -90,9 +94,10 @@ final class InconsistentLeader {
   }
 
   /**
-   * Repeats the command, sometimes across a crash of a node. Returns null once all replicas agree.
+   * Repeats the command, sometimes across a crash of a node if {@code mayCrash}. Returns null once
+   * all replicas agree.
    */
-  private @Nullable String advanceRecovery(SimulatedNode inconsistentNode) {
+  private @Nullable String advanceRecovery(SimulatedNode inconsistentNode, boolean mayCrash) {
     List<SimulatedNode> haltedNodes =
         cluster.getNodes().stream().filter(InconsistentLeader::hasHaltedReplica).toList();
     if (haltedNodes.isEmpty()) {
@@ -112,7 +117,7 @@ final class InconsistentLeader {
               .formatted(haltedNodes.getFirst().readNodeId()));
     }
     cluster.getScheduler().runFor(random.nextLong(MILLISECOND << random.nextInt(8)));
-    if (random.nextInt(5) == 0) {
+    if (mayCrash && random.nextInt(5) == 0) {
       SimulatedNode node = cluster.getNode(random.nextInt(cluster.getNodes().size()));
       if (random.nextBoolean()) {
         node.powerOff();
