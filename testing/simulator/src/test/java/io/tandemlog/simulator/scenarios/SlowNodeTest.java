@@ -5,6 +5,8 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.SteadyLoad.countLeaderships;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.ClientStatistics.Counter;
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.time.Duration;
@@ -58,6 +60,29 @@ class SlowNodeTest {
     load.runUntil(() -> countLeaderships(node) == PARTITIONS_PER_NODE, 4 * SECOND);
     load.runUntil(() -> load.countClients(node) > 0, 30 * SECOND);
     assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keyedClientLeavesWithItsPartitionAndReturnsWithIt(Cause cause) {
+    startCluster(3, 0);
+    SimulatedNode node = nodes.get(1);
+    String key = scenario.findStream(node, "key");
+    TandemClient client = scenario.cluster.addClient(builder -> builder.placementKey(key)).client();
+    load.runFor(SECOND);
+    assertThat(scenario.findGateway(client)).isEqualTo(node);
+
+    setSlow(node, cause, true);
+    load.runUntil(
+        () -> scenario.listOtherNodes(node).contains(scenario.findLeader(key)), 4 * SECOND);
+    load.runFor(500 * MILLISECOND);
+    assertThat(scenario.findGateway(client)).isEqualTo(scenario.findLeader(key));
+
+    load.runFor(10 * SECOND);
+    setSlow(node, cause, false);
+    load.runUntil(() -> node.getAddress().equals(client.getGatewayAddress()), 15 * SECOND);
+    assertThat(scenario.findLeader(key)).isEqualTo(node);
+    assertThat(client.getStatistics().getCount(Counter.RECONNECTS)).isEqualTo(2);
   }
 
   @Test
