@@ -15,7 +15,7 @@ async def stat_streams(requests: RequestTable, names: list[str]) -> dict[str, St
     if len(names) > _PAGE_STREAMS:
         states = await _request_pages(requests, names)
     elif names:
-        _, states = await _request_page(requests, names)
+        _, states = await _request_page(requests, encode_stat_request(names, is_read=False))
     return dict(zip(names, states, strict=True))
 
 
@@ -26,7 +26,10 @@ def encode_stat_request(names: list[str], is_read: bool) -> bytes:
 
 async def _request_pages(requests: RequestTable, names: list[str]) -> list[StreamState]:
     """A first pass over the pages takes the timestamp, and a second gets the states at it."""
-    pages = [names[index : index + _PAGE_STREAMS] for index in range(0, len(names), _PAGE_STREAMS)]
+    pages = [
+        encode_stat_request(names[index : index + _PAGE_STREAMS], is_read=False)
+        for index in range(0, len(names), _PAGE_STREAMS)
+    ]
     for _ in range(_MAX_ATTEMPT_COUNT):
         timestamp = max([(await _request_page(requests, page, 0))[0] for page in pages])
         states: list[StreamState] = []
@@ -45,10 +48,9 @@ async def _request_pages(requests: RequestTable, names: list[str]) -> list[Strea
 
 
 async def _request_page(
-    requests: RequestTable, names: list[str], timestamp: int | None = None
+    requests: RequestTable, body: bytes, timestamp: int | None = None
 ) -> tuple[int, list[StreamState]]:
     """The result has no states if `timestamp` is 0 or too old. For 0 it has a new timestamp."""
-    body = encode_stat_request(names, is_read=False)
     if timestamp is not None:
         body += wire.encode_tagged_field(wire.SNAPSHOT_TIMESTAMP_TAG, wire.INT64.pack(timestamp))
     return await requests.run_request(wire.STAT, body, read_stat_page)

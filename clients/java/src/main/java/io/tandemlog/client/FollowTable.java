@@ -24,7 +24,12 @@ final class FollowTable {
   private static final int REOPENS_PER_SUCCESS = 2;
 
   /** A gateway handles all that it has received at once, so a bulk open is paced. */
-  private static final int OPENS_PER_BURST = 1024;
+  private static final int OPENS_PER_BURST = 512;
+
+  /** A resumption costs a gateway about half as much as a first opening. */
+  private static final int RESUMPTIONS_PER_OPEN = 2;
+
+  private static final int MAX_BURST_COST = OPENS_PER_BURST * RESUMPTIONS_PER_OPEN;
 
   private static final long BURST_INTERVAL_NANOS = 2_000_000;
 
@@ -46,7 +51,7 @@ final class FollowTable {
   private @Nullable BufferedFollow firstFollow;
   private int followCount;
   private int lowestFreeId;
-  private int burstOpenCount;
+  private int burstCost;
   private boolean isSendDeferred;
   private boolean isProbeScheduled;
 
@@ -268,7 +273,7 @@ final class FollowTable {
   }
 
   void sendOpens() {
-    while (!openQueue.isEmpty() && gateway.isWritable() && burstOpenCount < OPENS_PER_BURST) {
+    while (!openQueue.isEmpty() && gateway.isWritable() && burstCost < MAX_BURST_COST) {
       lowestFreeId = usedIds.nextClearBit(lowestFreeId);
       if (lowestFreeId >= Limits.MAX_FOLLOWS_PER_CONNECTION) {
         return;
@@ -278,14 +283,15 @@ final class FollowTable {
       if (follow.needsSubscription()) {
         subscribe(follow, lowestFreeId);
       }
-      if (++burstOpenCount == OPENS_PER_BURST) {
+      burstCost += follow.getNextOffset() >= 0 ? 1 : RESUMPTIONS_PER_OPEN;
+      if (burstCost >= MAX_BURST_COST) {
         context.loop.schedule(BURST_INTERVAL_NANOS, this::startBurst);
       }
     }
   }
 
   private void startBurst() {
-    burstOpenCount = 0;
+    burstCost = 0;
     deferSend();
   }
 

@@ -56,14 +56,14 @@ public final class StreamMessages {
     }
   }
 
-  /** A partition's clock, which covers all that was published in some streams, and its timeline. */
-  public record SnapshotStart(long clockMicros, long timelineId) {
+  /** A timestamp that covers every change of a partition's streams so far, and its timeline. */
+  public record SnapshotStart(long timestamp, long timelineId) {
     private static SnapshotStart read(ByteBuf input) {
       return new SnapshotStart(input.readLong(), Wire.readVarint(input));
     }
 
     private void write(ByteBuf output) {
-      Wire.writeVarint(output.writeLong(clockMicros), timelineId);
+      Wire.writeVarint(output.writeLong(timestamp), timelineId);
     }
   }
 

@@ -205,6 +205,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
 
   @Override
   public void onWriteResolved(PendingWrite write) {
+    history.recordTimestamp(write.getTimestamp());
     barriers.onWriteResolved(write);
   }
 

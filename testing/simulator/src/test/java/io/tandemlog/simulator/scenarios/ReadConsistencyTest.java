@@ -113,6 +113,26 @@ class ReadConsistencyTest {
   }
 
   @Test
+  void snapshotOfABusyStreamWaitsForItsTransactionsOnlyOnce() {
+    for (int count = 1; count <= 1000; count++) {
+      Transaction step = appendToAll("step", inbox).ordered(false).build();
+      cluster
+          .getScheduler()
+          .schedule(
+              count * 100_000L,
+              () -> {
+                var _ = writer.commit(step);
+              });
+    }
+
+    int statCount = 0;
+    for (long offset = 0; offset < 1000; statCount++) {
+      offset = cluster.waitFor(reader.stat(List.of(inbox, outbox))).getFirst().nextOffset();
+    }
+    assertThat(scenario.getCount("read.waited_for_transaction")).isBetween(10L, (long) statCount);
+  }
+
+  @Test
   void changesBeyondTheUndoBudgetCauseANewSnapshot() {
     var read = startReadAndHoldSecondPhase(Position.earliest());
     List<CompletableFuture<?>> commits = new ArrayList<>();

@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * Collects the states of one stream linearizably, or of several as one snapshot.
  *
  * <p>A snapshot needs two phases. The first waits for each stream's unpublished transactions and
- * reads its partition's clock. The second has every partition pass the highest of those clocks, and
- * wait for the proposals at or below it. With either wait alone a read can see half a transaction.
- * A partition that has no disk space to log that timestamp confirms its leader in a third phase. A
- * client with many streams runs the first two phases itself, as separate requests for each page.
+ * gets the timestamp of its partition's newest change. The second has every partition pass the
+ * highest of those, and wait for the proposals at or below it. With either wait alone a read can
+ * see half a transaction. A partition that has no disk space to log that timestamp confirms its
+ * leader in a third phase. A client with many streams runs the first two phases itself, as separate
+ * requests for each page.
  */
 final class StatRequest {
 
@@ -157,7 +158,7 @@ final class StatRequest {
         result -> {
           // The first one counts, so that the second phase detects any later change.
           timelineIds.putIfAbsent(partitionId, result.timelineId());
-          timestamp = Math.max(timestamp, result.clockMicros());
+          timestamp = Math.max(timestamp, result.timestamp());
           remainingCount -= batch.size();
           if (remainingCount == 0) {
             next.run();

@@ -38,6 +38,9 @@ public final class StreamHistory {
   /** Trims hold back the cleaner only until this time. */
   private long readEndNanos;
 
+  /** At or above the timestamp of every change and every snapshot of the partition's streams. */
+  private long newestTimestamp;
+
   /** {@code value} is null for a cursor that did not exist. */
   private record CursorValue(String name, @Nullable Long value) {}
 
@@ -49,6 +52,16 @@ public final class StreamHistory {
     cursors = new UndoLog<>(queue, startTimestamp);
     recordingEndNanos = loop.getNanos();
     readEndNanos = recordingEndNanos;
+    newestTimestamp = startTimestamp;
+  }
+
+  /** Called with the timestamp of each resolved write and of each snapshot. */
+  public void recordTimestamp(long timestamp) {
+    newestTimestamp = Math.max(newestTimestamp, timestamp);
+  }
+
+  long getNewestTimestamp() {
+    return newestTimestamp;
   }
 
   /** Called for each request of a read or a starting follow, whose records a trim may take. */
@@ -56,13 +69,14 @@ public final class StreamHistory {
     readEndNanos = loop.getNanos() + READ_IDLE_NANOS;
   }
 
-  /** Prepares for a snapshot whose timestamp will be at or above the partition's clock. */
+  /** Prepares for a snapshot whose timestamp will be at or above {@link #getNewestTimestamp}. */
   void expectSnapshot() {
     recordingEndNanos = loop.getNanos() + RECORDING_NANOS;
   }
 
   /** Called before the first offset of {@code stream} rises. */
   public void recordTrim(Stream stream, long timestamp) {
+    recordTimestamp(timestamp);
     if (firstOffsets.findNewestChange(stream) == null) {
       // An entry of an earlier term would expire before this trim does.
       recentTrims.removeStream(stream);
@@ -76,6 +90,7 @@ public final class StreamHistory {
 
   /** Called before {@code stream} is deleted. */
   public void recordDelete(Stream stream, long timestamp) {
+    recordTimestamp(timestamp);
     recentTrims.removeStream(stream);
     deletedFlags.addChange(stream, timestamp, false, 0);
   }

@@ -83,9 +83,11 @@ public final class StreamRequests {
           if (--remainingCount[0] == 0) {
             history.recordRead();
             history.expectSnapshot();
+            // At the clock, the second phase would wait again, for the proposals since this
+            // request.
+            long timestamp = Math.min(history.getNewestTimestamp(), commits.getDurableTimestamp());
             responder.sendResult(
-                Lane.DELIVERY,
-                new SnapshotStart(commits.getDurableTimestamp(), state.getTimelines().id()));
+                Lane.DELIVERY, new SnapshotStart(timestamp, state.getTimelines().id()));
           }
         };
     replica.confirmLeadership(
@@ -101,6 +103,7 @@ public final class StreamRequests {
     }
     StreamName name = request.name();
     long timestamp = request.timestamp();
+    history.recordTimestamp(timestamp);
     history.recordRead();
     history.expectSnapshot();
     commits.closeTimestamp(
