@@ -9,8 +9,9 @@ import java.nio.ByteBuffer;
  */
 public interface ContinuityMemory {
   /**
-   * Returns the bytes that the previous process with this disk and data directory left, or zeros. A
-   * write to them survives a kill at once. Blocks.
+   * Returns the bytes that the previous process with this disk and data directory left, with zeros
+   * up to {@code byteCount} if they are fewer. A second call extends the same memory. A write to
+   * them survives a kill at once. Blocks.
    *
    * @throws IOException if there is no such memory
    */

@@ -63,6 +63,7 @@ import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.session.LinkListener;
+import io.tandemlog.server.session.LinkListener.Cause;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.NodeStorage;
 import java.util.BitSet;
@@ -276,7 +277,8 @@ public final class ControlPlane {
             partitionMetrics,
             loopContext,
             (permit, isFinished) ->
-                context.loop().execute(() -> controller.reportMove(permit, isFinished))));
+                context.loop().execute(() -> controller.reportMove(permit, isFinished)),
+            report -> context.loop().execute(() -> controller.reportSplit(report))));
     return host;
   }
 

@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.NodeAddresses;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,15 @@ public interface ClusterView {
   /** Tells {@code nodeId}, which sent a message for a partition not led here, what is known. */
   void reportMisrouted(int nodeId, int partitionId);
 
+  /**
+   * Reports that this node leads the group in {@code term}, and has applied its log. Returns
+   * whether the group is in {@link #getPartitions} or is the controller, so that the leader may
+   * become active.
+   */
+  default boolean admitLeader(int groupId, long term) {
+    return true;
+  }
+
   void addListener(Listener listener);
 
   /** Receives changes of the view. */
@@ -170,6 +180,12 @@ public interface ClusterView {
      * {@link #getLeader} is either handled by an active leader or followed by this call.
      */
     default void onRouteReset(int partitionId) {}
+
+    /**
+     * {@link #getPartitions} has other ids in place of {@code retiredIds}. No message to those is
+     * answered any more. A route reset follows for each new id that has a leader.
+     */
+    default void onPartitionsRetired(IntList retiredIds) {}
 
     /** {@link #isPeerAlive} changed. */
     default void onPeerLivenessChanged(int nodeId) {}

@@ -16,6 +16,10 @@ public record HashRange(long start, long end) {
     }
   }
 
+  public long getWidth() {
+    return end - start;
+  }
+
   public boolean containsHash(int routingHash) {
     long hash = Integer.toUnsignedLong(routingHash);
     return start <= hash && hash < end;

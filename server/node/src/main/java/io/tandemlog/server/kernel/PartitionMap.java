@@ -3,6 +3,7 @@ package io.tandemlog.server.kernel;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Names;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
@@ -23,10 +24,14 @@ import org.jspecify.annotations.Nullable;
  * {@code journal/decisions/partition-map.md}.
  */
 public final class PartitionMap {
+  /** Splitting one partition into the maximum count of 16,384 uses this many ids. */
+  public static final int MAX_ID_LIMIT = 1 << 15;
+
   /** With equal ranges, at most one bucket in this many has a boundary, and so needs a search. */
   private static final int MIN_BUCKETS_PER_PARTITION = 4;
 
   private final HashRule hashRule;
+  private final SplitTable splits;
   private final IntList ids;
 
   /** In the order of {@link #ids}. */
@@ -57,7 +62,12 @@ public final class PartitionMap {
   }
 
   public PartitionMap(Map<Integer, HashRange> rangesById, HashRule hashRule) {
+    this(rangesById, hashRule, SplitTable.EMPTY);
+  }
+
+  private PartitionMap(Map<Integer, HashRange> rangesById, HashRule hashRule, SplitTable splits) {
     this.hashRule = hashRule;
+    this.splits = splits;
     SortedMap<Integer, HashRange> sorted = new TreeMap<>(rangesById);
     List<Map.Entry<Integer, HashRange>> entries =
         sorted.entrySet().stream()
@@ -92,12 +102,49 @@ public final class PartitionMap {
   }
 
   public PartitionMap withHashRule(HashRule newRule) {
-    if (newRule == hashRule) {
+    return newRule == hashRule ? this : new PartitionMap(copyRanges(), newRule, splits);
+  }
+
+  /** Returns the same partitions, with those of {@code addedSplits} that this map does not know. */
+  public PartitionMap withSplits(List<PartitionSplit> addedSplits) {
+    SplitTable merged = splits.withSplits(addedSplits);
+    return merged.equals(splits) ? this : new PartitionMap(copyRanges(), hashRule, merged);
+  }
+
+  /** Returns a map in which the children of each known split replace its parent, in that order. */
+  public PartitionMap withFinishedSplits(List<PartitionSplit> finishedSplits) {
+    if (finishedSplits.isEmpty()) {
       return this;
     }
-    Map<Integer, HashRange> rangesById = new TreeMap<>();
-    ids.forEach(id -> rangesById.put(id, getRange(id)));
-    return new PartitionMap(rangesById, newRule);
+    Map<Integer, HashRange> rangesById = copyRanges();
+    for (PartitionSplit split : finishedSplits) {
+      if (rangesById.remove(split.parentId()) != null) {
+        split.listChildIds().forEach(id -> rangesById.put(id, split.getChildRange(id)));
+      }
+    }
+    return new PartitionMap(rangesById, hashRule, splits);
+  }
+
+  public SplitTable getSplits() {
+    return splits;
+  }
+
+  /** Returns the splits whose parent is still in this map. */
+  public List<PartitionSplit> listPendingSplits() {
+    return splits.listSplits().stream().filter(split -> containsId(split.parentId())).toList();
+  }
+
+  /**
+   * Returns the partitions of this map that have a part of the range of any {@code partitionId}.
+   */
+  public IntList listOwnerIds(int partitionId) {
+    return IntArrayList.toList(
+        splits.listOverlappingIds(partitionId).intStream().filter(this::containsId));
+  }
+
+  /** Returns the retryable error for a request or a follow whose partition has left the map. */
+  public static ErrorDetail createRetirementError(int partitionId) {
+    return ErrorDetail.of(ErrorCode.UNAVAILABLE, "partition " + partitionId + " has been split");
   }
 
   public HashRule getHashRule() {
@@ -159,11 +206,12 @@ public final class PartitionMap {
   }
 
   /**
-   * Returns the highest id plus 1. Ids are assigned in ascending order, so it is also above every
-   * id of an earlier version, of which a store may still have tables.
+   * Returns the highest id, with those that splits have reserved, plus 1. Ids are assigned in
+   * ascending order, so it is also above every id of an earlier version, of which a store may still
+   * have tables.
    */
   public int getIdLimit() {
-    return indexesById.length;
+    return Math.max(indexesById.length, splits.getIdLimit());
   }
 
   public boolean containsId(int partitionId) {
@@ -178,14 +226,17 @@ public final class PartitionMap {
     return indexesById[partitionId];
   }
 
+  /** Returns the range of a partition of this map, or of one that a split has retired. */
   public HashRange getRange(int partitionId) {
-    return ranges.get(getIndex(partitionId));
+    PartitionSplit split = splits.findSplit(partitionId);
+    return split != null ? split.range() : ranges.get(getIndex(partitionId));
   }
 
   @Override
   public boolean equals(Object other) {
     return other instanceof PartitionMap map
         && hashRule == map.hashRule
+        && splits.equals(map.splits)
         && ids.equals(map.ids)
         && ranges.equals(map.ranges);
   }
@@ -198,6 +249,12 @@ public final class PartitionMap {
   @Override
   public String toString() {
     return ids.intStream().mapToObj(id -> id + "=" + getRange(id)).toList().toString();
+  }
+
+  private Map<Integer, HashRange> copyRanges() {
+    Map<Integer, HashRange> rangesById = new TreeMap<>();
+    ids.forEach(id -> rangesById.put(id, getRange(id)));
+    return rangesById;
   }
 
   /** Returns the first index up to {@code lastIndex} whose range ends above {@code hash}. */

@@ -36,6 +36,11 @@ public abstract class UpstreamRequest<B, R> {
     return false;
   }
 
+  /**
+   * A split has retired the partition, so no answer will come. The request's owner must cancel it.
+   */
+  protected void onPartitionRetired() {}
+
   /** Handles an error that is not retryable. Only a request that can be invalid gets one. */
   protected void onError(ErrorDetail error) {
     throw new IllegalStateException(

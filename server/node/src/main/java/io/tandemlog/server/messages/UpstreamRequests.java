@@ -7,8 +7,11 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +64,11 @@ public final class UpstreamRequests {
               @Override
               public void onRouteReset(int partitionId) {
                 resendAll(partitionId);
+              }
+
+              @Override
+              public void onPartitionsRetired(IntList retiredIds) {
+                retiredIds.intStream().forEach(id -> reportRetirement(id));
               }
             });
   }
@@ -157,6 +165,15 @@ public final class UpstreamRequests {
     }
   }
 
+  private void reportRetirement(int partitionId) {
+    Route route = routes.get(partitionId);
+    if (route != null) {
+      List<UpstreamRequest<?, ?>> requests = new ArrayList<>(route.sent.values());
+      requests.addAll(route.unsent.values());
+      requests.forEach(UpstreamRequest::onPartitionRetired);
+    }
+  }
+
   private void resendAll(int partitionId) {
     Route route = routes.get(partitionId);
     if (route != null) {
@@ -185,6 +202,12 @@ public final class UpstreamRequests {
     int quota = Math.max(16, MAX_SENDS_PER_ITERATION / Math.max(1, readyRoutes.size()));
     for (int remaining = readyRoutes.size(); remaining > 0; remaining--) {
       Route route = readyRoutes.remove();
+      if (!context.cluster().getPartitions().containsId(route.partitionId)) {
+        // A request of several steps keeps the ids of the map with which it began.
+        route.isReady = false;
+        context.loop().execute(() -> reportRetirement(route.partitionId));
+        continue;
+      }
       int nodeId = context.cluster().getLeader(route.partitionId);
       // Without a leader the route sleeps until its reset.
       route.isReady = nodeId != ClusterView.NO_NODE && !sendRequests(route, nodeId, quota);

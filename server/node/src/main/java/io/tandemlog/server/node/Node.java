@@ -450,7 +450,7 @@ public final class Node {
             sessions.getMessenger(index),
             control.getView(index),
             storage.getLog(),
-            storage.getStore(),
+            replication.getStore(),
             counters.get(index),
             settings.replication().getTransferBytes() / loops.size());
     DataPlane dataPlane = dataPlanes.get(index);
@@ -496,6 +496,11 @@ public final class Node {
     @Override
     public long getLowestExportGeneration() {
       return replication.getLowestExportGeneration();
+    }
+
+    @Override
+    public long getTableCopyCount() {
+      return replication.getStore().getFinishedMirrorCount();
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.maintenance.CopyEndPosition;
 import io.tandemlog.server.replication.ReplicationNode;
@@ -20,6 +21,7 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -116,10 +118,14 @@ record RecoveredDisk(
       // The memory describes the disk that the operator has replaced.
       bytes.put(0, new byte[bytes.capacity()]);
     }
+    ByteBuffer privateBytes =
+        ByteBuffer.allocateDirect(
+            bytes != null ? 0 : Continuity.getByteCount(PartitionMap.MAX_ID_LIMIT));
     long position = storage.getLog().getSyncedPosition();
     Continuity continuity =
         new Continuity(
-            bytes != null ? bytes : ByteBuffer.allocate(byteCount),
+            bytes != null ? bytes : privateBytes.slice(0, byteCount),
+            bytes != null ? count -> extendMemory(memory, count) : _ -> privateBytes,
             new Continuity.DiskState(identity.lastStart().startId(), position, wasEmpty),
             startId);
     if (binding.isNewAddress(address)) {
@@ -135,5 +141,14 @@ record RecoveredDisk(
         startId,
         continuity,
         bytes != null ? memory::isRetained : () -> false);
+  }
+
+  private ByteBuffer extendMemory(ContinuityMemory memory, int byteCount) {
+    try {
+      return memory.mapBytes(identity.diskId(), byteCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot extend the file in continuity-dir to " + byteCount + " bytes", e);
+    }
   }
 }

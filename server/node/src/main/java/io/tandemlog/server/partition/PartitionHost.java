@@ -5,9 +5,11 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.Windows;
@@ -23,6 +25,7 @@ import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PeerWatermarks;
 import io.tandemlog.server.partition.index.BlockPool;
+import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
@@ -43,10 +46,13 @@ import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one loop: creates them, and routes messages and events to them. */
@@ -236,6 +242,23 @@ public final class PartitionHost
   @Override
   public StateMachine.SnapshotImporter openImporter(int groupId) {
     return new PartitionImporter(groupId);
+  }
+
+  @Override
+  public Predicate<byte[]> createKeyFilter(HashRange range) {
+    PartitionMap partitions = context.cluster().getPartitions();
+    return key ->
+        PartitionKeys.isInherited(key, name -> range.containsHash(partitions.getRoutingHash(name)));
+  }
+
+  @Override
+  public void onPartitionsRetired(IntList retiredIds) {
+    timelineVerifier.onPartitionsRetired(retiredIds);
+    for (PartitionMachine machine : List.copyOf(machines.values())) {
+      if (machine.leader != null && !retiredIds.contains(machine.state.getPartitionId())) {
+        machine.leader.getCommits().onPartitionsRetired();
+      }
+    }
   }
 
   @Override

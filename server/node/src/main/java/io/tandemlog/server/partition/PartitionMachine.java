@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.keys.StoredKeys;
@@ -11,6 +12,7 @@ import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.timeline.TimelineStarter;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.server.replication.api.StateMachine;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class PartitionMachine implements StateMachine {
     this.state = state;
     applier = new EntryApplier(state, replica::resumeApply);
     host.timelineVerifier.addReplica(replica, state);
+    reportSplit();
   }
 
   /** Builds the missing filters of the stored keys, one per job, so checkpoints run in between. */
@@ -94,6 +97,7 @@ public final class PartitionMachine implements StateMachine {
       return false;
     }
     state.setLastEntryIndex(index);
+    reportSplit();
     if (leader != null) {
       leader.getCommits().onEntryApplied();
     }
@@ -124,6 +128,13 @@ public final class PartitionMachine implements StateMachine {
     host.setLeader(state.getPartitionId(), leader);
     leader.start();
     return true;
+  }
+
+  @Override
+  public String requestSplit(PartitionSplit split) {
+    return leader == null || !state.getTimelines().isVerified()
+        ? "the comparison with all other partitions that follows a reboot"
+        : leader.getCommits().requestSplit(split, this::onLeaderStop);
   }
 
   public TimelineStatus getTimelineStatus() {
@@ -185,6 +196,13 @@ public final class PartitionMachine implements StateMachine {
     }
     upgrade.convertState(host.context.cluster().getPartitions());
     return applier.apply(operations, payloadPosition);
+  }
+
+  private void reportSplit() {
+    SplitPoint point = state.getSplitPoint();
+    if (point != null) {
+      replica.onSplitApplied(point);
+    }
   }
 
   private void onCheckpointWritten() {

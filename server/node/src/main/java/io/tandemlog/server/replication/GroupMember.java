@@ -21,6 +21,8 @@ import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.wire.SnapshotReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +40,9 @@ final class GroupMember implements RaftEnvironment {
   final LocalReplica replica;
   final MachineFailureHandler failureHandler;
   final ExportDamage exportDamage = new ExportDamage(this::getNanos);
+
+  /** By child id, once the group has a split to prepare. */
+  final Map<Integer, ChildBuilder> childBuilders = new TreeMap<>();
 
   /** Whether a {@link BackgroundReplay} may still add entries. */
   boolean isReplayingLog;
@@ -76,6 +81,7 @@ final class GroupMember implements RaftEnvironment {
     host.continuity.onReplicaClosed(state.groupId);
     raft.resign();
     senders.forEach(EntrySender::close);
+    childBuilders.values().forEach(ChildBuilder::cancel);
     replica.close();
   }
 

@@ -14,6 +14,7 @@ import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.Continuity;
 import io.tandemlog.server.replication.log.LogPins;
 import io.tandemlog.server.replication.log.LogSync;
+import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.transfer.BulkScheduler;
@@ -23,6 +24,7 @@ import io.tandemlog.server.replication.transfer.TransferReader;
 import io.tandemlog.server.replication.wire.RaftEnvelope;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -43,6 +45,7 @@ final class HostServices {
   final BulkScheduler bulkScheduler;
   final TransferReader transferReader;
   final ReplicationNode node;
+  final Operations.Budget budget;
   final Continuity continuity;
 
   /** What exports and lagging followers read. The cleaner overrides these to save the disk. */
@@ -64,6 +67,9 @@ final class HostServices {
   /** Every group that this node has or once had, by id. */
   final NavigableMap<Integer, ReplicaGroup> groups = new TreeMap<>();
 
+  /** Indexes {@link #groups} for the lookup that every message needs. */
+  final Int2ObjectOpenHashMap<ReplicaGroup> groupsById = new Int2ObjectOpenHashMap<>();
+
   /** Scratch space for the header of a record. */
   final ByteBuf headerBuffer = Unpooled.buffer();
 
@@ -72,6 +78,7 @@ final class HostServices {
   HostServices(
       LoopContext context,
       ReplicationNode node,
+      Operations.Budget budget,
       IntFunction<StateMachine.Factory> factories,
       ReplicationListener listener) {
     this.loop = context.loop();
@@ -81,6 +88,7 @@ final class HostServices {
     this.store = context.store();
     this.counters = context.counters();
     this.node = node;
+    this.budget = budget;
     this.settings = node.settings;
     this.factories = factories;
     this.listener = listener;
@@ -94,6 +102,23 @@ final class HostServices {
             context.largeReads(), settings.getTransferBytes() / 2 / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
     this.transferReader = new TransferReader(context, bulkScheduler, node.transferBudget);
+  }
+
+  ReplicaGroup addGroup(GroupState state) {
+    ReplicaGroup group = new ReplicaGroup(this, state);
+    groupsById.put(state.groupId, group);
+    groups.put(state.groupId, group);
+    return group;
+  }
+
+  /** Returns the group. One that this node has never had has no member yet. */
+  ReplicaGroup getOrAddGroup(int groupId) {
+    ReplicaGroup group = groupsById.get(groupId);
+    if (group == null) {
+      group = addGroup(new GroupState(groupId, budget));
+      group.state.isRemoved = true;
+    }
+    return group;
   }
 
   /** An age mark alone starts no checkpoint, or an idle node would never stop writing them. */

@@ -1,12 +1,17 @@
 package io.tandemlog.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.EntryLocations;
 import io.tandemlog.server.replication.log.EntryReader;
@@ -49,6 +54,11 @@ final class LocalReplica implements Replica {
   private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
   private @Nullable StateMachine machine;
   private long activeTerm = NOT_LEADING;
+
+  /** The term in which this replica has proposed a split. */
+  private long sealingTerm = NOT_LEADING;
+
+  private @Nullable SplitPoint splitPoint;
 
   /** The last applied entry other than an age mark, which never changes the state machine. */
   private long lastChangeIndex;
@@ -142,9 +152,45 @@ final class LocalReplica implements Replica {
     return isAppended;
   }
 
+  @Override
+  public boolean proposeSplit(PartitionSplit split, Function<SplitPoint, ByteBuf> encoder) {
+    EntryDigest last = state.raftLog.getDigest(state.raftLog.getLastIndex());
+    SplitPoint point =
+        new SplitPoint(
+            split,
+            new EntryDigest(raft.getTerm(), last.index() + 1, last.hash()),
+            state.raftLog.getConfiguration());
+    if (!raft.isConfigurationCommitted() || !propose(encoder.apply(point), Unpooled.EMPTY_BUFFER)) {
+      return false;
+    }
+    sealingTerm = activeTerm;
+    return true;
+  }
+
+  @Override
+  public void onSplitApplied(SplitPoint point) {
+    splitPoint = point;
+    host.loop.deferWork(() -> member.childBuilders.values().forEach(ChildBuilder::finishIfSealed));
+  }
+
+  @Nullable SplitPoint getSplitPoint() {
+    return splitPoint;
+  }
+
+  /** Returns whether a split is applied, or is in the log of the term that this replica leads. */
+  boolean isSealed() {
+    return splitPoint != null || (sealingTerm != NOT_LEADING && sealingTerm == raft.getTerm());
+  }
+
+  String requestSplit(PartitionSplit split) {
+    return requireNonNull(machine).requestSplit(split);
+  }
+
   /** Ignores the window of unapplied bytes, which an overloaded state machine keeps full. */
   boolean proposeAgeMark(ByteBuf body) {
-    return raft.canPropose() && appendEntry(RecordType.AGE_MARK, body, Unpooled.EMPTY_BUFFER);
+    return raft.canPropose()
+        && !isSealed()
+        && appendEntry(RecordType.AGE_MARK, body, Unpooled.EMPTY_BUFFER);
   }
 
   private boolean appendEntry(int type, ByteBuf operations, ByteBuf payload) {
@@ -240,12 +286,13 @@ final class LocalReplica implements Replica {
   }
 
   boolean isActiveLeader() {
-    return raft.isLeader() && activeTerm == raft.getTerm();
+    return raft.isLeader() && activeTerm == raft.getTerm() && sealingTerm != activeTerm;
   }
 
   void attachStateMachine(Function<Replica, StateMachine> constructor) {
     lastChangeIndex = 0;
     prefetchedIndex = 0;
+    splitPoint = null;
     isApplyPaused = false;
     try {
       machine = constructor.apply(this);
@@ -291,7 +338,9 @@ final class LocalReplica implements Replica {
     }
     if (activeTerm == NOT_LEADING
         && raft.isLeader()
-        && state.appliedIndex >= raft.getFirstLeaderIndex()) {
+        && state.appliedIndex >= raft.getFirstLeaderIndex()
+        && !isSealed()
+        && host.cluster.admitLeader(state.groupId, raft.getTerm())) {
       startLeading(loaded);
     }
     if (!isServing && isActiveLeader() && loaded.tryStartServing()) {
@@ -326,7 +375,8 @@ final class LocalReplica implements Replica {
    * cache, instead of milliseconds apart. See {@code journal/measurements/speed.md}.
    */
   private boolean isApplyDue() {
-    if (raft.isLeader() || state.appliedIndex < burstEndIndex) {
+    // The children of a split have no majority until a follower has applied it.
+    if (raft.isLeader() || state.appliedIndex < burstEndIndex || !member.childBuilders.isEmpty()) {
       return true;
     }
     if (state.appliedIndex == state.commitIndex || isBurstScheduled) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RecordType;
@@ -15,6 +16,7 @@ import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.server.replication.store.StoreSalvage;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -203,7 +205,7 @@ final class LostReplicas {
         !group.state.isRemoved && host.continuity.getReplicaProof(groupId).hasProof();
     group.state.hasLostTables = !isReplaced && !hasProof;
     // A replica that has lost its checkpoint counts as removed, although it may have been needed.
-    if (hasProof || (isReplaced && host.cluster.getLeader(groupId) != ClusterView.NO_NODE)) {
+    if (hasProof || (isReplaced && hasOtherCopy(host.cluster, groupId))) {
       HostServices.runMaintenance(
           host.loop,
           () -> host.store.write(batch -> ReplicationTables.deleteLossMark(batch, groupId)),
@@ -214,6 +216,15 @@ final class LostReplicas {
       unpin.run();
       host.loop.schedule(PROOF_POLL_NANOS, () -> pollRestoration(host, group, nextUnpin));
     }
+  }
+
+  /** Returns whether each partition that has a part of the group's range has a leader. */
+  private static boolean hasOtherCopy(ClusterView cluster, int groupId) {
+    IntList ownerIds =
+        groupId == MessageTargets.CONTROLLER_GROUP
+            ? IntList.of(groupId)
+            : cluster.getPartitions().listOwnerIds(groupId);
+    return ownerIds.intStream().allMatch(id -> cluster.getLeader(id) != ClusterView.NO_NODE);
   }
 
   /** A running replay needs the whole log. Otherwise the replica needs it up to its loss. */

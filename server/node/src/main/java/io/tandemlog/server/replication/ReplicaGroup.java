@@ -15,6 +15,7 @@ import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.state.SnapshotHeader;
 import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.server.replication.store.StagedTables;
+import io.tandemlog.server.replication.store.TableMirror;
 import io.tandemlog.server.replication.wire.SnapshotChunk;
 import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.SharedLog;
@@ -43,6 +44,11 @@ final class ReplicaGroup {
   private @Nullable SnapshotReceiver receiver;
   private int generation;
 
+  /** Writes this removed group's tables, from which it becomes the child of a split. */
+  private @Nullable TableMirror reservation;
+
+  private boolean isInstallingChild;
+
   /** The other voters when the log was last discarded. Their leader may still count on that log. */
   private List<Integer> formerPeerIds = List.of();
 
@@ -60,6 +66,10 @@ final class ReplicaGroup {
     return member;
   }
 
+  boolean hasReplica() {
+    return member != null || isInstallingChild;
+  }
+
   int getGeneration() {
     return generation;
   }
@@ -70,6 +80,9 @@ final class ReplicaGroup {
       host.markDirty(state);
     }
     GroupMember opened = state.isRemoved ? null : startMember();
+    if (state.raftLog.getLastIndex() > 0) {
+      host.node.populatedGroupIds.add(state.groupId);
+    }
     repair.start();
 
     // Imported records stay pinned until the group's own tables refer to them.
@@ -179,6 +192,53 @@ final class ReplicaGroup {
     return true;
   }
 
+  /**
+   * Empties the tables for {@code mirror} and runs {@code onEmpty}, or cancels it if there is a
+   * replica.
+   */
+  void reserveTables(TableMirror mirror, Runnable onEmpty) {
+    if (hasReplica() || mirror.isCancelled()) {
+      mirror.cancel();
+      return;
+    }
+    discardLog(RecordType.REMOVAL);
+    reservation = mirror;
+    host.checkpointer.checkpointGroup(this, onEmpty);
+  }
+
+  /** Deletes what {@code mirror} has written, unless the group has another use by now. */
+  void releaseReservation(TableMirror mirror) {
+    if (mirror.equals(reservation)) {
+      discardLog(RecordType.REMOVAL);
+      open();
+    }
+  }
+
+  /** Starts a replica at {@code header} from the complete tables of {@code mirror}. */
+  void installChild(TableMirror mirror, int parentId, SnapshotHeader header) {
+    if (!mirror.equals(reservation)) {
+      return;
+    }
+    reservation = null;
+    isInstallingChild = true;
+    generation++;
+    state.installChild(header);
+    host.continuity.inheritProof(state.groupId, parentId, state.raftLog.getLastEntry());
+    host.markDirty(state);
+    // No log record shows this state, so it must be durable before the replica votes.
+    host.checkpointer.checkpointGroup(
+        this,
+        () ->
+            HostServices.runMaintenance(
+                host.loop,
+                host.store::flush,
+                () -> {
+                  isInstallingChild = false;
+                  host.counters.increment("replication.child_installed");
+                  open();
+                }));
+  }
+
   private GroupMember startMember() {
     member = new GroupMember(host, this);
     member.scheduleUpdate();
@@ -201,6 +261,11 @@ final class ReplicaGroup {
 
   private void closeGeneration() {
     generation++;
+    host.node.populatedGroupIds.remove(state.groupId);
+    if (reservation != null) {
+      reservation.cancel();
+      reservation = null;
+    }
     if (member != null) {
       member.close();
       member = null;

@@ -14,7 +14,6 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.server.replication.api.ReplicaStatus;
-import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.wire.AppliedQuery;
 import io.tandemlog.server.replication.wire.AppliedReport;
@@ -25,6 +24,7 @@ import io.tandemlog.server.replication.wire.SnapshotChunk;
 import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -42,22 +42,15 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicationHost {
   private final HostServices host;
   private final CheckpointRounds rounds;
-  private final Operations.Budget budget;
-
-  /** Indexes {@link HostServices#groups} for the lookup that every message needs. */
-  private final Int2ObjectOpenHashMap<ReplicaGroup> groupsById = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<ReplicaGroup> groupsById;
 
   /** The new groups whose first entry waits for capacity in the log. */
   private final Set<Integer> pendingGroupIds = new HashSet<>();
 
-  ReplicationHost(
-      HostServices host,
-      CheckpointRounds rounds,
-      Operations.Budget budget,
-      Collection<GroupState> recovered) {
+  ReplicationHost(HostServices host, CheckpointRounds rounds, Collection<GroupState> recovered) {
     this.host = host;
     this.rounds = rounds;
-    this.budget = budget;
+    groupsById = host.groupsById;
     host.messenger.register(RaftEnvelope.TYPE, this::onRaftMessage);
     host.messenger.register(SnapshotChunk.TYPE, this::onSnapshotChunk);
     host.messenger.register(SnapshotReply.TYPE, this::onSnapshotReply);
@@ -72,7 +65,7 @@ public final class ReplicationHost {
     host.continuity.addWithdrawalListener(
         () -> host.loop.execute(() -> forEachMember(GroupMember::withdrawProof)));
     for (GroupState state : recovered) {
-      addGroup(state).open();
+      host.addGroup(state).open();
     }
   }
 
@@ -91,8 +84,7 @@ public final class ReplicationHost {
   /** Creates an empty replica that waits for its leader, unless there is a replica. */
   public void createLearner(int groupId) {
     if (!hasReplica(groupId)) {
-      ReplicaGroup group = groupsById.get(groupId);
-      (group != null ? group : addGroup(new GroupState(groupId, budget))).reset();
+      host.getOrAddGroup(groupId).reset();
     }
   }
 
@@ -255,7 +247,12 @@ public final class ReplicationHost {
   }
 
   public boolean hasReplica(int groupId) {
-    return findMember(groupId) != null || pendingGroupIds.contains(groupId);
+    ReplicaGroup group = groupsById.get(groupId);
+    return (group != null && group.hasReplica()) || pendingGroupIds.contains(groupId);
+  }
+
+  public ReplicaSplits getSplits() {
+    return new ReplicaSplits(host);
   }
 
   public @Nullable ReplicaStatus getStatus(int groupId) {
@@ -288,17 +285,10 @@ public final class ReplicationHost {
     }
     host.logSync.requestSync();
     pendingGroupIds.remove(groupId);
-    GroupState state = new GroupState(groupId, budget);
+    GroupState state = new GroupState(groupId, host.budget);
     state.replayRecord(position, record);
     host.continuity.onGroupCreated(groupId);
-    addGroup(state).open();
-  }
-
-  private ReplicaGroup addGroup(GroupState state) {
-    ReplicaGroup group = new ReplicaGroup(host, state);
-    groupsById.put(state.groupId, group);
-    host.groups.put(state.groupId, group);
-    return group;
+    host.addGroup(state).open();
   }
 
   private @Nullable GroupMember findMember(int groupId) {
@@ -319,6 +309,9 @@ public final class ReplicationHost {
     GroupMember member = findMember(groupId);
     if (member == null) {
       return ChangeResult.NOT_LEADER;
+    } else if (member.replica.isSealed()) {
+      // The children have the members of the split point, which the placement must keep naming.
+      return ChangeResult.BUSY;
     }
     member.scheduleUpdate();
     return change.apply(member.raft);
@@ -399,6 +392,19 @@ public final class ReplicationHost {
             if (member.raft.isLeader()) {
               member.scheduleUpdate();
             }
+          });
+    }
+
+    @Override
+    public void onPartitionsRetired(IntList retiredIds) {
+      forEachMember(
+          member -> {
+            if (member.replica.isActiveLeader()
+                && retiredIds.contains(member.group.state.groupId)) {
+              member.raft.resign();
+              member.replica.update();
+            }
+            member.scheduleUpdate();
           });
     }
 

@@ -17,6 +17,7 @@ import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.state.EntryLinker;
 import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.store.MirroringStore;
 import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.server.replication.store.StagedTables;
 import io.tandemlog.server.replication.transfer.TransferBudget;
@@ -29,7 +30,9 @@ import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -51,12 +54,15 @@ public final class ReplicationNode {
   /** The received parts of snapshots that are not imported yet. */
   final Budget importBudget;
 
+  /** The groups whose open replica started from a checkpoint or a snapshot with entries. */
+  final Set<Integer> populatedGroupIds = ConcurrentHashMap.newKeySet();
+
   private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
   private final LostReplicas lostReplicas;
   private final LogRange replayedRange;
   private boolean hasReplayedDamage;
-  private final KeyValueStore store;
+  private final MirroringStore store;
 
   /** The end of the log when the cleaner last had nothing more to free. */
   private volatile long cleanedPosition = Long.MAX_VALUE;
@@ -86,7 +92,7 @@ public final class ReplicationNode {
     this.transferBudget = new TransferBudget(settings.getTransferBytes(), settings.chunkBytes());
     this.importBudget = Budget.createSharedRoot(settings.getTransferBytes(), 0);
     this.log = log;
-    this.store = store;
+    this.store = new MirroringStore(store);
     this.lostReplicas = new LostReplicas(settings);
     for (int i = 0; i < loopCount; i++) {
       slots.add(new LoopSlot(settings.operationsBytes() / loopCount));
@@ -162,6 +168,11 @@ public final class ReplicationNode {
     forkArchive = archive;
   }
 
+  /** Returns the store through which every write to a group's tables must go. */
+  public MirroringStore getStore() {
+    return store;
+  }
+
   ForkArchive getForkArchive() {
     return requireNonNull(forkArchive);
   }
@@ -180,12 +191,11 @@ public final class ReplicationNode {
       IntFunction<StateMachine.Factory> factories,
       ReplicationListener listener) {
     LoopSlot slot = slots.get(context.loop().getIndex());
-    HostServices services = new HostServices(context, this, factories, listener);
+    HostServices services = new HostServices(context, this, slot.budget, factories, listener);
     List<Integer> lostGroupIds =
         lostReplicas.getGroupIds().stream().filter(slot.recovered::containsKey).toList();
     lostGroupIds.forEach(services.continuity::withdrawProof);
-    ReplicationHost host =
-        new ReplicationHost(services, rounds, slot.budget, slot.recovered.values());
+    ReplicationHost host = new ReplicationHost(services, rounds, slot.recovered.values());
     lostGroupIds.forEach(id -> requireNonNull(slot.recovered.get(id)).hasLostTables = true);
     lostReplicas.continueReplay(services);
     lostGroupIds.forEach(

@@ -35,6 +35,14 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
   private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
   private static final int HEADER_BYTES = 64;
 
+  /**
+   * The header's byte for the layout of the contents. Up to release 0.2.0 it is 0, and only the
+   * size tells.
+   */
+  private static final int LAYOUT_INDEX = HEADER_BYTES - Long.BYTES - 1;
+
+  private static final byte LAYOUT = 1;
+
   private final Path directory;
   private final Path dataDirectory;
   private @Nullable FileChannel channel;
@@ -59,21 +67,25 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
     ByteBuffer blank =
         ByteBuffer.allocate(HEADER_BYTES + byteCount)
             .put(0, Files.readAllBytes(BOOT_ID_FILE))
+            .put(LAYOUT_INDEX, LAYOUT)
             .putLong(
                 HEADER_BYTES - Long.BYTES,
                 (Long) Files.getAttribute(filePath, "unix:ino", NOFOLLOW_LINKS));
     ByteBuffer storedHeader = ByteBuffer.allocate(HEADER_BYTES);
     file.read(storedHeader, 0);
-    if (file.size() != blank.capacity()
-        || !storedHeader.flip().equals(blank.slice(0, HEADER_BYTES))) {
-      // Writing allocates the pages. On a full file system, a store to a sparse mapping would
-      // fault.
-      file.truncate(0);
-      while (blank.hasRemaining()) {
-        file.write(blank, blank.position());
-      }
+    if (file.size() == blank.capacity() && storedHeader.get(LAYOUT_INDEX) == 0) {
+      storedHeader.put(LAYOUT_INDEX, LAYOUT);
+      file.write(blank.slice(LAYOUT_INDEX, 1), LAYOUT_INDEX);
     }
-    return file.map(FileChannel.MapMode.READ_WRITE, HEADER_BYTES, byteCount);
+    if (!storedHeader.flip().equals(blank.slice(0, HEADER_BYTES))) {
+      file.truncate(0);
+    }
+    // Writing allocates the pages. On a full file system, a store to a sparse mapping would fault.
+    blank.position((int) Math.min(file.size(), blank.capacity()));
+    while (blank.hasRemaining()) {
+      file.write(blank, blank.position());
+    }
+    return file.map(FileChannel.MapMode.READ_WRITE, HEADER_BYTES, file.size() - HEADER_BYTES);
   }
 
   @Override

@@ -57,6 +57,19 @@ class ContinuityFileTest {
   }
 
   @Test
+  void extendedFileKeepsItsBytesForBothMappingsAndTheNextProcess() throws IOException {
+    try (ContinuityFile file = new ContinuityFile(directory, dataDirectory)) {
+      ByteBuffer first = file.mapBytes(1, Long.BYTES);
+      ByteBuffer extended = file.mapBytes(1, 2 * Long.BYTES).putLong(Long.BYTES, 8);
+      first.putLong(0, 7);
+      assertThat(extended.getLong(0)).isEqualTo(7);
+    }
+    try (ContinuityFile file = new ContinuityFile(directory, dataDirectory)) {
+      assertThat(file.mapBytes(1, Long.BYTES).getLong(Long.BYTES)).isEqualTo(8);
+    }
+  }
+
+  @Test
   void directoryThatIsNotInMemoryIsRefused() {
     assertThatThrownBy(() -> new ContinuityFile(Path.of("/proc"), dataDirectory).mapBytes(1, 8))
         .hasMessageContaining("expected tmpfs");

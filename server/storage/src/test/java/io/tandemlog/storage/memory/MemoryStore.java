@@ -37,6 +37,7 @@ public final class MemoryStore implements KeyValueStore {
   private final List<List<Undo>> unflushedWrites = new ArrayList<>();
   private final List<Damage> damages = new CopyOnWriteArrayList<>();
   private Map<byte[], byte[]> backup = Map.of();
+  private long operationCount;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Damage(byte[] startKey, byte[] endKey, boolean isLatent) {}
@@ -57,6 +58,11 @@ public final class MemoryStore implements KeyValueStore {
    */
   public void addDamage(byte[] startKey, byte[] endKey, boolean isLatent) {
     damages.add(new Damage(startKey, endKey, isLatent));
+  }
+
+  /** Returns the number of writes and flushes. */
+  public synchronized long getOperationCount() {
+    return operationCount;
   }
 
   public boolean isDamaged() {
@@ -93,12 +99,14 @@ public final class MemoryStore implements KeyValueStore {
     writer.accept(batch);
     synchronized (this) {
       batch.changes.forEach(Runnable::run);
+      operationCount++;
       unflushedWrites.add(batch.undoLog);
     }
   }
 
   @Override
   public synchronized void flush() {
+    operationCount++;
     unflushedWrites.clear();
   }
 

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of all serving nodes at one instant, read directly and not through the network. */
@@ -18,15 +19,29 @@ public final class ReplicaStatuses {
   private final ClusterSettings settings;
   private final Map<Integer, List<Member>> membersByGroup = new TreeMap<>();
 
+  private final Map<Integer, List<Member>> pendingChildMembers = new TreeMap<>();
+  private final List<Member> retiredMembers = new ArrayList<>();
+
   public ReplicaStatuses(SimulatedCluster cluster) {
     settings = cluster.getSettings();
     membersByGroup.put(MessageTargets.CONTROLLER_GROUP, new ArrayList<>());
     for (int partitionId : cluster.getPartitions().getIds()) {
       membersByGroup.put(partitionId, new ArrayList<>());
     }
+    cluster
+        .getPartitions()
+        .listPendingSplits()
+        .forEach(
+            split ->
+                split.listChildIds().forEach(id -> pendingChildMembers.put(id, new ArrayList<>())));
     for (SimulatedNode node : cluster.getNodes()) {
       for (ReplicaStatus status : node.getReplicaStatuses()) {
-        getMembers(status.groupId()).add(new Member(node, node.getNode().getNodeId(), status));
+
+        membersByGroup
+            .getOrDefault(
+                status.groupId(),
+                pendingChildMembers.getOrDefault(status.groupId(), retiredMembers))
+            .add(new Member(node, node.getNode().getNodeId(), status));
       }
     }
   }
@@ -89,7 +104,8 @@ public final class ReplicaStatuses {
 
   /** Returns the groups in which no replica knows a leader. */
   public List<LeaderlessGroup> listLeaderlessGroups() {
-    return membersByGroup.entrySet().stream()
+    return Stream.concat(
+            membersByGroup.entrySet().stream(), pendingChildMembers.entrySet().stream())
         .filter(group -> !group.getValue().isEmpty())
         .filter(
             group ->
@@ -101,7 +117,7 @@ public final class ReplicaStatuses {
 
   @Override
   public String toString() {
-    return membersByGroup.values().toString();
+    return membersByGroup.values() + " " + pendingChildMembers.values() + " " + retiredMembers;
   }
 
   @Nullable SimulatedNode findLeader(int groupId) {
@@ -123,7 +139,7 @@ public final class ReplicaStatuses {
   }
 
   private List<Member> getMembers(int groupId) {
-    return requireNonNull(membersByGroup.get(groupId), () -> "unknown groupId " + groupId);
+    return membersByGroup.getOrDefault(groupId, List.of());
   }
 
   record Member(SimulatedNode node, int nodeId, ReplicaStatus status) {

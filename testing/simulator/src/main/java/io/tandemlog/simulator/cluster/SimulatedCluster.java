@@ -10,6 +10,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.command.JsonObject;
+import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -25,6 +26,9 @@ import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedNetwork;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.storage.memory.MemoryStore;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -61,6 +65,7 @@ public final class SimulatedCluster {
   private final Set<String> interruptedStreams = new TreeSet<>();
   private final Map<Integer, Integer> servedEpochs = new TreeMap<>();
   private PartitionMap partitions;
+  private long partitionsVersion;
   private ClusterIdentity identity = ClusterIdentity.NONE;
   private int clientCount;
 
@@ -180,7 +185,7 @@ public final class SimulatedCluster {
    */
   public SimulatedCluster createUnpreparedCopy(String newPrefix) {
     SimulatedCluster copy = new SimulatedCluster(scheduler, settings, secret, network, newPrefix);
-    copy.partitions = partitions;
+    copy.partitions = getPartitions();
     for (SimulatedNode node : nodes) {
       // A node's index decides its zone, so the copy skips the indexes of retired nodes.
       while (!getAddress(copy.nodes.size() + copy.retiredNodes.size()).equals(node.getAddress())) {
@@ -265,8 +270,18 @@ public final class SimulatedCluster {
 
   /** Runs until every transaction has finished, and checks that replicas have equal states. */
   public void waitUntilQuiescent() {
-    for (int partitionId : partitions.getIds()) {
-      waitUntilNoProblem(() -> new ReplicaStatuses(this).findQuiescenceProblem(partitionId));
+    IntSet quiescentIds = new IntOpenHashSet();
+    // A split can replace a partition meanwhile.
+    while (!quiescentIds.containsAll(getPartitions().getIds())) {
+      for (int partitionId : getPartitions().getIds()) {
+        if (quiescentIds.add(partitionId)) {
+          waitUntilNoProblem(
+              () ->
+                  getPartitions().containsId(partitionId)
+                      ? new ReplicaStatuses(this).findQuiescenceProblem(partitionId)
+                      : null);
+        }
+      }
     }
   }
 
@@ -342,19 +357,40 @@ public final class SimulatedCluster {
 
   /** Returns whether an operator has started a new history of the partition of {@code stream}. */
   public boolean hasNewHistory(String stream) {
-    return changedHistoryGroupIds.contains(getPartitionId(stream));
+    return hasNewHistory(getPartitionId(stream));
   }
 
+  private boolean hasNewHistory(int partitionId) {
+    return changedHistoryGroupIds.stream().anyMatch(id -> areOverlapping(id, partitionId));
+  }
+
+  private boolean areOverlapping(int groupId, int partitionId) {
+    return getPartitions().getSplits().listOverlappingIds(partitionId).contains(groupId);
+  }
+
+  /** Returns the first map, or after a split the newest that any node has had at a call. */
   public PartitionMap getPartitions() {
+    for (SimulatedNode node : nodes) {
+      if (node.isRunning()
+          && node.getNode().getClusterView(0) instanceof LoopView view
+          && view.getCommittedMetadata().version() > partitionsVersion) {
+        partitionsVersion = view.getCommittedMetadata().version();
+        PartitionMap latest = view.getCommittedMetadata().partitions();
+        if (!latest.getSplits().listSplits().isEmpty()) {
+          partitions = latest;
+        }
+      }
+    }
     return partitions;
   }
 
   public int getPartitionId(String stream) {
-    return partitions.getPartitionId(stream.getBytes(UTF_8));
+    return getPartitions().getPartitionId(stream.getBytes(UTF_8));
   }
 
   public int pickPartitionId(RandomGenerator random) {
-    return partitions.getIds().getInt(random.nextInt(partitions.getCount()));
+    IntList ids = getPartitions().getIds();
+    return ids.getInt(random.nextInt(ids.size()));
   }
 
   /**
@@ -362,10 +398,11 @@ public final class SimulatedCluster {
    * or 0 unless an operator has started a new history.
    */
   public int getServedEpoch(int partitionId) {
-    if (changedHistoryGroupIds.contains(partitionId)) {
+    if (hasNewHistory(partitionId)) {
       nodes.stream()
           .flatMap(node -> node.getReplicaStatuses().stream())
-          .filter(status -> status.groupId() == partitionId && status.isActiveLeader())
+          .filter(
+              status -> areOverlapping(status.groupId(), partitionId) && status.isActiveLeader())
           .forEach(
               status ->
                   servedEpochs.merge(
@@ -381,11 +418,11 @@ public final class SimulatedCluster {
    */
   public boolean isRecoveredSince(int partitionId, int initialEpoch) {
     return getServedEpoch(partitionId) > initialEpoch
-        || (changedHistoryGroupIds.contains(partitionId)
+        || (hasNewHistory(partitionId)
             && findLeader(partitionId) == null
             && nodes.stream()
                 .flatMap(node -> node.getReplicaStatuses().stream())
-                .filter(status -> status.groupId() == partitionId)
+                .filter(status -> areOverlapping(status.groupId(), partitionId))
                 .anyMatch(status -> RecoveryNumbers.getNumber(status.lastTerm()) > initialEpoch));
   }
 

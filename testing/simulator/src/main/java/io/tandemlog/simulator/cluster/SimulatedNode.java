@@ -29,6 +29,7 @@ import io.tandemlog.storage.memory.MemoryStorage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,12 +87,7 @@ public final class SimulatedNode {
     }
     disk.attach(process);
     Node startedNode =
-        new Node(
-            process.getLoops(),
-            disk.getStorage(),
-            (diskId, byteCount) ->
-                continuityFiles.computeIfAbsent(diskId, _ -> ByteBuffer.allocate(byteCount)),
-            nodeSettings);
+        new Node(process.getLoops(), disk.getStorage(), this::mapContinuityFile, nodeSettings);
     node = startedNode;
     startedNode.start();
     process.listen(PORT, loop -> startedNode.createConnectionHandler(loop.getIndex()));
@@ -440,5 +436,14 @@ public final class SimulatedNode {
         nodeSettings.control());
     kill();
     start();
+  }
+
+  /** With one thread, a copy can stand for a second mapping of the extended file. */
+  private ByteBuffer mapContinuityFile(long diskId, int byteCount) {
+    ByteBuffer file = continuityFiles.getOrDefault(diskId, ByteBuffer.allocate(0));
+    if (file.capacity() < byteCount) {
+      continuityFiles.put(diskId, ByteBuffer.wrap(Arrays.copyOf(file.array(), byteCount)));
+    }
+    return requireNonNull(continuityFiles.get(diskId));
   }
 }

@@ -64,7 +64,9 @@ enum Fault {
   /** Happens once, after the history has been checked; see {@link InconsistentLeader}. */
   INCONSISTENT_LEADER(6),
   MISDIRECTED_WRITES(15),
-  LOST_WRITES(10);
+  LOST_WRITES(10),
+  /** Precedes half of the other faults of its seed; see {@link SplitFaults}. */
+  SPLIT(50);
 
   final int percent;
 

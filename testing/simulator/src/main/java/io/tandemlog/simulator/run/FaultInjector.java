@@ -37,8 +37,10 @@ final class FaultInjector {
   private final MembershipChanges membershipChanges;
   private final StoreFaults storeFaults;
   private final MoveFaults moveFaults;
+  private final SplitFaults splitFaults;
   private final FaultyClients faultyClients;
   private final ClockFaults clockFaults;
+  private final boolean isSplitChosen;
   private final boolean isClusterCopyChosen;
   private final boolean isClusterRestoreChosen;
   private final boolean isMajorityLossChosen;
@@ -61,6 +63,7 @@ final class FaultInjector {
         faults.add(fault);
       }
     }
+    isSplitChosen = faults.remove(Fault.SPLIT);
     isClusterCopyChosen = faults.remove(Fault.CLUSTER_COPY);
     isClusterRestoreChosen = faults.remove(Fault.CLUSTER_RESTORE);
     isMajorityLossChosen = faults.remove(Fault.MAJORITY_LOSS);
@@ -71,6 +74,7 @@ final class FaultInjector {
     diskLossFaults = new DiskLossFaults(cluster, random, transientFaults);
     membershipChanges = new MembershipChanges(cluster, random, administrator);
     storeFaults = new StoreFaults(cluster, random, workload, transientFaults, diskLossFaults);
+    splitFaults = new SplitFaults(cluster, random, workload, transientFaults);
     moveFaults = new MoveFaults(cluster, random, transientFaults, membershipChanges);
   }
 
@@ -85,6 +89,9 @@ final class FaultInjector {
     long meanGapNanos = (200 * MILLISECOND) << random.nextInt(4);
     while (scheduler.getNanos() < endNanos) {
       scheduler.runFor(random.nextLong(2 * meanGapNanos));
+      if (isSplitChosen && random.nextBoolean()) {
+        inject(Fault.SPLIT);
+      }
       runIntoBurst();
       if (!faults.isEmpty()) {
         inject(faults.get(random.nextInt(faults.size())));
@@ -94,7 +101,8 @@ final class FaultInjector {
   }
 
   @Nullable String findPendingMembershipChange() {
-    return membershipChanges.getPendingChange();
+    String change = membershipChanges.getPendingChange();
+    return change != null ? change : splitFaults.findPendingSplit();
   }
 
   /** Runs this seed's faults that have their own checks, if every replica is known to be intact. */
@@ -199,6 +207,7 @@ final class FaultInjector {
       case OBSTRUCTED_SNAPSHOT -> obstructSnapshot(node);
       case STORE_DAMAGE -> storeFaults.damageStores();
       case INTERRUPTED_SNAPSHOT -> storeFaults.interruptSnapshots(node);
+      case SPLIT -> splitFaults.startSplit();
       case NODE_ADDITION -> membershipChanges.addNode();
       case NODE_DRAIN -> membershipChanges.drainNode(_ -> {});
       case DRAIN_WITH_STALLED_STORE -> moveFaults.drainWithStalledStore();
@@ -400,7 +409,7 @@ final class FaultInjector {
   /** Ends the transient faults, and waits for membership changes and rebuilds. */
   private void waitUntilHealthy() {
     transientFaults.repairAll();
-    cluster.waitUntilNoProblem(membershipChanges::getPendingChange);
+    cluster.waitUntilNoProblem(this::findPendingMembershipChange);
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
   }
 

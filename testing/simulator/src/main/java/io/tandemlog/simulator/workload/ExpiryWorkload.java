@@ -34,7 +34,7 @@ public final class ExpiryWorkload {
   private final RandomGenerator random;
   private final Map<String, Long> counts;
   private final TandemClient client;
-  private final int partitionId;
+
   private final List<Commit> commits = new ArrayList<>();
   private long firstOffset;
   private int historyEpoch;
@@ -51,7 +51,6 @@ public final class ExpiryWorkload {
     calls = new CallHandler(scheduler);
     random = scheduler.splitRandom();
     client = cluster.addClient().client();
-    partitionId = cluster.getPartitionId(STREAM);
   }
 
   /** Sets the age limit, and starts a workload that adds its events to {@code counts}. */
@@ -145,7 +144,9 @@ public final class ExpiryWorkload {
         if (cluster.hasNewHistory(STREAM)) {
           recordRecovery(node);
         }
-        long horizonMicros = node.getDataPlane(partitionId).getHorizonMicros(partitionId);
+        long horizonMicros =
+            node.getDataPlane(cluster.getPartitionId(STREAM))
+                .getHorizonMicros(cluster.getPartitionId(STREAM));
         checkAge(
             "id",
             cluster.getSettings().data().retryWindow(),
@@ -158,7 +159,12 @@ public final class ExpiryWorkload {
   private void recordRecovery(SimulatedNode node) {
     for (ReplicaStatus status : node.getReplicaStatuses()) {
       int epoch = RecoveryNumbers.getNumber(status.term());
-      if (status.groupId() == partitionId && epoch > historyEpoch) {
+      if (cluster
+              .getPartitions()
+              .getSplits()
+              .listOverlappingIds(cluster.getPartitionId(STREAM))
+              .contains(status.groupId())
+          && epoch > historyEpoch) {
         historyEpoch = epoch;
         recoveryNanos = scheduler.getNanos();
       }

@@ -2,6 +2,7 @@ package io.tandemlog.cli.admin;
 
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.client.TandemClient;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import tools.jackson.databind.JsonNode;
@@ -46,6 +47,18 @@ final class AdminClient implements AutoCloseable {
   JsonNode pollUntilDone(String command, ObjectNode arguments) throws InterruptedException {
     JsonNode result = execute(command, arguments);
     while (!result.path("done").asBoolean(false)) {
+      Thread.sleep(POLL_MILLIS);
+      result = execute(command, arguments);
+    }
+    return result;
+  }
+
+  /** Like {@link #pollUntilDone}, but returns the last result once {@code timeout} has passed. */
+  JsonNode pollUntilTimeout(String command, ObjectNode arguments, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    JsonNode result = execute(command, arguments);
+    while (!result.path("done").asBoolean(false) && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_MILLIS);
       result = execute(command, arguments);
     }

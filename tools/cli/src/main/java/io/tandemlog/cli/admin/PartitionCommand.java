@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,10 +19,60 @@ import tools.jackson.databind.node.ObjectNode;
 /** The {@code partition} commands. */
 @Command(
     name = "partition",
-    description = "Recover partitions that have lost a majority of their replicas for good.",
-    subcommands = PartitionCommand.RecoverCommand.class)
+    description =
+        "Split a partition, or recover those that have lost a majority of their replicas for good.",
+    subcommands = {PartitionCommand.SplitCommand.class, PartitionCommand.RecoverCommand.class})
 public final class PartitionCommand {
   private PartitionCommand() {}
+
+  @Command(
+      name = "split",
+      description = {
+        "Replace a partition by two new ones on the same nodes, each with half of its hash range.",
+        "Its writes pause briefly. The cluster finishes the split even if this command is interrupted."
+      })
+  static final class SplitCommand implements Callable<Integer> {
+    private final Console console;
+
+    @Parameters(paramLabel = "ID", description = "The partition's id.")
+    private int partitionId;
+
+    @Option(names = "--json", description = "Print the result as one JSON object.")
+    private boolean isJson;
+
+    @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+    SplitCommand(Console console) {
+      this.console = console;
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+      JsonNode result;
+      try (AdminClient admin = new AdminClient(clientOptions)) {
+        result =
+            admin.pollUntilTimeout(
+                "split",
+                AdminClient.createArguments().put("partition", partitionId),
+                clientOptions.getTimeout());
+      }
+      boolean isDone = result.path("done").asBoolean(false);
+      if (isJson) {
+        console.printResult(result.toString());
+      } else if (isDone) {
+        console.printResult(
+            "Partition %d is split into partitions %s and %s."
+                .formatted(
+                    partitionId, result.path("children").path(0), result.path("children").path(1)));
+      }
+      if (!isDone) {
+        console.printNotice(
+            "the split did not finish within --timeout, and goes on; it waits for "
+                + result.path("waits_for").asString(""));
+      }
+      return isDone ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
 
   @Command(
       name = "recover",
@@ -79,7 +130,7 @@ public final class PartitionCommand {
         // The address of a lost node soon identifies its replacement instead.
         ArrayNode lostIds = arguments.put("accept_data_loss", true).putArray("lost");
         plan.path("lost_nodes").forEach(nodeId -> lostIds.add(nodeId.toString()));
-        JsonNode result = pollUntilTimeout(admin, arguments);
+        JsonNode result = admin.pollUntilTimeout("recover", arguments, clientOptions.getTimeout());
         if (!result.path("done").asBoolean(false)) {
           console.printNotice(
               "the recovery did not finish within --timeout: %d groups await a restart and %s an election; see \"tandem status\", and repeat the command"
@@ -90,17 +141,6 @@ public final class PartitionCommand {
             "every group with a surviving replica has a leader; a restarted partition accepts writes once enough replicas are rebuilt, see \"tandem status\"");
         return result.path("unrecoverable_partitions").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
       }
-    }
-
-    private JsonNode pollUntilTimeout(AdminClient admin, ObjectNode arguments)
-        throws InterruptedException {
-      long deadlineNanos = System.nanoTime() + clientOptions.getTimeout().toNanos();
-      JsonNode result = admin.execute("recover", arguments);
-      while (!result.path("done").asBoolean(false) && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(AdminClient.POLL_MILLIS);
-        result = admin.execute("recover", arguments);
-      }
-      return result;
     }
 
     private static String describeLostCommits(long appliedMicros) {

@@ -100,6 +100,11 @@ public final class MemberCommands implements CommandHandler {
           tokens.executeCommand(command, arguments, reply);
       case RetentionCommand.NAME -> retention.executeCommand(command, arguments, reply);
       case WindowsCommand.NAME -> windows.executeCommand(command, arguments, reply);
+      case SplitCommand.NAME -> {
+        int partitionId = SplitCommand.parsePartitionId(arguments);
+        collector.collectStatus(
+            reply, status -> SplitCommand.advanceSplit(status, partitionId, controller));
+      }
       case "remove" -> changeState(arguments, NodeState.REMOVING, reply);
       case "recover" -> {
         List<Integer> lostIds =
@@ -151,7 +156,7 @@ public final class MemberCommands implements CommandHandler {
           throw CommandException.ofInvalid(
               "unknown command \""
                   + command
-                  + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, upgrade,"
+                  + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, split, upgrade,"
                   + " placement-keys, retention, windows or token.*");
     }
   }
@@ -159,7 +164,7 @@ public final class MemberCommands implements CommandHandler {
   /** A minority may still revoke a token, and remove or recover the members that it has lost. */
   private static boolean requiresMajority(String command, JsonObject arguments) {
     return switch (command) {
-      case TokenCommands.CREATE, TokenCommands.CONFIRM, "drain" -> true;
+      case TokenCommands.CREATE, TokenCommands.CONFIRM, SplitCommand.NAME, "drain" -> true;
       case RetentionCommand.NAME, WindowsCommand.NAME -> !arguments.getNames().isEmpty();
       default -> false;
     };

@@ -91,9 +91,7 @@ public final class LocalReplicas {
 
   /** Adds the members of the groups hosted here, by the placement and by their configurations. */
   public void addMembers(ClusterMetadata metadata, int localNodeId, BitSet memberIds) {
-    configurations
-        .keySet()
-        .removeIf(groupId -> !metadata.getPlacement(groupId).isHostedBy(localNodeId));
+    configurations.keySet().removeIf(groupId -> !metadata.isHostedBy(groupId, localNodeId));
     configurations
         .values()
         .forEach(configuration -> configuration.getMembers().forEach(memberIds::set));

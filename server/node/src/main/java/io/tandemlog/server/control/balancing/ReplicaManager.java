@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.balancing;
 
+import io.tandemlog.server.control.controller.SplitReport;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.routing.LoopView;
@@ -40,6 +41,7 @@ public final class ReplicaManager {
   private final Counters counters;
   private final MoveDriver moves;
   private final ReplicaRemover remover;
+  private final SplitDriver splits;
   private final LeadershipHandover handover;
   private final int nodeId;
   private Consumer<ReplicaSummary> summaryListener = _ -> {};
@@ -52,7 +54,8 @@ public final class ReplicaManager {
       ReplicationHost host,
       PartitionMetrics partitionMetrics,
       LoopContext context,
-      MoveDriver.Reporter moveReporter) {
+      MoveDriver.Reporter moveReporter,
+      Consumer<SplitReport> splitReporter) {
     this.view = view;
     this.loopCount = loopCount;
     this.host = host;
@@ -61,6 +64,7 @@ public final class ReplicaManager {
     handover = new LeadershipHandover(view, loopCount, host, counters);
     moves = new MoveDriver(view, host, counters, moveReporter, handover::transferForMove);
     remover = new ReplicaRemover(view, host, context.messenger(), counters);
+    splits = new SplitDriver(view, host, context, splitReporter);
     nodeId = view.getLocalNodeId();
   }
 
@@ -68,7 +72,8 @@ public final class ReplicaManager {
   void start(Consumer<ReplicaSummary> listener) {
     summaryListener = listener;
     reconcileReplicas();
-    reportSummary(host.getStatuses());
+    reportSummary(listPlacedStatuses());
+    splits.start();
     view.getLoop().schedule(TICK_NANOS, this::onTick);
   }
 
@@ -77,7 +82,8 @@ public final class ReplicaManager {
   }
 
   void reconcileReplicas() {
-    ClusterMetadata metadata = view.getMetadata();
+    // A replica of a parent builds the children of a pending split itself.
+    ClusterMetadata metadata = view.getCommittedMetadata();
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
       if (placement.version() <= reconciledVersion
@@ -129,7 +135,14 @@ public final class ReplicaManager {
 
   /** See {@link LeadershipHandover#startTransfers}. */
   boolean startTransfers() {
-    return handover.startTransfers(host.getStatuses());
+    return handover.startTransfers(listPlacedStatuses());
+  }
+
+  /** Omits the parents and the children of splits that are not in the map in use. */
+  private List<ReplicaStatus> listPlacedStatuses() {
+    return host.getStatuses().stream()
+        .filter(status -> view.getMetadata().containsGroup(status.groupId()))
+        .toList();
   }
 
   NodeReport.LoopPart createReport() {
@@ -148,17 +161,17 @@ public final class ReplicaManager {
     Map<String, Long> counts = new TreeMap<>();
     counters.addTo(counts);
     timelines.values().removeIf(TimelineStatus.VERIFIED::equals);
-    return new NodeReport.LoopPart(replicas, counts, timelines);
+    return new NodeReport.LoopPart(replicas, counts, timelines, splits.copyObstacles());
   }
 
   private void onTick() {
     view.getLoop().schedule(TICK_NANOS, this::onTick);
-    List<ReplicaStatus> statuses = host.getStatuses();
+    List<ReplicaStatus> statuses = listPlacedStatuses();
     if (!view.getCondition(nodeId).isStopping()) {
       handover.startTransfers(statuses);
     }
     reportSummary(statuses);
-    for (ReplicaStatus status : statuses) {
+    for (ReplicaStatus status : host.getStatuses()) {
       remover.checkReplica(status.groupId());
       if (status.isActiveLeader()) {
         moves.advanceMove(status);

@@ -95,6 +95,8 @@ final class ReplicaRemover {
   }
 
   private boolean isHosted(int groupId, int nodeId) {
-    return view.getMetadata().getPlacement(groupId).isHostedBy(nodeId);
+    // The SplitDriver removes the replicas of retired partitions.
+    return !view.getMetadata().containsGroup(groupId)
+        || view.getMetadata().isHostedBy(groupId, nodeId);
   }
 }

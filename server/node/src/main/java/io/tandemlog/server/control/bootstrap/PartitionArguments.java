@@ -16,9 +16,6 @@ final class PartitionArguments {
   private static final String HASH_RANGES = "hash_ranges";
   private static final int MAX_PARTITION_COUNT = 16_384;
 
-  /** Splitting one partition into the maximum count uses this many ids. */
-  private static final int ID_LIMIT = 2 * MAX_PARTITION_COUNT;
-
   private static final Pattern RANGE_PATTERN =
       Pattern.compile("(\\d{1,9}):(\\d{1,10})-(\\d{1,10})");
 
@@ -52,8 +49,9 @@ final class PartitionArguments {
       int id = Integer.parseInt(matcher.group(1));
       HashRange range =
           new HashRange(Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(3)));
-      if (id >= ID_LIMIT || rangesById.put(id, range) != null) {
-        throw new IllegalArgumentException("id " + id + " is repeated, or not below " + ID_LIMIT);
+      if (id >= PartitionMap.MAX_ID_LIMIT || rangesById.put(id, range) != null) {
+        throw new IllegalArgumentException(
+            "id " + id + " is repeated, or not below " + PartitionMap.MAX_ID_LIMIT);
       }
     }
     return new PartitionMap(rangesById);

@@ -14,6 +14,9 @@ import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.server.replication.api.StateMachine;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,12 @@ public final class Controller implements StateMachine {
   private final Replica replica;
   private final Environment environment;
   private final Map<String, Consumer<MetadataEditor>> pendingEdits = new LinkedHashMap<>();
+
+  /**
+   * By the parent of a pending split, the nodes that have sent this leader a {@link SplitReport}.
+   */
+  private final Map<Integer, IntSet> splitReporterIds = new HashMap<>();
+
   private ClusterMetadata metadata;
   private boolean isLeader;
   private boolean isLogUnchecked;
@@ -166,6 +175,21 @@ public final class Controller implements StateMachine {
     addEdit("finish " + groupId, editor -> editor.finishMove(groupId, placementVersion));
   }
 
+  public void startSplit(int partitionId) {
+    addEdit("split " + partitionId, editor -> editor.startSplit(partitionId));
+  }
+
+  void onSplitReport(int nodeId, SplitReport report) {
+    int parentId = report.parentId();
+    if (metadata.partitions().containsId(parentId)) {
+      IntSet reporterIds = splitReporterIds.computeIfAbsent(parentId, _ -> new IntArraySet());
+      reporterIds.add(nodeId);
+      if (report.canFinish(reporterIds, metadata, environment)) {
+        addEdit("finish split " + parentId, editor -> editor.finishSplit(parentId));
+      }
+    }
+  }
+
   /** Plans and then proposes the pending requests and the next moves, if there are any. */
   public void proposeChanges() {
     if (!isLeader || isPlanning || isProposalOutstanding) {
@@ -197,6 +221,7 @@ public final class Controller implements StateMachine {
           "controller entry " + index + " does not follow metadata version " + metadata.version());
     }
     metadata = next;
+    splitReporterIds.keySet().removeIf(id -> !next.containsGroup(id));
     isProposalOutstanding = false;
     environment.onCommitted(metadata, isLeader);
     return true;
@@ -213,6 +238,7 @@ public final class Controller implements StateMachine {
   public void onLeaderStop() {
     isLeader = false;
     leaderStopCount++;
+    splitReporterIds.clear();
     pendingEdits.clear();
   }
 

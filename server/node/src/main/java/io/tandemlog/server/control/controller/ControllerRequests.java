@@ -50,6 +50,14 @@ final class ControllerRequests {
   static final MessageType<Long> SUSPEND_TOKENS =
       MessageType.ofLong(MessageId.SUSPEND_TOKENS, Lane.CONTROL);
 
+  /** The body is the partition's id. */
+  static final MessageType<Integer> START_SPLIT =
+      MessageType.of(
+          MessageId.START_SPLIT,
+          Lane.CONTROL,
+          Wire::readVarintAsInt,
+          (id, output) -> Wire.writeVarint(output, id));
+
   private ControllerRequests() {}
 
   record ConfirmTokens(Set<String> names, long plannedVersion) {

@@ -76,6 +76,8 @@ public final class ControllerService implements Controller.Environment {
         (leader, _, change) ->
             leader.setNodeState(change.nodeId(), change.nodeVersion(), change.state()));
     registerRequest(MoveProgress.TYPE, this::onMoveProgress);
+    registerRequest(ControllerRequests.START_SPLIT, (leader, _, id) -> leader.startSplit(id));
+    registerRequest(SplitReport.TYPE, Controller::onSplitReport);
     registerRequest(
         ControllerRequests.DECLARE_LOST, (leader, _, nodeIds) -> leader.declareLost(nodeIds));
     registerRequest(
@@ -149,6 +151,14 @@ public final class ControllerService implements Controller.Environment {
 
   public void reportMove(MovePermit permit, boolean isFinished) {
     sendRequest(MoveProgress.TYPE, new MoveProgress(isFinished, permit));
+  }
+
+  public void requestSplit(int partitionId) {
+    sendRequest(ControllerRequests.START_SPLIT, partitionId);
+  }
+
+  public void reportSplit(SplitReport report) {
+    sendRequest(SplitReport.TYPE, report);
   }
 
   /** Called periodically while this node serves. */
@@ -296,7 +306,8 @@ public final class ControllerService implements Controller.Environment {
     MovePermit permit = progress.permit();
     leader.readMetadata(
         current -> {
-          if (current.getPlacement(permit.groupId()).version() != permit.placementVersion()) {
+          if (!current.containsGroup(permit.groupId())
+              || current.getPlacement(permit.groupId()).version() != permit.placementVersion()) {
             probes.sendClaims(sourceId);
           } else if (progress.isFinished()) {
             leader.finishMove(permit.groupId(), permit.placementVersion());

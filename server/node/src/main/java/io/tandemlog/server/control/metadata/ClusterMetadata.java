@@ -6,6 +6,7 @@ import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
@@ -16,7 +17,8 @@ import io.tandemlog.server.kernel.schema.MetadataDeltaProto;
 import io.tandemlog.server.kernel.schema.NodeRecordProto;
 import io.tandemlog.server.kernel.schema.PlacementProto;
 import io.tandemlog.server.kernel.security.TokenTable;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +47,7 @@ public record ClusterMetadata(
     long version,
     int replicationFactor,
     int nextNodeId,
+    GrowthState growth,
     SortedMap<Integer, NodeRecord> nodes,
     SortedMap<Integer, String> lostAddresses,
     PartitionMap partitions,
@@ -61,6 +64,7 @@ public record ClusterMetadata(
           0,
           0,
           1,
+          GrowthState.UNKNOWN,
           Collections.emptySortedMap(),
           Collections.emptySortedMap(),
           PartitionMap.createUniform(1),
@@ -80,6 +84,42 @@ public record ClusterMetadata(
 
   public Placement getPlacement(int groupId) {
     return placements.get(getGroupIndex(groupId));
+  }
+
+  public boolean containsGroup(int groupId) {
+    return groupId == MessageTargets.CONTROLLER_GROUP || partitions.containsId(groupId);
+  }
+
+  /** Returns whether the group has a placement, by which the node must keep a replica of it. */
+  public boolean isHostedBy(int groupId, int nodeId) {
+    return containsGroup(groupId) && getPlacement(groupId).isHostedBy(nodeId);
+  }
+
+  /**
+   * Returns this version as it will be once the controller has finished the pending splits that
+   * match {@code isCommitted}. Their children serve before then.
+   */
+  public ClusterMetadata anticipateSplits(Predicate<PartitionSplit> isCommitted) {
+    List<PartitionSplit> committed =
+        partitions.listPendingSplits().stream().filter(isCommitted).toList();
+    if (committed.isEmpty()) {
+      return this;
+    }
+    MetadataEditor editor = new MetadataEditor(this, version);
+    committed.forEach(split -> editor.finishSplit(split.parentId()));
+    return editor.getResult();
+  }
+
+  /** Returns why {@code partitionId}, which is in the map, cannot start to split, or null. */
+  public @Nullable String findSplitError(int partitionId) {
+    if (partitions.getRange(partitionId).getWidth() < 2) {
+      return "partition " + partitionId + " has only one hash";
+    } else if (partitions.getIdLimit() + 2 > PartitionMap.MAX_ID_LIMIT) {
+      return "the cluster has used all " + PartitionMap.MAX_ID_LIMIT + " partition ids";
+    } else if (!retention.isMigrated() || partitions.getHashRule() == HashRule.UNDECIDED) {
+      return "the cluster is still converting the data of an earlier release";
+    }
+    return null;
   }
 
   /** Returns the index of a group in {@link #placements}. */
@@ -204,6 +244,7 @@ public record ClusterMetadata(
             .setVersion(version)
             .setReplicationFactor(replicationFactor)
             .setNextNodeId(nextNodeId)
+            .setGrowth(growth.toProto())
             .setMemberIds(ByteString.copyFrom(memberIds.toByteArray()))
             .setTokens(tokens.createDelta(baseVersion))
             .setFormatLevel(formatLevel)
@@ -216,6 +257,9 @@ public record ClusterMetadata(
     placements.stream()
         .filter(placement -> placement.version() > baseVersion)
         .forEach(placement -> delta.addChangedPlacements(placement.toProto(partitions)));
+    partitions.getSplits().listSplits().stream()
+        .filter(split -> split.version() > baseVersion)
+        .forEach(split -> delta.addStartedSplits(split.toProto()));
     lostAddresses.forEach(
         (id, address) ->
             delta.addLostNodes(LostNodeProto.newBuilder().setId(id).setAddress(address)));
@@ -256,19 +300,15 @@ public record ClusterMetadata(
     for (NodeRecordProto node : delta.getChangedNodesList()) {
       newNodes.put(node.getId(), NodeRecord.fromProto(node));
     }
-    List<Placement> newPlacements = new ArrayList<>(placements);
+    PartitionMap newPartitions = applyPartitionChanges(delta);
+    SortedMap<Integer, Placement> newPlacements = new TreeMap<>();
+    placements.forEach(placement -> newPlacements.put(placement.groupId(), placement));
     for (PlacementProto changed : delta.getChangedPlacementsList()) {
-      Placement placement = Placement.fromProto(changed);
-      if (version == 0) {
-        newPlacements.add(placement);
-      } else {
-        newPlacements.set(getGroupIndex(placement.groupId()), placement);
-      }
+      newPlacements.put(changed.getGroupId(), Placement.fromProto(changed));
     }
-    PartitionMap newPartitions =
-        version == 0 && !newPlacements.isEmpty()
-            ? Placement.decodePartitions(delta.getChangedPlacementsList())
-            : partitions;
+    newPlacements
+        .keySet()
+        .removeIf(id -> id != MessageTargets.CONTROLLER_GROUP && !newPartitions.containsId(id));
     SortedMap<Integer, String> newLostAddresses = new TreeMap<>();
     delta.getLostNodesList().forEach(node -> newLostAddresses.put(node.getId(), node.getAddress()));
     return new ClusterMetadata(
@@ -276,14 +316,34 @@ public record ClusterMetadata(
         delta.getVersion(),
         delta.getReplicationFactor(),
         delta.getNextNodeId(),
+        GrowthState.fromProto(delta.getGrowth()),
         newNodes,
         newLostAddresses,
         newPartitions.withHashRule(HashRule.valueOf(delta.getHashRule().name())),
-        newPlacements,
+        List.copyOf(newPlacements.values()),
         tokens.applyDelta(delta.getTokens()),
         delta.getFormatLevel(),
         RetentionPolicy.fromProto(delta.getRetention()),
         WindowPolicy.fromProto(delta.getWindows()));
+  }
+
+  private PartitionMap applyPartitionChanges(MetadataDeltaProto delta) {
+    List<PlacementProto> changed = delta.getChangedPlacementsList();
+    List<PartitionSplit> startedSplits =
+        delta.getStartedSplitsList().stream().map(PartitionSplit::fromProto).toList();
+    if (version == 0 && !changed.isEmpty()) {
+      return Placement.decodePartitions(changed).withSplits(startedSplits);
+    }
+    PartitionMap started = partitions.withSplits(startedSplits);
+    IntSet retiredIds = new IntOpenHashSet();
+    changed.stream()
+        .map(PlacementProto::getGroupId)
+        .filter(id -> !containsGroup(id))
+        .forEach(id -> retiredIds.addAll(started.getSplits().listAncestors(id)));
+    return started.withFinishedSplits(
+        started.getSplits().listSplits().stream()
+            .filter(split -> retiredIds.contains(split.parentId()))
+            .toList());
   }
 
   /** Decodes the result of {@code encodeDelta(0)}. */

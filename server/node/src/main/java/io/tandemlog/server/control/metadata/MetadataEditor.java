@@ -3,8 +3,10 @@ package io.tandemlog.server.control.metadata;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
@@ -26,6 +28,7 @@ public final class MetadataEditor {
   private final TreeMap<Integer, String> lostAddresses;
   private final List<Placement> placements;
   private PartitionMap partitions;
+  private GrowthState growth;
   private TokenTable tokens;
   private RetentionPolicy retention;
   private WindowPolicy windows;
@@ -46,6 +49,7 @@ public final class MetadataEditor {
     placements = new ArrayList<>(base.placements());
     nextNodeId = base.nextNodeId();
     partitions = base.partitions();
+    growth = base.growth();
     tokens = base.tokens();
     retention = base.retention();
     windows = base.windows();
@@ -60,6 +64,7 @@ public final class MetadataEditor {
             version,
             base.replicationFactor(),
             nextNodeId,
+            growth,
             nodes,
             lostAddresses,
             partitions,
@@ -215,10 +220,49 @@ public final class MetadataEditor {
 
   /** Ends the move, unless the placement has changed since {@code placementVersion}. */
   public void finishMove(int groupId, long placementVersion) {
+    if (!getResult().containsGroup(groupId)) {
+      return;
+    }
     Placement placement = getResult().getPlacement(groupId);
     if (placement.version() == placementVersion && placement.isMoving()) {
       putPlacement(placement.withMoveFinished(version));
     }
+  }
+
+  public void setGrowth(GrowthState newGrowth) {
+    isChanged |= !newGrowth.equals(growth);
+    growth = newGrowth;
+  }
+
+  /** Reserves two ids for the halves of a partition, unless it has them or cannot split. */
+  public void startSplit(int parentId) {
+    if (partitions.containsId(parentId)
+        && partitions.getSplits().findSplit(parentId) == null
+        && getResult().findSplitError(parentId) == null) {
+      HashRange range = partitions.getRange(parentId);
+      long boundary = (range.start() + range.end()) / 2;
+      partitions =
+          partitions.withSplits(
+              List.of(
+                  new PartitionSplit(parentId, partitions.getIdLimit(), range, boundary, version)));
+      isChanged = true;
+    }
+  }
+
+  /** Gives both children of a pending split the placement of their parent, which is retired. */
+  public void finishSplit(int parentId) {
+    PartitionSplit split = partitions.getSplits().findSplit(parentId);
+    if (split == null || !partitions.containsId(parentId)) {
+      return;
+    }
+    Placement parent = placements.remove(partitions.getIndex(parentId));
+    partitions = partitions.withFinishedSplits(List.of(split));
+    // A recovery can publish an anticipated split, whose placements must then be new to every node.
+    long placementVersion = Math.max(version, base.version() + 1);
+    for (int childId : split.listChildIds()) {
+      placements.add(partitions.getIndex(childId), parent.createChild(childId, placementVersion));
+    }
+    isChanged = true;
   }
 
   /**
@@ -277,7 +321,7 @@ public final class MetadataEditor {
   }
 
   private void putPlacement(Placement placement) {
-    placements.set(base.getGroupIndex(placement.groupId()), placement);
+    placements.set(getResult().getGroupIndex(placement.groupId()), placement);
     isChanged = true;
   }
 }

@@ -75,6 +75,11 @@ public record Placement(
         initialVoters);
   }
 
+  Placement createChild(int childId, long newVersion) {
+    return new Placement(
+        childId, newVersion, target, addingReplicas, removingReplicas, IntList.of());
+  }
+
   Placement withMoveFinished(long newVersion) {
     return new Placement(groupId, newVersion, target, IntList.of(), IntList.of(), IntList.of());
   }

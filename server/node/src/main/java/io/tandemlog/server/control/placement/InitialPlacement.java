@@ -2,6 +2,7 @@ package io.tandemlog.server.control.placement;
 
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.GrowthState;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
@@ -70,27 +71,11 @@ public final class InitialPlacement {
             .sorted(Comparator.comparingInt(id -> MessageTargets.getLoopIndex(id, 1 << 30)))
             .toList();
     Placement[] placements = new Placement[partitionCount + 1];
-    int[] ringIndexes =
-        IntStream.range(0, partitionCount)
-            .map(rank -> getLeaderRingIndex(rank, partitionCount, ring.length))
-            .toArray();
-    int[] replicaCounts = new int[ring.length + 1];
-    IntStream.of(ringIndexes).forEach(ringIndex -> replicaCounts[ring[ringIndex]]++);
-    int maxReplicasPerNode =
-        ZoneRule.getMaxReplicasPerNode(partitionCount, replicaCount, ring.length);
+    List<IntList> copysets = listCopysets(ring, partitionCount, replicaCount, zoneRule);
     for (int rank = 0; rank < partitionCount; rank++) {
       int partitionId = partitionIds.get(rank);
-      IntList members =
-          chooseCopyset(
-              ring,
-              ringIndexes[rank],
-              replicaCount,
-              zoneRule,
-              nodeId -> replicaCounts[nodeId] < maxReplicasPerNode);
-      members.intStream().skip(1).forEach(nodeId -> replicaCounts[nodeId]++);
-      // The first follower succeeds a failed leader, so followers take turns at being first.
-      Collections.rotate(members.subList(1, replicaCount), rank / ring.length);
-      placements[partitions.getIndex(partitionId)] = createPlacement(partitionId, members);
+      placements[partitions.getIndex(partitionId)] =
+          createPlacement(partitionId, copysets.get(rank));
     }
     int controllerSize = getControllerSize(ring.length);
     // The join addresses are usually the lowest ones, and every starting node calls them. It also
@@ -110,6 +95,7 @@ public final class InitialPlacement {
         1,
         replicationFactor,
         ring.length + 1,
+        new GrowthState(ring.length, RingLayout.computeId(nodes.values(), partitionCount), false),
         nodes,
         Collections.emptySortedMap(),
         partitions,
@@ -120,8 +106,39 @@ public final class InitialPlacement {
         WindowPolicy.UNDECIDED);
   }
 
+  /**
+   * Returns the members of each partition, with the leader first. Successive ones go round the
+   * ring.
+   */
+  static List<IntList> listCopysets(
+      int[] ring, int partitionCount, int replicaCount, ZoneRule zoneRule) {
+    int[] ringIndexes =
+        IntStream.range(0, partitionCount)
+            .map(rank -> getLeaderRingIndex(rank, partitionCount, ring.length))
+            .toArray();
+    int[] replicaCounts = new int[IntStream.of(ring).max().orElseThrow() + 1];
+    IntStream.of(ringIndexes).forEach(ringIndex -> replicaCounts[ring[ringIndex]]++);
+    int maxReplicasPerNode =
+        ZoneRule.getMaxReplicasPerNode(partitionCount, replicaCount, ring.length);
+    List<IntList> copysets = new ArrayList<>();
+    for (int rank = 0; rank < partitionCount; rank++) {
+      IntList members =
+          chooseCopyset(
+              ring,
+              ringIndexes[rank],
+              replicaCount,
+              zoneRule,
+              nodeId -> replicaCounts[nodeId] < maxReplicasPerNode);
+      members.intStream().skip(1).forEach(nodeId -> replicaCounts[nodeId]++);
+      // The first follower succeeds a failed leader, so followers take turns at being first.
+      Collections.rotate(members.subList(1, replicaCount), rank / ring.length);
+      copysets.add(members);
+    }
+    return copysets;
+  }
+
   /** Orders the nodes so that each zone's members are evenly spaced. */
-  private static int[] buildRing(Collection<NodeRecord> nodes) {
+  static int[] buildRing(Collection<NodeRecord> nodes) {
     record Position(double fraction, String zone, int nodeId) {}
     Map<String, List<NodeRecord>> zones = new TreeMap<>();
     nodes.forEach(node -> zones.computeIfAbsent(node.getZone(), _ -> new ArrayList<>()).add(node));

@@ -4,6 +4,7 @@ import static io.tandemlog.server.kernel.ClusterView.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.control.metadata.GrowthState;
 import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
@@ -12,6 +13,8 @@ import io.tandemlog.server.control.metadata.Presence;
 import io.tandemlog.server.kernel.MessageTargets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -24,9 +27,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the next few moves: first those that restore redundancy, then those that even out replica
- * counts. The plan is a function of the metadata and of health, so a new controller leader
- * continues it with no state of its own.
+ * Plans the next few moves: first those that restore redundancy, then the splits that a grown
+ * cluster needs, and then the moves that restore the ring or even out replica counts. The plan is a
+ * function of the metadata and of health, so a new controller leader continues it with no state of
+ * its own.
  */
 public final class Rebalancer {
   /** The limit on replicas that one node receives at a time. */
@@ -99,6 +103,9 @@ public final class Rebalancer {
       rebalancer.repairGroup(partitionId, rebalancer.replicaCount, rebalancer.partitionZoneRule);
     }
     if (rebalancer.moveCount == 0) {
+      if (rebalancer.advanceGrowth()) {
+        return;
+      }
       rebalancer.balanceReplicas(rebalancer.getMeanReplicaCount());
     }
     if (!rebalancer.hasActiveMove()) {
@@ -106,7 +113,112 @@ public final class Rebalancer {
       rebalancer.balanceReplicas(null);
     }
     if (!rebalancer.hasActiveMove()) {
+      rebalancer.reviewRing();
       LeaderBalancer.balanceLeaders(editor);
+    }
+  }
+
+  /**
+   * Starts splits, or moves towards the ring. Returns whether other balancing must wait for those.
+   */
+  private boolean advanceGrowth() {
+    GrowthState growth = editor.getResult().growth();
+    List<NodeRecord> ringNodes = listRingNodes();
+    if (!growth.isRestoringRing() || ringNodes.isEmpty()) {
+      SplitPlanner.startSplits(editor, readyIds.cardinality(), this::isSettled);
+      ClusterMetadata metadata = editor.getResult();
+      if (metadata.partitions().listPendingSplits().stream()
+          .anyMatch(
+              split ->
+                  metadata.getPlacement(split.parentId()).streamHosts().allMatch(health::isUp))) {
+        return true;
+      }
+    }
+    if (ringNodes.isEmpty()
+        || (!growth.isRestoringRing() && growth.settledLayoutId() == getLayoutId(ringNodes))) {
+      return false;
+    }
+    RingLayout ring =
+        new RingLayout(editor.getResult(), ringNodes, replicaCount, partitionZoneRule);
+    if (ring.countMoves() == 0 && !hasActiveMove()) {
+      editor.setGrowth(growth.withSettledLayout(getLayoutId(ringNodes)));
+      return false;
+    } else if (!growth.isRestoringRing() && !ring.isCheap()) {
+      return false;
+    }
+    editor.setGrowth(growth.withRestoringRing());
+    ring.getGoals().forEach(this::moveTowards);
+    return true;
+  }
+
+  /** Once the replica counts are even, decides whether the replica sets are too many. */
+  private void reviewRing() {
+    GrowthState growth = editor.getResult().growth();
+    List<NodeRecord> ringNodes = listRingNodes();
+    if (!ringNodes.isEmpty() && growth.settledLayoutId() != getLayoutId(ringNodes)) {
+      boolean hasExcessPeers =
+          new RingLayout(editor.getResult(), ringNodes, replicaCount, partitionZoneRule)
+              .hasExcessPeers();
+      editor.setGrowth(
+          hasExcessPeers
+              ? growth.withRestoringRing()
+              : growth.withSettledLayout(getLayoutId(ringNodes)));
+    }
+  }
+
+  /** Returns the nodes that stay, or none while one of them is lost or full, or a repair is due. */
+  private List<NodeRecord> listRingNodes() {
+    ClusterMetadata metadata = editor.getResult();
+    IntSet ids = new IntOpenHashSet(candidateIds);
+    boolean isWhole =
+        candidateIds.length == remainingNodeCount
+            && IntStream.of(candidateIds).noneMatch(health::isDiskNearlyFull)
+            && metadata.listPartitionPlacements().stream()
+                .allMatch(
+                    placement ->
+                        placement.target().size() == replicaCount
+                            && ids.containsAll(placement.target()));
+    return isWhole
+        ? metadata.nodes().values().stream().filter(node -> ids.contains(node.id())).toList()
+        : List.of();
+  }
+
+  private long getLayoutId(List<NodeRecord> ringNodes) {
+    return RingLayout.computeId(ringNodes, editor.getResult().partitions().getCount());
+  }
+
+  /**
+   * Replaces one member by one of {@code goal}. The leader leaves last, so that it changes once.
+   */
+  private void moveTowards(int partitionId, IntList goal) {
+    Placement placement = editor.getResult().getPlacement(partitionId);
+    IntList target = placement.target();
+    int bestSourceId = NO_NODE;
+    int bestDestinationId = NO_NODE;
+    long bestRank = Long.MAX_VALUE;
+    for (int sourceId : target.toIntArray()) {
+      for (int destinationId : goal.toIntArray()) {
+        if (goal.contains(sourceId) || target.contains(destinationId)) {
+          continue;
+        }
+        long rank =
+            ((long) partitionZoneRule.getCost(target, sourceId, destinationId) << 32)
+                + (canReceive(destinationId) ? 0 : 1 << 30)
+                + (sourceId == target.getInt(0) ? 1 << 20 : 0)
+                + addingReplicaCounts[destinationId];
+        if (rank < bestRank) {
+          bestRank = rank;
+          bestSourceId = sourceId;
+          bestDestinationId = destinationId;
+        }
+      }
+    }
+    if (bestSourceId != NO_NODE
+        && canReceive(bestDestinationId)
+        && isSettled(placement)
+        && tryMove(placement, bestSourceId, bestDestinationId)
+        && goal.containsAll(editor.getResult().getPlacement(partitionId).target())) {
+      editor.setTarget(partitionId, goal);
     }
   }
 

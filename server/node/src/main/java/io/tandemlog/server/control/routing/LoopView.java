@@ -8,12 +8,14 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.kernel.security.TokenVersions;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's copy of what the control plane knows. Every method is called on that loop. */
@@ -49,6 +52,9 @@ public final class LoopView implements ClusterView {
   private final ClusterTime time;
   private final TokenVersions tokenVersions;
   private final WindowPolicy undecidedWindows;
+  private final ActiveMetadata versions;
+
+  /** The active one of {@link #versions}. */
   private ClusterMetadata metadata;
 
   private NodeAddresses nodeAddresses = NodeAddresses.NONE;
@@ -76,6 +82,7 @@ public final class LoopView implements ClusterView {
     this.cluster = cluster;
     this.localNodeId = localNodeId;
     this.metadata = metadata;
+    versions = new ActiveMetadata(metadata);
     this.time = time;
     this.tokenVersions = tokenVersions;
     undecidedWindows = WindowPolicy.createUndecided(windowSettings);
@@ -141,17 +148,24 @@ public final class LoopView implements ClusterView {
 
   @Override
   public int[] getReplicaNodes(int partitionId) {
-    return metadata.getPlacement(partitionId).streamHosts().filter(id -> !isRetired(id)).toArray();
+    return streamHosts(partitionId).filter(id -> !isRetired(id)).toArray();
   }
 
   @Override
   public int getRecoveryNumber(int partitionId) {
-    return recoveryNumbers.get(partitionId);
+    return metadata.containsGroup(partitionId)
+        ? recoveryNumbers.get(partitionId)
+        : getPartitions()
+            .listOwnerIds(partitionId)
+            .intStream()
+            .map(recoveryNumbers)
+            .max()
+            .orElse(0);
   }
 
   @Override
   public boolean hasOtherHosts(int groupId) {
-    return metadata.getPlacement(groupId).streamHosts().anyMatch(id -> id != getLocalNodeId());
+    return streamHosts(groupId).anyMatch(id -> id != getLocalNodeId());
   }
 
   @Override
@@ -237,6 +251,13 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
+  public boolean admitLeader(int groupId, long term) {
+    versions.recordLeader(groupId, RecoveryNumbers.getNumber(term));
+    updateMetadata();
+    return metadata.containsGroup(groupId);
+  }
+
+  @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
   }
@@ -245,8 +266,13 @@ public final class LoopView implements ClusterView {
     return loop;
   }
 
+  /** Returns the metadata of {@link #getPartitions}; see {@link ActiveMetadata}. */
   public ClusterMetadata getMetadata() {
     return metadata;
+  }
+
+  public ClusterMetadata getCommittedMetadata() {
+    return versions.getCommitted();
   }
 
   /** Returns whether a peer is suspect or has just failed, so that optional work should wait. */
@@ -279,7 +305,8 @@ public final class LoopView implements ClusterView {
   }
 
   public void setMetadata(ClusterMetadata newMetadata) {
-    metadata = newMetadata;
+    versions.setCommitted(newMetadata);
+    updateMetadata();
     for (int nodeId = 1; nodeId < metadata.nextNodeId(); nodeId++) {
       retiredIds.set(nodeId, metadata.isRetired(nodeId));
     }
@@ -300,7 +327,9 @@ public final class LoopView implements ClusterView {
         leaderCounts.addTo(routes[i + 1], 1);
       }
       recoveryNumbers.put(routes[i], routes[i + 2]);
+      versions.recordLeader(routes[i], routes[i + 2]);
     }
+    updateMetadata();
     for (int i = 0; i < routes.length; i += 3) {
       if (routes[i + 1] != NO_NODE && getPartitions().containsId(routes[i])) {
         int partitionId = routes[i];
@@ -343,6 +372,29 @@ public final class LoopView implements ClusterView {
 
   public void confirmClusterTime() {
     isClockConfirmed = true;
+  }
+
+  /** A split's parent or children can have replicas here while they are not in the map. */
+  private IntStream streamHosts(int groupId) {
+    return metadata.containsGroup(groupId)
+        ? metadata.getPlacement(groupId).streamHosts()
+        : getPartitions().listOwnerIds(groupId).intStream().flatMap(this::streamHosts);
+  }
+
+  private void updateMetadata() {
+    PartitionMap previous = getPartitions();
+    IntList retiredIds = versions.update();
+    metadata = versions.getActive();
+    if (retiredIds.isEmpty()) {
+      return;
+    }
+    lostRoutes.removeAll(retiredIds);
+    notifyListeners(listener -> listener.onPartitionsRetired(retiredIds));
+    for (int partitionId : getPartitions().getIds()) {
+      if (!previous.containsId(partitionId) && getLeader(partitionId) != NO_NODE) {
+        notifyListeners(listener -> listener.onRouteReset(partitionId));
+      }
+    }
   }
 
   private void notifyListeners(Consumer<Listener> event) {

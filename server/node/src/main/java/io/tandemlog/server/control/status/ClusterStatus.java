@@ -1,13 +1,16 @@
 package io.tandemlog.server.control.status;
 
+import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.replication.api.RebuildState;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The reports of one status round, and what follows from them. */
 public final class ClusterStatus {
+  private final ClusterMetadata committedMetadata;
   private final ClusterMetadata metadata;
   private final Map<Integer, NodeReport> reports;
   private final Map<Integer, Map<Integer, ReplicaReport>> replicasByGroup = new HashMap<>();
 
   ClusterStatus(ClusterMetadata metadata, Map<Integer, NodeReport> reports) {
-    this.metadata = metadata;
+    committedMetadata = metadata;
     this.reports = reports;
     reports.forEach(
         (nodeId, report) -> {
@@ -32,10 +36,55 @@ public final class ClusterStatus {
                 .put(nodeId, replica);
           }
         });
+    this.metadata = metadata.anticipateSplits(this::hasChildMajority);
   }
 
+  /** Returns the metadata in which children that most of their nodes have replace their parent. */
   public ClusterMetadata getMetadata() {
     return metadata;
+  }
+
+  public List<PartitionSplit> listPendingSplits() {
+    return committedMetadata.partitions().listPendingSplits();
+  }
+
+  /** Returns what a pending split waits for. */
+  public String describeSplitObstacle(PartitionSplit split) {
+    List<Integer> missingIds =
+        committedMetadata
+            .getPlacement(split.parentId())
+            .target()
+            .intStream()
+            .filter(id -> !hasChildren(split, id, replica -> replica.getLastEntry().index() > 0))
+            .boxed()
+            .toList();
+    NodeReport leader = reports.get(getLeader(split.parentId()));
+    if (leader != null) {
+      return leader
+          .loops()
+          .splitObstacles()
+          .getOrDefault(split.parentId(), "its leader to start it");
+    } else if (metadata.containsGroup(split.parentId())) {
+      return "a leader";
+    }
+    return missingIds.isEmpty()
+        ? "the controller"
+        : ProblemList.formatIds("node", missingIds) + " to create the new replicas";
+  }
+
+  private boolean hasChildMajority(PartitionSplit split) {
+    IntList target = committedMetadata.getPlacement(split.parentId()).target();
+    return 2 * target.intStream().filter(id -> hasChildren(split, id, _ -> true)).count()
+        > target.size();
+  }
+
+  private boolean hasChildren(
+      PartitionSplit split, int nodeId, Predicate<ReplicaReport> predicate) {
+    return split
+        .listChildIds()
+        .intStream()
+        .mapToObj(id -> getReplica(id, nodeId))
+        .allMatch(replica -> replica != null && predicate.test(replica));
   }
 
   /** Returns whether no node that answered has newer metadata than this one. */

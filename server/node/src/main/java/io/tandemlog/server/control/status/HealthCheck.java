@@ -8,6 +8,7 @@ import io.tandemlog.server.control.metadata.MemberCount;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.Windows;
 import java.util.ArrayList;
@@ -52,6 +53,11 @@ final class HealthCheck {
   void addProblems(ProblemList problems) {
     ZoneWarnings.findWarnings(metadata).forEach(problems::addWarning);
     addWindowWarning(problems);
+    for (PartitionSplit split : status.listPendingSplits()) {
+      problems.addWarning(
+          "the split of partition %d waits for %s"
+              .formatted(split.parentId(), status.describeSplitObstacle(split)));
+    }
     boolean areGroupsHealthy = true;
     // A move cannot finish while the controller has no leader, so that cause comes first.
     List<Placement> placements = new ArrayList<>(metadata.placements());

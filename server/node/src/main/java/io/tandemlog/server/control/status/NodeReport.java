@@ -46,18 +46,21 @@ public record NodeReport(
    * The replicas and counters of one loop, or of several together.
    *
    * @param timelines by partition id, the status of each leader that does not serve yet
+   * @param splitObstacles by partition id, what the leader of a pending split waits for
    */
   public record LoopPart(
       List<ReplicaReport> replicas,
       Map<String, Long> counters,
-      Map<Integer, TimelineStatus> timelines) {
+      Map<Integer, TimelineStatus> timelines,
+      Map<Integer, String> splitObstacles) {
     public static LoopPart createEmpty() {
-      return new LoopPart(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
+      return new LoopPart(new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     }
 
     public void addPart(LoopPart other) {
       replicas.addAll(other.replicas);
       timelines.putAll(other.timelines);
+      splitObstacles.putAll(other.splitObstacles);
       other.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
     }
   }
@@ -74,6 +77,9 @@ public record NodeReport(
     LoopPart loops = LoopPart.createEmpty();
     for (int count = Wire.readLength(input); count > 0; count--) {
       loops.timelines().put(Wire.readVarintAsInt(input), TimelineStatus.read(input));
+    }
+    for (int count = Wire.readLength(input); count > 0; count--) {
+      loops.splitObstacles().put(Wire.readVarintAsInt(input), Wire.readString(input));
     }
     for (int count = Wire.readLength(input); count > 0; count--) {
       loops.replicas().add(ReplicaReport.read(input));
@@ -113,6 +119,14 @@ public record NodeReport(
             (partitionId, status) -> {
               Wire.writeVarint(output, partitionId);
               status.write(output);
+            });
+    Wire.writeVarint(output, loops.splitObstacles().size());
+    loops
+        .splitObstacles()
+        .forEach(
+            (partitionId, obstacle) -> {
+              Wire.writeVarint(output, partitionId);
+              Wire.writeString(output, obstacle);
             });
     Wire.writeVarint(output, loops.replicas().size());
     loops.replicas().forEach(replica -> replica.write(output));

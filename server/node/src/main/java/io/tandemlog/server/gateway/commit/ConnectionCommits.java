@@ -205,12 +205,25 @@ public final class ConnectionCommits {
     announceAvailablePartitions();
   }
 
+  public void onPartitionRetired(int partitionId) {
+    if (touchedPartitions.get(partitionId)) {
+      touchedPartitions.clear(partitionId);
+      context
+          .cluster()
+          .getPartitions()
+          .listOwnerIds(partitionId)
+          .intStream()
+          .forEach(touchedPartitions::set);
+    }
+    onRouteReset(partitionId);
+  }
+
   /** Tells the client of each partition that it waits for and that now has a leader. */
   public void announceAvailablePartitions() {
     for (int partitionId = awaitedPartitions.nextSetBit(0);
         partitionId >= 0;
         partitionId = awaitedPartitions.nextSetBit(partitionId + 1)) {
-      if (hasLeader(partitionId)) {
+      if (hasLeader(partitionId) || !context.cluster().getPartitions().containsId(partitionId)) {
         awaitedPartitions.clear(partitionId);
         ByteBuf frame = output.beginFrame(FrameType.COMMIT_WINDOW);
         Wire.writeVarint(frame, grantedWindowBytes);

@@ -57,6 +57,12 @@ public final class FullPartitions {
               refusals.remove(partitionId);
             }
           }
+
+          @Override
+          protected void onPartitionRetired() {
+            upstream.cancel(this);
+            refusals.remove(partitionId);
+          }
         });
   }
 }

@@ -27,6 +27,7 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.messages.operation.CommitProtocol;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,18 @@ public final class Gateway {
                 for (ClientConnection client : clients.values()) {
                   if (client.commits != null) {
                     client.commits.onRouteReset(partitionId);
+                  }
+                }
+              }
+
+              @Override
+              public void onPartitionsRetired(IntList retiredIds) {
+                for (int partitionId : retiredIds) {
+                  follows.onPartitionRetired(partitionId);
+                  for (ClientConnection client : clients.values()) {
+                    if (client.commits != null) {
+                      client.commits.onPartitionRetired(partitionId);
+                    }
                   }
                 }
               }

@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.ReplayThrottle;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.FollowMessages.LagQuery;
@@ -72,6 +73,16 @@ public final class FollowService {
       subscriptions.discardHistoryIfRecovered();
       context.counters().increment("follow.resubscribed");
       subscriptions.resubscribeStreams();
+    }
+  }
+
+  /** Makes the clients open their follows of a retired partition again, at their positions. */
+  public void onPartitionRetired(int partitionId) {
+    unsubscribes.sendWaiting(partitionId);
+    PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
+    if (subscriptions != null) {
+      context.counters().increment("follow.reopened_after_split");
+      subscriptions.endFollows(PartitionMap.createRetirementError(partitionId));
     }
   }
 

@@ -161,12 +161,15 @@ final class PartitionSubscriptions {
     timelineId = reportedId;
     if (isChanged) {
       context.counters().increment("follow.timeline_changed");
-      ErrorDetail error =
+      endFollows(
           ErrorDetail.of(
-              ErrorCode.UNAVAILABLE, "partition " + partitionId + " has started a new timeline");
-      List.copyOf(subscriptions).forEach(subscription -> subscription.endFollows(error));
+              ErrorCode.UNAVAILABLE, "partition " + partitionId + " has started a new timeline"));
     }
     return !isChanged;
+  }
+
+  void endFollows(ErrorDetail error) {
+    List.copyOf(subscriptions).forEach(subscription -> subscription.endFollows(error));
   }
 
   /** Sends every subscription again. */

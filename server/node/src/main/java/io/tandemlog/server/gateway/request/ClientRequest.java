@@ -5,6 +5,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
@@ -57,6 +58,11 @@ final class ClientRequest {
           @Override
           protected void onError(ErrorDetail error) {
             fail(error);
+          }
+
+          @Override
+          protected void onPartitionRetired() {
+            fail(PartitionMap.createRetirementError(partitionId));
           }
         };
     outstanding.add(request);

@@ -42,6 +42,9 @@ final class Admission {
 
   final Conditions conditions;
 
+  /** Whether a {@link SplitDrain} is running. */
+  boolean isDraining;
+
   private final Overlay overlay;
   private final LoopContext context;
   private final StreamCache streams;
@@ -91,7 +94,7 @@ final class Admission {
     }
 
     boolean isVoteMissing() {
-      return awaitsVote && !attempt.votes.allHaveAnyFlag(PeerVotes.VOTED);
+      return awaitsVote && attempt.isLastVoter() && !attempt.votes.allHaveAnyFlag(PeerVotes.VOTED);
     }
 
     long getHeapBytes() {
@@ -187,7 +190,8 @@ final class Admission {
 
   private @Nullable ErrorDetail findRefusal(
       Attempt attempt, long seenTimestamp, long tokenVersion) {
-    String refusal = overlay.replica.findWriteRefusal(tokenVersion);
+    String refusal =
+        isDraining ? "it is being split" : overlay.replica.findWriteRefusal(tokenVersion);
     if (refusal != null) {
       return createRefusal(ErrorCode.UNAVAILABLE, refusal);
     }

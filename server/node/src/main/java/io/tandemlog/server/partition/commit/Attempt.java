@@ -154,6 +154,10 @@ final class Attempt extends TransactionId {
     return !isInherited && !isCoordinator() && (prepareFlags & Prepare.VOTES_LAST_FLAG) != 0;
   }
 
+  void clearLastVoter() {
+    prepareFlags &= ~Prepare.VOTES_LAST_FLAG;
+  }
+
   /** A participant's only peer is the coordinator, and only voting last rules out other ones. */
   boolean mayHaveThirdPartition() {
     return isCoordinator() ? votes.getCount() > 1 : (prepareFlags & Prepare.VOTES_LAST_FLAG) == 0;

@@ -8,6 +8,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.Finish;
@@ -49,6 +50,7 @@ public final class CommitDriver {
   private final ReusedIds reusedIds = new ReusedIds();
   private final InDoubtResolver resolver;
   private final ClientArchiver archiver;
+  private @Nullable SplitDrain drain;
 
   /**
    * The horizon that the first leader after a recovery logs, which holds before its row is applied.
@@ -131,6 +133,18 @@ public final class CommitDriver {
     resolver.onRouteReset(partitionId);
   }
 
+  public void onPartitionsRetired() {
+    resolver.replaceRetiredPeers();
+  }
+
+  /** Returns what {@code split} waits for. {@code onSealed} must close this leader. */
+  public String requestSplit(PartitionSplit split, Runnable onSealed) {
+    if (drain == null) {
+      drain = new SplitDrain(overlay, admission, resolver, split, onSealed);
+    }
+    return drain.startIfPossible();
+  }
+
   public void onPeerReset(int nodeId) {
     resolver.onPeerReset(nodeId);
   }
@@ -194,6 +208,12 @@ public final class CommitDriver {
   }
 
   public void onVote(VoteMessage message) {
+    if (!overlay.context.cluster().getPartitions().containsId(message.sourcePartition())) {
+      // One of the two has an old map, and asks again when that changes. A no could contradict a
+      // yes.
+      overlay.countEvent("commit.vote_of_unknown_partition");
+      return;
+    }
     overlay.clock.raiseTo(message.clockMicros());
     raiseRecoveryNumber(message.recoveryNumber());
     peerWatermarks.recordMessage(message);
@@ -284,6 +304,9 @@ public final class CommitDriver {
       return;
     }
     overlay.countEvent("commit.prepare_repeated");
+    if (!prepare.hasFlag(Prepare.VOTES_LAST_FLAG)) {
+      resolver.releaseLastVote(attempt);
+    }
     if (prepare.isCoordinator()
         && attempt.isComplete()
         && overlay.isPeerRecoveredSince(
@@ -453,6 +476,10 @@ public final class CommitDriver {
     } else if (peerIndex >= 0 && message.recoveryNumber() < entries.getRecoveryNumber()) {
       overlay.countEvent("commit.stale_vote_discarded");
       resolver.requestQuery(attempt);
+    }
+    if (message.isQuery() && peerIndex >= 0 && vote.value() == Vote.UNDECIDED) {
+      // A coordinator with one participant would have sent its proposal.
+      resolver.releaseLastVote(attempt);
     }
     if (message.isQuery() && overlay.isPrepareCommitted(attempt)) {
       if (isOtherContent || peerIndex < 0) {

@@ -82,7 +82,7 @@ final class Forgetter {
   }
 
   /** Passes the attempts of at least {@code minAgeNanos} whose PREPARE is committed. */
-  private void advanceMark(long nowNanos, long minAgeNanos) {
+  void advanceMark(long nowNanos, long minAgeNanos) {
     long mark = recent.getMark();
     for (; mark < recent.getNextOrdinal(); mark++) {
       Attempt attempt = recent.getAttempt(mark);

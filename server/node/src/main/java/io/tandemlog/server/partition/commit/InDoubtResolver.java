@@ -4,9 +4,13 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.DeferredTask;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.operation.AbortReason;
+import io.tandemlog.server.messages.operation.Prepare;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -68,6 +72,66 @@ final class InDoubtResolver {
       messages.queryMissingAnswers(attempt);
     } else {
       attempt.needsQuery = true;
+    }
+  }
+
+  /**
+   * Forgets or queries every attempt that can be, without the delays that save rows and messages.
+   */
+  void expediteAttempts() {
+    long nowNanos = overlay.getNanos();
+    forgetter.advanceMark(nowNanos, /* minAgeNanos= */ 0);
+    for (Attempt attempt : overlay.listAttempts()) {
+      if (attempt.isKept && overlay.watermarks.isDurable(attempt)) {
+        attempt.nextQueryNanos = nowNanos;
+        overlay.timeouts.setDeadline(attempt, nowNanos);
+      }
+    }
+    runTick();
+  }
+
+  /** Gives the attempts with a retired peer their peers in the current map, and asks those. */
+  void replaceRetiredPeers() {
+    PartitionMap partitions = overlay.context.cluster().getPartitions();
+    List<Attempt> affected = overlay.listAttempts();
+    affected.removeIf(attempt -> !attempt.votes.hasPeerOutside(partitions));
+    if (affected.isEmpty()) {
+      return;
+    }
+    // A published attempt has released its PREPARE. It is live until it needs no peer any more.
+    Long2ObjectOpenHashMap<Prepare> livePrepares = new Long2ObjectOpenHashMap<>();
+    overlay
+        .state
+        .getTransactions()
+        .forEach((live, ordinal) -> livePrepares.put(ordinal, live.getPrepare()));
+    for (Attempt attempt : affected) {
+      Prepare prepare =
+          attempt.prepare != null ? attempt.prepare : livePrepares.get(attempt.ordinal);
+      if (prepare != null) {
+        overlay.countEvent("commit.peers_replaced");
+        attempt.votes = attempt.votes.withPeers(prepare.findPeers(partitions), partitions);
+        if (attempt.stage == Attempt.Stage.PREPARED && attempt.hasAllRows()) {
+          overlay.recentAttempts.updateRecord(attempt);
+        }
+        releaseLastVote(attempt);
+        requestQuery(attempt);
+      }
+    }
+  }
+
+  /**
+   * Makes a last voter vote now. A split of its coordinator can add a participant, and the
+   * coordinator then sends nothing before it has all votes.
+   */
+  void releaseLastVote(Attempt attempt) {
+    if (attempt.isLastVoter()) {
+      overlay.countEvent("commit.last_vote_released");
+      attempt.clearLastVoter();
+      if (attempt.stage == Attempt.Stage.PREPARED) {
+        driver.advanceAttempt(attempt);
+      } else {
+        admission.onVote(attempt);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.Vote;
 import java.util.Arrays;
@@ -104,6 +105,33 @@ final class PeerVotes {
     int lowestNumber = Math.min(lowestRecoveryNumber, ownRecoveryNumber);
     return Math.max(highestRecoveryNumber, ownRecoveryNumber) > lowestNumber
         && Math.max(highestEpoch, ownEpoch) > lowestNumber;
+  }
+
+  boolean hasPeerOutside(PartitionMap partitions) {
+    for (int i = 0; i < peers.length; i++) {
+      if (!partitions.containsId(getPartition(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns no votes from {@code newPeers}. The offsets of a retired peer count for its successors.
+   */
+  PeerVotes withPeers(int[] newPeers, PartitionMap partitions) {
+    boolean hasRetiredOffsets = true;
+    for (int i = 0; i < peers.length; i++) {
+      hasRetiredOffsets &= partitions.containsId(getPartition(i)) || hasAnyFlag(i, SENT_OFFSETS);
+    }
+    PeerVotes votes = new PeerVotes(newPeers);
+    for (int i = 0; i < votes.getCount(); i++) {
+      int index = findIndex(votes.getPartition(i));
+      if (index < 0 ? hasRetiredOffsets : hasAnyFlag(index, SENT_OFFSETS)) {
+        votes.setFlag(i, SENT_OFFSETS);
+      }
+    }
+    return votes;
   }
 
   void discardOffsets() {

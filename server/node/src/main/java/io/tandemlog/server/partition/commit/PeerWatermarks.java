@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.VoteMessage;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ public final class PeerWatermarks {
     this.cluster = cluster;
   }
 
-  /** Returns false if the cluster has never had such a partition id. */
+  /** Returns false if no partition can have that id. */
   boolean recordEntry(Dependency entry) {
     int id = entry.partitionId();
     if (tryReserveSlot(id) && entry.isAfter(timelineIds[id], entryIndexes[id])) {
@@ -39,7 +40,7 @@ public final class PeerWatermarks {
 
   Dependency getLatestEntry(int partitionId) {
     if (!tryReserveSlot(partitionId)) {
-      throw new IllegalArgumentException("the cluster has never had partition " + partitionId);
+      throw new IllegalArgumentException("no partition can have the id " + partitionId);
     }
     return new Dependency(
         partitionId,
@@ -74,10 +75,11 @@ public final class PeerWatermarks {
     if (partitionId < watermarks.length) {
       return true;
     }
-    int idLimit = cluster.getPartitions().getIdLimit();
-    if (partitionId >= idLimit) {
+    if (partitionId >= PartitionMap.MAX_ID_LIMIT) {
       return false;
     }
+    // A coordinator can forward a dependency on a partition of a newer map.
+    int idLimit = Math.max(partitionId + 1, cluster.getPartitions().getIdLimit());
     watermarks = Arrays.copyOf(watermarks, idLimit);
     recoveryNumbers = Arrays.copyOf(recoveryNumbers, idLimit);
     timelineIds = Arrays.copyOf(timelineIds, idLimit);

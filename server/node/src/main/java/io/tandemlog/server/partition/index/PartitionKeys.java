@@ -56,6 +56,20 @@ public final class PartitionKeys {
     return key[StoreKeys.PREFIX_BYTES - 1];
   }
 
+  /**
+   * Returns whether the child of a split gets {@code key}. A result names no stream, and a page of
+   * idempotency keys mixes senders, so both children get all of those until they expire.
+   *
+   * @param ownerTest whether the child owns the stream with a name
+   */
+  public static boolean isInherited(byte[] key, Predicate<byte[]> ownerTest) {
+    return switch (getTable(key)) {
+      case STREAM_TABLE -> ownerTest.test(getSuffix(key));
+      case CHUNK_TABLE -> ownerTest.test(getChunkStream(key).getBytes());
+      default -> getTable(key) < END_TABLE;
+    };
+  }
+
   public static byte[] getSuffix(byte[] key) {
     return Arrays.copyOfRange(key, StoreKeys.PREFIX_BYTES, key.length);
   }

@@ -81,6 +81,9 @@ public final class Cleaner {
      */
     void onLogCleaned();
 
+    /** Returns how often a split has copied the tables of a partition on this node. */
+    long getTableCopyCount();
+
     /** Starts a checkpoint of every group, which raises the lowest needed position. */
     void checkpointNode(Runnable onDurable);
   }

@@ -39,6 +39,7 @@ final class CleanerRun {
   private final Listener listener;
   private final CleanerReader reader;
   private final UsageScan usageScan;
+  private final long tableCopyCount;
 
   /** What the steps have compacted since the last release. */
   private LogRanges unreleasedRanges = new LogRanges();
@@ -73,6 +74,7 @@ final class CleanerRun {
     this.logOwner = logOwner;
     this.releaser = releaser;
     this.stepBytes = stepBytes;
+    tableCopyCount = logOwner.getTableCopyCount();
     this.listener = listener;
     maxBatchBytes = Math.min(4 * stepBytes, context.largeReads().getMaxSmallBytes());
     pageBytes = Math.ceilDiv(log.getSegmentBytes(), SEGMENT_BYTES_PER_PAGE_BYTE);
@@ -119,7 +121,9 @@ final class CleanerRun {
   }
 
   private void runStep(List<CleaningStep> steps, MovePlan plan, int stepIndex) {
-    if (stepIndex == steps.size() || (stepIndex > 0 && !shouldRunStep(steps.get(stepIndex)))) {
+    if (stepIndex == steps.size()
+        || hasMissedTables()
+        || (stepIndex > 0 && !shouldRunStep(steps.get(stepIndex)))) {
       needsRepeat |= stepIndex < steps.size();
       runJob(() -> MovePlan.deletePages(context.store()), () -> releaseRanges(this::finish));
       return;
@@ -157,12 +161,18 @@ final class CleanerRun {
   private void releaseRanges(Runnable onReleased) {
     List<LogRange> ranges = unreleasedRanges.listRanges();
     unreleasedRanges = new LogRanges();
-    if (ranges.isEmpty()) {
+    needsRepeat |= hasMissedTables();
+    if (ranges.isEmpty() || hasMissedTables()) {
       onReleased.run();
     } else {
       hasCompactedRange = true;
       runJob(context.store()::flush, () -> releaser.releaseRanges(ranges, onReleased));
     }
+  }
+
+  /** The scans may have passed a split's child before it had its parent's records, or its moves. */
+  private boolean hasMissedTables() {
+    return logOwner.getTableCopyCount() != tableCopyCount;
   }
 
   private void finish() {

@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.state;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.messages.operation.Dependency;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
@@ -24,8 +25,24 @@ public final class Dependencies {
    */
   private final Map<Integer, Dependency> uncomparedDependencies = new TreeMap<>();
 
-  /** Returns the dependencies on a partition that a verification must check. */
-  public List<Dependency> listDependencies(int partitionId) {
+  /**
+   * Returns the dependencies that a verification must check against a partition. The log of a child
+   * continues that of its parent, so those on its ancestors and descendants count as its own.
+   */
+  public List<Dependency> listDependencies(int partitionId, SplitTable splits) {
+    return splits
+        .listOverlappingIds(partitionId)
+        .intStream()
+        .mapToObj(this::listDependencies)
+        .flatMap(List::stream)
+        .map(
+            each ->
+                new Dependency(
+                    partitionId, each.timelineId(), each.entryIndex(), each.isUnverified()))
+        .toList();
+  }
+
+  List<Dependency> listDependencies(int partitionId) {
     Dependency uncompared = uncomparedDependencies.get(partitionId);
     if (uncompared != null) {
       return List.of(uncompared, getLatest(partitionId));

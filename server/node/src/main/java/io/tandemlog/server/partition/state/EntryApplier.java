@@ -14,6 +14,7 @@ import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.messages.operation.StreamWrite;
 import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.keys.KeyResult;
+import io.tandemlog.server.replication.api.SplitPoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -227,6 +228,8 @@ public final class EntryApplier {
                 state.timelines.isVerified());
         case Rows.TIMELINE ->
             state.setTimelines(Timelines.read(Unpooled.wrappedBuffer(rows.copyRemaining())));
+        case Rows.SPLIT ->
+            state.splitPoint = SplitPoint.read(Unpooled.wrappedBuffer(rows.copyRemaining()));
         case Rows.KEY -> applyKey(rows);
         case Rows.MARK ->
             state.transactions.applyMark(

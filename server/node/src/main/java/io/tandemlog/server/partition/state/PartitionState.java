@@ -9,9 +9,11 @@ import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.server.partition.keys.KeyTable;
 import io.tandemlog.server.partition.retention.RetentionIndex;
+import io.tandemlog.server.replication.api.SplitPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every replica derives from a partition's committed rows. It makes no decision: only the
@@ -41,6 +43,9 @@ public final class PartitionState {
   Timelines timelines = Timelines.FIRST;
   final Dependencies dependencies = new Dependencies();
   long lastEntryIndex;
+
+  /** Null until an entry has sealed the partition. */
+  @Nullable SplitPoint splitPoint;
 
   /** A sum over all published records, by which replicas can be compared. */
   long historyHash;
@@ -126,6 +131,10 @@ public final class PartitionState {
               .toArray();
     }
     recoveryNumber = newNumber;
+  }
+
+  public @Nullable SplitPoint getSplitPoint() {
+    return splitPoint;
   }
 
   public Timelines getTimelines() {

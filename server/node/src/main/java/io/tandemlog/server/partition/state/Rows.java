@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.keys.KeyResult;
+import io.tandemlog.server.replication.api.SplitPoint;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class Rows {
   static final int RESTORE_CLIENT = 25;
   static final int DEPENDENCY = 26;
   static final int TIMELINE = 27;
+  static final int SPLIT = 28;
 
   private Rows() {}
 
@@ -183,10 +185,19 @@ public final class Rows {
 
   /** Returns a whole entry that replaces the timelines of {@code state}, and keeps its header. */
   public static ByteBuf encodeTimelineEntry(PartitionState state, Timelines timelines) {
+    return encodeEntry(state, TIMELINE, timelines::write);
+  }
+
+  /** Returns the entry that seals the partition. */
+  public static ByteBuf encodeSplitEntry(PartitionState state, SplitPoint point) {
+    return encodeEntry(state, SPLIT, point::write);
+  }
+
+  private static ByteBuf encodeEntry(PartitionState state, int rowType, Consumer<ByteBuf> encoder) {
     ByteBuf operations = Unpooled.buffer();
     writeHeader(operations, state.clock, state.ceiling, state.recoveryNumber);
     ArrayWriter row = new ArrayWriter();
-    writeRow(row, TIMELINE, timelines::write);
+    writeRow(row, rowType, encoder);
     row.copyTo(operations);
     return operations;
   }

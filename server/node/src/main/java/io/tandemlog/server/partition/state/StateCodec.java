@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.partition.index.PayloadLocation;
+import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ public final class StateCodec {
     state.dependencies.write(output);
     state.clients.write(output);
     state.transactions.write(output);
+    if (state.splitPoint != null) {
+      state.splitPoint.write(output);
+    }
     return ByteBufUtil.getBytes(output);
   }
 
@@ -84,6 +88,11 @@ public final class StateCodec {
     // The results of a checkpoint of data format 4 may not fit into one write of the store.
     state.clients.read(input, () -> state.clients.getArchive().storeKeys(store, state.clock));
     state.transactions.read(input);
+    if (input.isReadable()) {
+      // A child starts with a copy of the state of its sealed parent.
+      SplitPoint point = SplitPoint.read(input);
+      state.splitPoint = point.split().parentId() == state.partitionId ? point : null;
+    }
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
       state.transactions.setPayloadPosition(location.ordinal(), location.position());
     }

@@ -5,12 +5,15 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.timeline.TimelineMessages.LeaderReport;
 import io.tandemlog.server.partition.timeline.TimelineMessages.Query;
 import io.tandemlog.server.partition.timeline.TimelineMessages.VoterReport;
 import io.tandemlog.server.replication.api.Replica;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -81,6 +84,18 @@ public final class TimelineVerifier {
     return verification;
   }
 
+  public void onPartitionsRetired(IntList retiredIds) {
+    PartitionMap partitions = context.cluster().getPartitions();
+    for (Verification verification : verifications.values()) {
+      for (int retiredId : retiredIds) {
+        if (verification.awaitedIds.get(retiredId)) {
+          verification.awaitedIds.clear(retiredId);
+          partitions.listOwnerIds(retiredId).intStream().forEach(verification.awaitedIds::set);
+        }
+      }
+    }
+  }
+
   void stopVerification(Verification verification) {
     verifications.remove(verification.getPartitionId(), verification);
   }
@@ -121,7 +136,7 @@ public final class TimelineVerifier {
 
   private void onQuery(int sourceNodeId, int partitionId, Query query) {
     HostedReplica hosted = replicas.get(partitionId);
-    if (hosted == null) {
+    if (hosted == null || hosted.state.getSplitPoint() != null) {
       return;
     }
     int target = MessageTargets.ofLoop(query.replyLoopIndex());
@@ -138,14 +153,15 @@ public final class TimelineVerifier {
     }
   }
 
-  private static LeaderReport createReport(PartitionState state, Query query) {
+  private LeaderReport createReport(PartitionState state, Query query) {
+    SplitTable splits = context.cluster().getPartitions().getSplits();
     return new LeaderReport(
         query.round(),
         state.getPartitionId(),
         state.getTimelines(),
         state.getLastEntryIndex(),
         query.partitionIds().stream()
-            .flatMap(id -> state.getDependencies().listDependencies(id).stream())
+            .flatMap(id -> state.getDependencies().listDependencies(id, splits).stream())
             .toList());
   }
 
@@ -154,7 +170,9 @@ public final class TimelineVerifier {
         report.dependencies().stream().collect(Collectors.groupingBy(Dependency::partitionId));
     for (Verification verification : listVerifications(report.round(), report.partitionId())) {
       verification.onLeaderReport(
-          report, dependencies.getOrDefault(verification.getPartitionId(), List.of()));
+          report,
+          dependencies.getOrDefault(verification.getPartitionId(), List.of()),
+          context.cluster().getPartitions().getSplits());
     }
   }
 

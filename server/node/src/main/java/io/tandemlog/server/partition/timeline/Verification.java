@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.timeline;
 
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.timeline.TimelineMessages.LeaderReport;
@@ -68,9 +69,9 @@ final class Verification {
   }
 
   /** {@code peerDependencies} are the reporting partition's dependencies on this one. */
-  void onLeaderReport(LeaderReport report, List<Dependency> peerDependencies) {
+  void onLeaderReport(LeaderReport report, List<Dependency> peerDependencies, SplitTable splits) {
     int peerId = report.partitionId();
-    for (Dependency dependency : state.getDependencies().listDependencies(peerId)) {
+    for (Dependency dependency : state.getDependencies().listDependencies(peerId, splits)) {
       if (report.timelines().lacksEntry(dependency, report.lastEntryIndex())) {
         recordConflict(getPartitionId(), dependency);
       }

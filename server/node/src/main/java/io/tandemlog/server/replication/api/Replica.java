@@ -1,7 +1,9 @@
 package io.tandemlog.server.replication.api;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.kernel.PartitionSplit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,18 @@ public interface Replica {
    * Calls share confirmation rounds.
    */
   void confirmLeadership(Runnable callback);
+
+  /**
+   * Proposes the entry that seals the group, which {@code encoder} creates. If it returns true,
+   * this replica no longer is an active leader. Neither is any later leader whose log has that
+   * entry.
+   */
+  boolean proposeSplit(PartitionSplit split, Function<SplitPoint, ByteBuf> encoder);
+
+  /**
+   * Reports that the state machine has applied that entry, or has loaded a state that includes it.
+   */
+  void onSplitApplied(SplitPoint point);
 
   /** Ends this leadership. */
   void resign();

@@ -1,10 +1,13 @@
 package io.tandemlog.server.replication.api;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.server.kernel.HashRange;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The replicated state of one Raft group. Called only on the group's loop. */
 public interface StateMachine {
@@ -36,6 +39,14 @@ public interface StateMachine {
   /** A proposal that was refused may now succeed. */
   void onProposeReady();
 
+  /**
+   * Asks an active leader to call {@link Replica#proposeSplit} soon, and returns what it waits for.
+   * The caller repeats the request.
+   */
+  default String requestSplit(PartitionSplit split) {
+    throw new UnsupportedOperationException("group " + split.parentId() + " cannot split");
+  }
+
   /** Captures the state at the applied index. At most one checkpoint is in progress. */
   Checkpoint startCheckpoint();
 
@@ -61,6 +72,13 @@ public interface StateMachine {
 
     /** Starts to import a snapshot. Does not block. */
     SnapshotImporter openImporter(int groupId);
+
+    /**
+     * Returns which keys of its parent's tables a child with {@code range} gets. Does not block.
+     */
+    default Predicate<byte[]> createKeyFilter(HashRange range) {
+      return _ -> true;
+    }
   }
 
   /** Produces the parts of a snapshot in order. */

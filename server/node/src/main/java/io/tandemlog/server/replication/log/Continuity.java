@@ -7,6 +7,7 @@ import io.tandemlog.raft.RaftLog;
 import io.tandemlog.raft.ReplicaProof;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.PartitionMap;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -64,8 +66,14 @@ public final class Continuity {
 
   private static final int SLOT_LENGTH = 9;
 
-  private final LongBuffer memory;
-  private final AtomicReferenceArray<ReplicaProof> claims;
+  private final IntFunction<ByteBuffer> memoryMapper;
+  private volatile LongBuffer memory;
+
+  /** The slots that {@link #memory} has. The ids of splits add more. */
+  private volatile int slotCount;
+
+  private final AtomicReferenceArray<ReplicaProof> claims =
+      new AtomicReferenceArray<>(PartitionMap.MAX_ID_LIMIT + 1);
   private final List<Runnable> withdrawalListeners = new CopyOnWriteArrayList<>();
   private final Set<Integer> openSlots = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastStartId;
@@ -80,22 +88,33 @@ public final class Continuity {
    */
   public record DiskState(long startId, long logPosition, boolean wasEmpty) {}
 
-  /** Begins the start {@code startId}, which the caller then stores on the disk. */
+  /** Begins a start whose {@code bytes} have room for every id. */
   public Continuity(ByteBuffer bytes, DiskState disk, long startId) {
+    this(bytes, _ -> bytes, disk, startId);
+  }
+
+  /**
+   * Begins the start {@code startId}, which the caller then stores on the disk.
+   *
+   * @param memoryMapper extends {@code bytes} to a byte count. Both views must show the same
+   *     memory.
+   */
+  public Continuity(
+      ByteBuffer bytes, IntFunction<ByteBuffer> memoryMapper, DiskState disk, long startId) {
+    this.memoryMapper = memoryMapper;
     memory = bytes.asLongBuffer();
-    claims = new AtomicReferenceArray<>((memory.capacity() - HEADER_LENGTH) / SLOT_LENGTH);
+    slotCount = (memory.capacity() - HEADER_LENGTH) / SLOT_LENGTH;
     lastStartId = new AtomicLong(startId);
     boolean isDiskOld =
         IntStream.range(SYNCED_POSITIONS, HEADER_LENGTH)
-            .anyMatch(index -> memory.get(index) > disk.logPosition());
+            .anyMatch(index -> loadValue(index) > disk.logPosition());
     diskLoss = isDiskOld ? EntryLoss.LOST_WRITES : EntryLoss.NONE;
     if (isDiskOld
-        || (disk.startId() != memory.get(START_ID)
-            && disk.startId() != memory.get(NEXT_START_ID))) {
+        || (disk.startId() != loadValue(START_ID) && disk.startId() != loadValue(NEXT_START_ID))) {
       withdrawAllProofs();
-      IntStream.range(0, claims.length()).forEach(this::forgetEntries);
+      IntStream.range(0, slotCount).forEach(this::forgetEntries);
     }
-    for (int slot = 0; slot < claims.length(); slot++) {
+    for (int slot = 0; slot < slotCount; slot++) {
       claims.set(slot, new ReplicaProof(startId, loadEntryId(slot, PROOF)));
     }
     storeValue(START_ID, disk.startId());
@@ -133,7 +152,7 @@ public final class Continuity {
    * call.
    */
   public void onStartStored(long logPosition) {
-    storeValue(START_ID, memory.get(NEXT_START_ID));
+    storeValue(START_ID, loadValue(NEXT_START_ID));
     for (int index = SYNCED_POSITIONS; index < HEADER_LENGTH; index++) {
       storeValue(index, logPosition);
     }
@@ -142,7 +161,7 @@ public final class Continuity {
   /** Ends the proof of every replica, because any of them may have lost a vote or an entry. */
   public void withdrawAllProofs() {
     storeValue(IS_UNBROKEN, 0);
-    for (int slot = 0; slot < claims.length(); slot++) {
+    for (int slot = 0; slot < slotCount; slot++) {
       setReplicaProof(slot, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
     }
     withdrawalListeners.forEach(Runnable::run);
@@ -155,7 +174,7 @@ public final class Continuity {
 
   /** Returns whether any replica, open or not, has proof. */
   public boolean hasAnyProof() {
-    return IntStream.range(0, claims.length()).anyMatch(slot -> claims.get(slot).hasProof());
+    return IntStream.range(0, slotCount).anyMatch(slot -> claims.get(slot).hasProof());
   }
 
   /** Adds a listener that runs, on any thread, after {@link #withdrawAllProofs}. */
@@ -186,8 +205,8 @@ public final class Continuity {
 
   /** Returns the index of the last {@link #recordCommit} if {@code log} has that entry, or 0. */
   public long findCommitIndex(int groupId, RaftLog log) {
-    long index = memory.get(getIndex(getSlot(groupId), COMMIT_INDEX));
-    long hash = memory.get(getIndex(getSlot(groupId), COMMIT_HASH));
+    long index = loadValue(getIndex(getSlot(groupId), COMMIT_INDEX));
+    long hash = loadValue(getIndex(getSlot(groupId), COMMIT_HASH));
     boolean isInLog = index > log.getBaseIndex() && index <= log.getLastIndex();
     return isInLog && hash != EntryDigest.NO_HASH && log.getDigest(index).hash() == hash
         ? index
@@ -200,7 +219,7 @@ public final class Continuity {
   }
 
   public boolean hasPeers(int groupId) {
-    return memory.get(getIndex(getSlot(groupId), HAS_PEERS)) == 1;
+    return loadValue(getIndex(getSlot(groupId), HAS_PEERS)) == 1;
   }
 
   public ReplicaProof getReplicaProof(int groupId) {
@@ -219,8 +238,24 @@ public final class Continuity {
   /** A new group's replica has proof if this node cannot have had an earlier one. */
   public void onGroupCreated(int groupId) {
     boolean isFirst =
-        memory.get(IS_UNBROKEN) == 1 && memory.get(getIndex(getSlot(groupId), IS_USED)) == 0;
+        loadValue(IS_UNBROKEN) == 1 && loadValue(getIndex(getSlot(groupId), IS_USED)) == 0;
     saveProof(groupId, isFirst ? ReplicaProof.INITIAL_PROOF : EntryId.NONE);
+  }
+
+  /**
+   * Gives a child its parent's proof, if that is from before {@code splitEntry}, and so covers the
+   * whole life of the child. With a later proof, this node may have voted in the child and lost
+   * that.
+   */
+  public void inheritProof(int childId, int parentId, EntryId splitEntry) {
+    ReplicaProof parent = getReplicaProof(parentId);
+    int usedIndex = getIndex(getSlot(childId), IS_USED);
+    boolean isFirst = loadValue(usedIndex) == 0 && parent.proof().compareTo(splitEntry) < 0;
+    saveProof(childId, isFirst ? parent.proof() : EntryId.NONE);
+    // A concurrent withdrawal of all proofs reaches the parent's slot first.
+    if (getReplicaProof(parentId).startId() != parent.startId()) {
+      withdrawProof(childId);
+    }
   }
 
   /**
@@ -230,7 +265,7 @@ public final class Continuity {
    */
   public void onReplicaOpened(int groupId, long storedIndex, long lastIndex) {
     int slot = getSlot(groupId);
-    if (lastIndex == 0 || lastIndex < memory.get(getIndex(slot, STORED_INDEX))) {
+    if (lastIndex == 0 || lastIndex < loadValue(getIndex(slot, STORED_INDEX))) {
       withdrawProof(groupId);
     }
     storeValue(getIndex(slot, STORED_INDEX), storedIndex);
@@ -260,8 +295,12 @@ public final class Continuity {
   }
 
   private EntryId loadEntryId(int slot, int field) {
-    long term = memory.get(getIndex(slot, field));
-    return term == 0 ? EntryId.NONE : new EntryId(term, memory.get(getIndex(slot, field + 1)));
+    long term = loadValue(getIndex(slot, field));
+    return term == 0 ? EntryId.NONE : new EntryId(term, loadValue(getIndex(slot, field + 1)));
+  }
+
+  private long loadValue(int index) {
+    return memory.get(index);
   }
 
   private void storeValue(int index, long value) {
@@ -269,8 +308,22 @@ public final class Continuity {
     VarHandle.storeStoreFence();
   }
 
-  private static int getSlot(int groupId) {
-    return groupId == MessageTargets.CONTROLLER_GROUP ? 0 : groupId + 1;
+  private int getSlot(int groupId) {
+    int slot = groupId == MessageTargets.CONTROLLER_GROUP ? 0 : groupId + 1;
+    if (slot >= slotCount) {
+      addSlots(groupId + 1);
+    }
+    return slot;
+  }
+
+  private synchronized void addSlots(int partitionIdLimit) {
+    if (partitionIdLimit >= slotCount) {
+      memory = memoryMapper.apply(getByteCount(partitionIdLimit)).asLongBuffer();
+      for (int slot = slotCount; slot <= partitionIdLimit; slot++) {
+        claims.set(slot, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
+      }
+      slotCount = partitionIdLimit + 1;
+    }
   }
 
   private static int getIndex(int slot, int field) {

@@ -184,6 +184,16 @@ public final class GroupState {
     importPosition = dataPosition;
   }
 
+  /** Like {@link #installSnapshot}, for tables that are the group's own already. */
+  public void installChild(SnapshotHeader header) {
+    installSnapshot(NO_IMPORT, header);
+    hasStaleTables = false;
+    long term = raftLog.getLastEntry().term();
+    if (term > hardState.term()) {
+      hardState = new HardState(term, Raft.NO_MEMBER, hardState.voteFloor());
+    }
+  }
+
   /** Replaces the log by one with no entries, whose base is applied and checkpointed. */
   private void replaceLog(RaftLog.Image image, AgeMarks marks) {
     entries.removeFrom(entries.locations.getFirstIndex());

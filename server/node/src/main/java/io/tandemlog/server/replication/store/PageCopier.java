@@ -2,7 +2,7 @@ package io.tandemlog.server.replication.store;
 
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a key range of a store in writes of bounded size. */
@@ -16,13 +16,16 @@ final class PageCopier {
 
   private PageCopier() {}
 
-  /** Copies the first entries of the range, and returns the next key, or null at its end. */
+  /**
+   * Copies the first entries of the range, and returns the next key, or null at its end. It omits
+   * an entry for which {@code mapKey} returns null.
+   */
   static byte @Nullable [] copyPage(
       KeyValueReader source,
       byte[] startKey,
       byte[] endKey,
       KeyValueStore target,
-      UnaryOperator<byte[]> mapKey) {
+      Function<byte[], byte @Nullable []> mapKey) {
     PageCopier page = new PageCopier();
     target.write(
         batch ->
@@ -34,7 +37,10 @@ final class PageCopier {
                     page.nextKey = key;
                     return false;
                   }
-                  batch.put(mapKey.apply(key), value);
+                  byte[] mappedKey = mapKey.apply(key);
+                  if (mappedKey != null) {
+                    batch.put(mappedKey, value);
+                  }
                   page.copiedBytes += key.length + value.length;
                   page.copiedCount++;
                   return true;

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,14 +24,18 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
+import net.jqwik.api.GenerationMode;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
   private final Set<Integer> lostIds = new HashSet<>();
   private int moveCount;
+  private int highestReplicaCount;
 
   @Property(tries = 60)
   void initialPlacementIsEvenAndSpansZones(
@@ -94,8 +99,8 @@ class PlacementTest {
     assertThat(metadata.version()).isEqualTo(1);
   }
 
-  @Property(tries = 25)
-  void growthIsEvenAndMovesLittleMoreThanTheNewShare(
+  @Property(generation = GenerationMode.EXHAUSTIVE)
+  void growthIsEvenAndMovesAtMostTwiceTheNewShare(
       @ForAll @IntRange(min = 1, max = 8) int oldPerZone,
       @ForAll @IntRange(min = 1, max = 4) int newPerZone) {
     formCluster(3 * oldPerZone, 96, 3, index -> "zone-" + index % 3);
@@ -109,7 +114,108 @@ class PlacementTest {
     assertThat(getSpread(countLeaders())).isLessThanOrEqualTo(1);
     assertEachPartitionSpansZones(3);
     int newShare = 3 * newPerZone * Math.ceilDiv(96, oldPerZone + newPerZone);
-    assertThat(moveCount).isLessThanOrEqualTo(newShare);
+    assertThat(moveCount).isLessThanOrEqualTo(2 * newShare);
+    assertThat(getMaxPeerCount()).isLessThanOrEqualTo(6);
+  }
+
+  @Property(tries = 40)
+  void grownClusterHasTheShapeOfANewOne(
+      @ForAll @IntRange(min = 1, max = 4) int oldPerZone,
+      @ForAll @IntRange(min = 2, max = 8) int factor,
+      @ForAll boolean hasZones) {
+    IntFunction<String> zones = index -> hasZones ? "zone-" + index % 3 : "";
+    int nodeCount = 3 * oldPerZone * factor;
+    formCluster(3 * oldPerZone, 48, 3, zones);
+    addNodes(nodeCount - 3 * oldPerZone, zones);
+    settleCluster();
+
+    assertThat(metadata.partitions().getCount())
+        .isEqualTo(InitialPlacement.getDefaultPartitionCount(nodeCount));
+    assertThat(IntStream.of(SplitPlanner.classifyWidths(metadata.partitions())).max())
+        .isIn(OptionalInt.of(0), OptionalInt.of(1));
+    assertThat(getMaxPeerCount()).isLessThanOrEqualTo(4);
+    assertThat(getSpread(countReplicas())).isLessThanOrEqualTo(1);
+    assertThat(getSpread(countLeaders())).isLessThanOrEqualTo(1);
+    assertEachPartitionSpansZones(hasZones ? 3 : 1);
+  }
+
+  @Test
+  void growthFromThreeToTwelveNodesMovesOnlyTheNewShare() {
+    formCluster(3, 48, 3, _ -> "");
+    addNodes(9, _ -> "");
+    settleCluster();
+
+    assertThat(getMaxPeerCount()).isEqualTo(4);
+    assertThat(moveCount).isEqualTo(9 * 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void growthByOneNodeAtATimeKeepsFewPeers(boolean hasZones) {
+    formCluster(3, 48, 3, index -> hasZones ? "zone-" + index : "");
+    for (int index = 3; index < 60; index++) {
+      String zone = hasZones ? "zone-" + index % 3 : "";
+      addNodes(1, _ -> zone);
+      settleCluster();
+
+      // With unequal zones, a new cluster has more than 4 peers too.
+      if (!hasZones || (index + 1) % 3 == 0) {
+        assertThat(getMaxPeerCount()).as("the peers of %d nodes", index + 1).isLessThanOrEqualTo(6);
+      }
+    }
+    assertThat(metadata.partitions().getCount()).isEqualTo(240);
+    assertThat(moveCount).isLessThan(3500);
+  }
+
+  @Test
+  void shrunkClusterHasFewPeers() {
+    formCluster(48, 192, 3, _ -> "");
+    editMetadata(
+        editor ->
+            IntStream.rangeClosed(13, 48)
+                .forEach(id -> editor.setNodeState(id, NodeState.REMOVING)));
+    settleCluster();
+
+    assertThat(getMaxPeerCount()).isLessThanOrEqualTo(6);
+    assertThat(getSpread(countReplicas())).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void splitsAlternateWithMovesInALargeGrowth() {
+    formCluster(3, 48, 3, index -> "zone-" + index);
+    addNodes(297, index -> "zone-" + index % 3);
+    settleCluster();
+
+    assertThat(metadata.partitions().getCount()).isEqualTo(1200);
+    assertThat(highestReplicaCount).isEqualTo(SplitPlanner.MAX_REPLICAS_PER_NODE);
+    assertThat(getMaxPeerCount()).isEqualTo(4);
+  }
+
+  @Test
+  void partitionCountOfTheOperatorHoldsUntilTheDefaultRises() {
+    formCluster(24, 12, 3, _ -> "");
+    settleCluster();
+    assertThat(metadata.partitions().getCount()).isEqualTo(12);
+
+    addNodes(1, _ -> "");
+    settleCluster();
+    assertThat(metadata.partitions().getCount()).isEqualTo(100);
+  }
+
+  @Test
+  void deltaCanSkipSeveralSplits() {
+    formCluster(3, 2, 3, _ -> "");
+    ClusterMetadata first = metadata;
+    for (int parentId : new int[] {0, 2, 3}) {
+      editMetadata(editor -> editor.startSplit(parentId));
+      editMetadata(editor -> editor.finishSplit(parentId));
+    }
+    editMetadata(editor -> editor.startSplit(5));
+
+    assertThat(metadata.partitions().getIds().toIntArray()).containsExactly(1, 4, 5, 6, 7);
+    assertThat(metadata.partitions().getIdLimit()).isEqualTo(10);
+    assertThat(first.applyDelta(metadata.encodeDelta(1))).isEqualTo(metadata);
+    assertThat(ClusterMetadata.decode(metadata.encodeDelta(0))).isEqualTo(metadata);
   }
 
   @Test
@@ -309,6 +415,14 @@ class PlacementTest {
     editor.confirmNode(nodeId, description);
   }
 
+  private void addNodes(int count, IntFunction<String> zones) {
+    int firstId = metadata.nextNodeId();
+    editMetadata(
+        editor ->
+            IntStream.range(0, count)
+                .forEach(i -> addNode(editor, "new-" + (firstId + i), zones.apply(i))));
+  }
+
   /** Applies the edit through its delta, as every node does. */
   private void editMetadata(Consumer<MetadataEditor> edit) {
     MetadataEditor editor = new MetadataEditor(metadata);
@@ -341,11 +455,17 @@ class PlacementTest {
       assertThat(Arrays.stream(addingReplicaCounts).max().orElseThrow())
           .isLessThanOrEqualTo(Rebalancer.MAX_ARRIVING_PER_NODE);
       moveCount += Arrays.stream(addingReplicaCounts).sum();
+      highestReplicaCount =
+          Math.max(highestReplicaCount, Arrays.stream(countReplicas()).max().orElseThrow());
       editMetadata(
           editor -> {
             metadata
                 .placements()
                 .forEach(placement -> editor.finishMove(placement.groupId(), placement.version()));
+            metadata
+                .partitions()
+                .listPendingSplits()
+                .forEach(split -> editor.finishSplit(split.parentId()));
             editor.deleteDrainedNodes();
           });
     }

@@ -8,7 +8,11 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.raft.Configuration;
+import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.server.LayoutSamples;
+import io.tandemlog.server.kernel.HashRange;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
@@ -29,6 +33,7 @@ import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.keys.KeyPolicy;
+import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.util.Arrays;
 import java.util.List;
@@ -81,6 +86,11 @@ public final class PartitionLayoutSamples {
                 60,
                 List.of(new Timelines.Ancestor(60, 63, 64)))));
     addRow(row -> Rows.writeDependency(row, new Dependency(3, 65, 66, true)));
+    PartitionSplit split = new PartitionSplit(state.partitionId, 70, new HashRange(71, 73), 72, 74);
+    addEntry(
+        Rows.encodeSplitEntry(
+            state,
+            new SplitPoint(split, new EntryDigest(75, 76, 77), Configuration.ofVoters(1, 2, 3))));
     assertThat(rowTypes)
         .as("each row type needs a sample")
         .containsAll(LayoutSamples.listCodes(Rows.class, "(?!HEADER_BYTES|LAST_STREAM_TYPE).*"));

@@ -71,6 +71,23 @@ class ContinuityTest {
     assertThat(next.getReplicaProof(1).hasProof()).isFalse();
   }
 
+  @Test
+  void childInheritsOnlyProofFromBeforeTheSplit() {
+    Continuity next = beginStart(100, 4096, 200);
+    next.inheritProof(1, 0, new EntryId(3, 6));
+    assertThat(next.getReplicaProof(1).hasProof()).isFalse();
+    next.inheritProof(1, 0, new EntryId(3, 8));
+    assertThat(next.getReplicaProof(1).proof()).isEqualTo(PROOF);
+  }
+
+  @Test
+  void childThatIsBuiltAgainInheritsNoProof() {
+    Continuity next = beginStart(100, 4096, 200);
+    next.onReplicaOpened(1, 8, 8);
+    next.inheritProof(1, 0, new EntryId(3, 8));
+    assertThat(next.getReplicaProof(1).hasProof()).isFalse();
+  }
+
   private Continuity beginStart(long storedStartId, long logPosition, long startId) {
     return new Continuity(memory, new DiskState(storedStartId, logPosition, false), startId);
   }

@@ -1,0 +1,90 @@
+package io.tandemlog.server.kernel;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Every split that a cluster has started, finished or not. It is immutable. */
+public final class SplitTable {
+  public static final SplitTable EMPTY = new SplitTable(List.of());
+
+  /**
+   * In the order in which they were started, so a parent's split precedes those of its children.
+   */
+  private final List<PartitionSplit> splits;
+
+  private final Int2ObjectOpenHashMap<PartitionSplit> splitsByParent =
+      new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<PartitionSplit> splitsByChild = new Int2ObjectOpenHashMap<>();
+
+  private SplitTable(List<PartitionSplit> splits) {
+    this.splits = splits;
+    for (PartitionSplit split : splits) {
+      splitsByParent.put(split.parentId(), split);
+      splitsByChild.put(split.lowerId(), split);
+      splitsByChild.put(split.upperId(), split);
+    }
+  }
+
+  /** Returns a table that also has those of {@code addedSplits} that this one lacks. */
+  public SplitTable withSplits(List<PartitionSplit> addedSplits) {
+    List<PartitionSplit> merged = new ArrayList<>(splits);
+    addedSplits.stream().filter(split -> findSplit(split.parentId()) == null).forEach(merged::add);
+    return merged.size() == splits.size() ? this : new SplitTable(List.copyOf(merged));
+  }
+
+  public List<PartitionSplit> listSplits() {
+    return splits;
+  }
+
+  public @Nullable PartitionSplit findSplit(int parentId) {
+    return splitsByParent.get(parentId);
+  }
+
+  /** Returns the split that creates {@code childId}, or null for a partition of a new cluster. */
+  public @Nullable PartitionSplit findOrigin(int childId) {
+    return splitsByChild.get(childId);
+  }
+
+  /** Returns a number above every id that a split has reserved. */
+  public int getIdLimit() {
+    return splits.isEmpty() ? 0 : splits.getLast().upperId() + 1;
+  }
+
+  /** Returns the parent of {@code partitionId}, then its parent, and so on. */
+  public IntList listAncestors(int partitionId) {
+    IntList ancestorIds = new IntArrayList();
+    for (PartitionSplit split = findOrigin(partitionId);
+        split != null;
+        split = findOrigin(split.parentId())) {
+      ancestorIds.add(split.parentId());
+    }
+    return ancestorIds;
+  }
+
+  /** Returns every id whose range overlaps that of {@code partitionId}, which is among them. */
+  public IntList listOverlappingIds(int partitionId) {
+    IntList ids = listAncestors(partitionId);
+    int index = ids.size();
+    for (ids.add(partitionId); index < ids.size(); index++) {
+      PartitionSplit split = findSplit(ids.getInt(index));
+      if (split != null) {
+        ids.addAll(split.listChildIds());
+      }
+    }
+    return ids;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof SplitTable table && splits.equals(table.splits);
+  }
+
+  @Override
+  public int hashCode() {
+    return splits.hashCode();
+  }
+}

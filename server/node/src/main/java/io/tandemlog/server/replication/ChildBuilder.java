@@ -1,0 +1,132 @@
+package io.tandemlog.server.replication;
+
+import io.tandemlog.raft.RaftLog;
+import io.tandemlog.server.kernel.PartitionSplit;
+import io.tandemlog.server.replication.api.SplitPoint;
+import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.server.replication.state.SnapshotHeader;
+import io.tandemlog.server.replication.store.MirroringStore;
+import io.tandemlog.server.replication.store.TableMirror;
+import java.util.Optional;
+
+/**
+ * Creates this node's replica of one child from its replica of the parent. It copies no record,
+ * because the child's index refers to the same positions in the shared log.
+ *
+ * <p>The child is a removed replica while its tables are built, so a restart deletes them. It
+ * exists once its first checkpoint is durable, and the parent stays until then. So a crash at any
+ * step leaves a parent from which the child can be built again, or the whole child. Unless it says
+ * otherwise, a method runs on the parent's loop.
+ */
+final class ChildBuilder {
+  private final HostServices host;
+  private final HostServices childHost;
+  private final GroupMember parent;
+  private final PartitionSplit split;
+  private final int childId;
+  private final MirroringStore store;
+  private final TableMirror mirror;
+  private boolean isCopied;
+  private boolean isFinishing;
+
+  ChildBuilder(
+      HostServices host,
+      HostServices childHost,
+      GroupMember parent,
+      PartitionSplit split,
+      int childId) {
+    this.host = host;
+    this.childHost = childHost;
+    this.parent = parent;
+    this.split = split;
+    this.childId = childId;
+    store = host.node.getStore();
+    mirror =
+        new TableMirror(
+            split.parentId(),
+            childId,
+            host.factories.apply(childId).createKeyFilter(split.getChildRange(childId)));
+  }
+
+  void start() {
+    childHost.loop.execute(this::reserveChild);
+  }
+
+  /** Returns whether the child's tables follow the parent's, so that a split is quick. */
+  boolean isReady() {
+    return isCopied && !isCancelled();
+  }
+
+  boolean isCancelled() {
+    return mirror.isCancelled();
+  }
+
+  /** Must precede a change of the parent's tables that does not come from its state machine. */
+  void cancel() {
+    mirror.cancel();
+    childHost.loop.execute(() -> childHost.getOrAddGroup(childId).releaseReservation(mirror));
+  }
+
+  /** Installs the child, if its tables are copied and the parent has applied its split. */
+  void finishIfSealed() {
+    SplitPoint point = parent.replica.getSplitPoint();
+    if (isReady() && !isFinishing && point != null && point.split().equals(split)) {
+      isFinishing = true;
+      host.checkpointer.checkpointGroup(parent.group, () -> finishMirror(point));
+    }
+  }
+
+  /** Runs on the child's loop. */
+  private void reserveChild() {
+    childHost
+        .getOrAddGroup(childId)
+        .reserveTables(
+            mirror,
+            () ->
+                host.loop.execute(
+                    () ->
+                        HostServices.runMaintenance(
+                            host.loop,
+                            () -> store.addMirror(mirror),
+                            () -> copyPages(mirror.getStartKey()))));
+  }
+
+  private void copyPages(byte[] startKey) {
+    host.loop.runInStoreOrder(
+        () -> Optional.ofNullable(mirror.copyPage(store, startKey)),
+        nextKey -> nextKey.ifPresentOrElse(this::copyPages, this::flushCopy));
+  }
+
+  /** The flush of the installation, for which writes wait, then has little to do. */
+  private void flushCopy() {
+    HostServices.runMaintenance(
+        host.loop,
+        store::flush,
+        () -> {
+          isCopied = true;
+          finishIfSealed();
+        });
+  }
+
+  private void finishMirror(SplitPoint point) {
+    GroupState state = parent.group.state;
+    if (isCancelled() || state.checkpointIndex < point.base().index()) {
+      cancel();
+      return;
+    }
+    SnapshotHeader header =
+        new SnapshotHeader(
+            RaftLog.Image.ofSnapshot(point.base(), point.configuration()), state.ageMarks);
+    host.loop.runInStoreOrder(
+        () -> store.finishMirror(mirror),
+        isComplete -> {
+          if (isComplete) {
+            childHost.loop.execute(
+                () ->
+                    childHost
+                        .getOrAddGroup(childId)
+                        .installChild(mirror, split.parentId(), header));
+          }
+        });
+  }
+}
