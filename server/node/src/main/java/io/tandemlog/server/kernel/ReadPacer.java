@@ -1,17 +1,18 @@
 package io.tandemlog.server.kernel;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Runs one loop's background reads, as many at once as the latency of its commits allows. One job
- * always runs, which is the minimum share. See {@code journal/decisions/batched-reader.md}.
+ * Limits one loop's background reads to as many at once as the latency of its commits allows. Each
+ * {@link Share} can always run one job. See {@code journal/decisions/batched-reader.md}.
  */
 public final class ReadPacer {
-  static final int MAX_JOB_COUNT = 16;
+  public static final int MAX_JOB_COUNT = 32;
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The mean commit latency of a period may exceed the baseline by this factor. */
@@ -22,15 +23,23 @@ public final class ReadPacer {
 
   private static final double BASELINE_WEIGHT = 0.25;
 
+  /** The limit from which a burst of reads starts. */
+  private static final int INITIAL_JOB_COUNT = 2;
+
+  /** After this long without a commit, reads delay nobody. */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeLoop loop;
 
   /** The groups that have jobs to start. They take turns. */
   private final ArrayDeque<JobGroup> groups = new ArrayDeque<>();
 
-  private int jobLimit = 1;
-  private int runningCount;
+  private final List<Share> shares = new ArrayList<>();
+  private final Share groupShare = createShare();
+  private int jobLimit = INITIAL_JOB_COUNT;
+  private long idleFromNanos;
 
-  /** The mean commit latency of the recent periods in which at most one job ran at once, or 0. */
+  /** The mean commit latency of the recent periods in which no share ran several jobs, or 0. */
   private double baselineNanos;
 
   // The current period.
@@ -38,6 +47,31 @@ public final class ReadPacer {
   private long latencySumNanos;
   private int sampleCount;
   private int peakRunningCount;
+
+  /** The running jobs of one kind of reader, which tries to start more whenever one finishes. */
+  public final class Share {
+    private int runningCount;
+
+    private Share() {}
+
+    /** Returns how many jobs may run now, which is at least 1. */
+    public int getJobLimit() {
+      endPeriodIfDue();
+      return loop.getNanos() - idleFromNanos >= 0 ? MAX_JOB_COUNT : jobLimit;
+    }
+
+    public int getFreeJobCount() {
+      return Math.max(0, getJobLimit() - runningCount);
+    }
+
+    public void onJobStarted() {
+      peakRunningCount = Math.max(peakRunningCount, ++runningCount);
+    }
+
+    public void onJobFinished() {
+      runningCount--;
+    }
+  }
 
   private static final class JobGroup {
     final ArrayDeque<Runnable> waitingJobs;
@@ -54,12 +88,19 @@ public final class ReadPacer {
   public ReadPacer(NodeLoop loop) {
     this.loop = loop;
     periodStartNanos = loop.getNanos();
+    idleFromNanos = periodStartNanos;
+  }
+
+  public Share createShare() {
+    shares.add(new Share());
+    return shares.getLast();
   }
 
   /** Reports how long one of this loop's leaders has waited for the commit of an entry. */
   public void recordCommitLatency(long latencyNanos) {
     latencySumNanos += latencyNanos;
     sampleCount++;
+    idleFromNanos = loop.getNanos() + IDLE_NANOS;
     endPeriodIfDue();
   }
 
@@ -77,15 +118,14 @@ public final class ReadPacer {
   }
 
   private void startJobs() {
-    endPeriodIfDue();
-    while (runningCount < jobLimit && !groups.isEmpty()) {
+    while (groupShare.getFreeJobCount() > 0 && !groups.isEmpty()) {
       JobGroup group = groups.remove();
       Runnable job = group.waitingJobs.remove();
       if (!group.waitingJobs.isEmpty()) {
         groups.add(group);
       }
       group.runningCount++;
-      peakRunningCount = Math.max(peakRunningCount, ++runningCount);
+      groupShare.onJobStarted();
       loop.runBlocking(
           Priority.MAINTENANCE, () -> runJob(job), failure -> finishJob(group, failure));
     }
@@ -101,7 +141,7 @@ public final class ReadPacer {
   }
 
   private void finishJob(JobGroup group, Optional<RuntimeException> failure) {
-    runningCount--;
+    groupShare.onJobFinished();
     if (failure.isPresent() && group.failure.isEmpty()) {
       group.failure = failure;
       group.waitingJobs.clear();
@@ -127,7 +167,9 @@ public final class ReadPacer {
     }
     boolean isSlow =
         meanNanos > Math.max(MAX_SLOWDOWN * baselineNanos, baselineNanos + MIN_TOLERANCE_NANOS);
-    if (isSlow || peakRunningCount == 0) {
+    if (peakRunningCount == 0) {
+      jobLimit = Math.max(INITIAL_JOB_COUNT, jobLimit / 2);
+    } else if (isSlow) {
       jobLimit = Math.max(1, jobLimit / 2);
     } else if (peakRunningCount >= jobLimit) {
       jobLimit = Math.min(jobLimit + 1, MAX_JOB_COUNT);
@@ -135,6 +177,9 @@ public final class ReadPacer {
     periodStartNanos = loop.getNanos();
     latencySumNanos = 0;
     sampleCount = 0;
-    peakRunningCount = runningCount;
+    peakRunningCount = 0;
+    for (Share share : shares) {
+      peakRunningCount = Math.max(peakRunningCount, share.runningCount);
+    }
   }
 }

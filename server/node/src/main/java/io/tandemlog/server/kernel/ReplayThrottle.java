@@ -3,14 +3,11 @@ package io.tandemlog.server.kernel;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when catch-up reads from disk and bursts of new follows yield: while the loop is busy and
- * the node logs commits. A replay that has the node to itself is not slowed. See {@code
- * journal/decisions/cold-reads.md}.
+ * Decides when bursts of new follows yield: while the loop is busy and the node logs commits. A
+ * replay that has the node to itself is not slowed. See {@code journal/decisions/cold-reads.md}.
  */
 public final class ReplayThrottle {
   private static final double MIN_BUSY_UTILIZATION = 0.25;
-  private static final double MAX_REPLAY_UTILIZATION = 0.85;
-  private static final int JOBS_PER_SPARE_UTILIZATION = 4;
   private static final long MIN_LOG_BYTES_PER_SECOND = 2 << 20;
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -34,13 +31,5 @@ public final class ReplayThrottle {
       sampleStartPosition += loggedBytes;
     }
     return isLogGrowing && context.loop().getUtilization() >= MIN_BUSY_UTILIZATION;
-  }
-
-  /**
-   * Returns how many read jobs may run while they yield: more, the more time the loop has spare.
-   */
-  public int getMaxJobCount() {
-    double spareUtilization = MAX_REPLAY_UTILIZATION - context.loop().getUtilization();
-    return Math.max(1, (int) Math.ceil(JOBS_PER_SPARE_UTILIZATION * spareUtilization));
   }
 }

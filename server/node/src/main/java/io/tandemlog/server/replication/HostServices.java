@@ -95,8 +95,7 @@ final class HostServices {
     this.continuity = node.getContinuity();
     this.logSync = new LogSync(loop, log, continuity);
     this.bulkScheduler =
-        new BulkScheduler(
-            loop, context.largeReads(), settings.catchUpBytesPerSecond() / node.getLoopCount());
+        new BulkScheduler(context, settings.catchUpBytesPerSecond() / node.getLoopCount());
     this.reloads =
         new ReloadQueue(
             context.largeReads(), settings.getTransferBytes() / 2 / node.getLoopCount());

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 @SuppressWarnings("restricted")
 public final class Libc {
   private static final int O_WRONLY_CLOEXEC = 0x80001;
+  private static final int POSIX_FADV_DONTNEED = 4;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final int MADV_DONTNEED = 4;
@@ -29,6 +30,8 @@ public final class Libc {
   private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle FALLOCATE =
       link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle FADVISE =
+      link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle MMAP =
       link("mmap", ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle EXIT = link("_exit", JAVA_INT, JAVA_INT);
@@ -45,15 +48,21 @@ public final class Libc {
 
   /** Reserves the blocks of an existing file. Returns false if that is unsupported or fails. */
   static boolean allocateBlocks(Path path, long bytes) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment name = arena.allocateFrom(path.toAbsolutePath().toString());
-      int descriptor = (int) call(OPEN, name, O_WRONLY_CLOEXEC);
-      if (descriptor < 0) {
-        throw new IOException("cannot open " + path + " to allocate its blocks");
-      }
-      boolean isAllocated = (int) call(FALLOCATE, descriptor, 0, 0L, bytes) == 0;
+    int descriptor = openForWriting(path);
+    if (descriptor < 0) {
+      throw new IOException("cannot open " + path + " to allocate its blocks");
+    }
+    boolean isAllocated = (int) call(FALLOCATE, descriptor, 0, 0L, bytes) == 0;
+    call(CLOSE, descriptor);
+    return isAllocated;
+  }
+
+  /** Asks the kernel to remove the file's clean pages from its cache. A failure is ignored. */
+  static void dropCachedPages(Path path) {
+    int descriptor = openForWriting(path);
+    if (descriptor >= 0) {
+      call(FADVISE, descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
       call(CLOSE, descriptor);
-      return isAllocated;
     }
   }
 
@@ -88,6 +97,14 @@ public final class Libc {
   static void discardMemory(ByteBuffer memory) {
     MemorySegment segment = MemorySegment.ofBuffer(memory);
     call(MADVISE, segment, segment.byteSize(), MADV_DONTNEED);
+  }
+
+  /** Returns a descriptor, or -1. */
+  private static int openForWriting(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      return (int)
+          call(OPEN, arena.allocateFrom(path.toAbsolutePath().toString()), O_WRONLY_CLOEXEC);
+    }
   }
 
   private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... parameters) {

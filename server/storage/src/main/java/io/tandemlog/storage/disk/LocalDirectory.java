@@ -98,6 +98,21 @@ public final class LocalDirectory implements BlockDirectory {
   }
 
   @Override
+  public BlockFile openBufferedFile(String name) {
+    Path filePath = path.resolve(name);
+    try {
+      return new LocalFile(filePath, FileChannel.open(filePath, READ));
+    } catch (IOException e) {
+      throw translateFailure("open", filePath, e);
+    }
+  }
+
+  @Override
+  public void dropCachedPages(String name) {
+    Libc.dropCachedPages(path.resolve(name));
+  }
+
+  @Override
   public void renameFile(String oldName, String newName) {
     try {
       Files.move(path.resolve(oldName), path.resolve(newName), StandardCopyOption.ATOMIC_MOVE);

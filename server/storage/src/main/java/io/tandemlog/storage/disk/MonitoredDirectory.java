@@ -43,6 +43,20 @@ record MonitoredDirectory(BlockDirectory directory, OperationMonitor monitor)
   }
 
   @Override
+  public BlockFile openBufferedFile(String name) {
+    try (var _ = monitor.startOperation()) {
+      return new MonitoredFile(directory.openBufferedFile(name), monitor);
+    }
+  }
+
+  @Override
+  public void dropCachedPages(String name) {
+    try (var _ = monitor.startOperation()) {
+      directory.dropCachedPages(name);
+    }
+  }
+
+  @Override
   public void renameFile(String oldName, String newName) {
     try (var _ = monitor.startOperation()) {
       directory.renameFile(oldName, newName);

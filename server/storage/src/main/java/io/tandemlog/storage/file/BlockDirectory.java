@@ -29,6 +29,15 @@ public interface BlockDirectory {
   /** Opens a file, or throws {@link io.tandemlog.storage.CorruptionException} if it is missing. */
   BlockFile openFile(String name);
 
+  /**
+   * Like {@link #openFile}, for reads that may use the page cache. The file must not be written
+   * until {@link #dropCachedPages}.
+   */
+  BlockFile openBufferedFile(String name);
+
+  /** Removes a file from the page cache, which each direct write would otherwise have to do. */
+  void dropCachedPages(String name);
+
   /** Renames a file atomically, replacing {@code newName}. */
   void renameFile(String oldName, String newName);
 

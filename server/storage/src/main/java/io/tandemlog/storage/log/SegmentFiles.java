@@ -82,6 +82,11 @@ final class SegmentFiles {
     return directory.openFile(getFileName(segment));
   }
 
+  BlockFile openBufferedSegment(long segment) {
+    checkOpen();
+    return directory.openBufferedFile(getFileName(segment));
+  }
+
   /** Returns the space that new segments can take, as of the last refresh. */
   long getUnallocatedBytes() {
     return unallocatedBytes;
@@ -247,6 +252,7 @@ final class SegmentFiles {
     while (!pool.isEmpty()) {
       try {
         directory.renameFile(pool.remove(), name);
+        directory.dropCachedPages(name);
         return true;
       } catch (CorruptionException e) {
         LOGGER.warn("A released segment cannot be reused: {}", e.getMessage());

@@ -18,7 +18,8 @@ final class SegmentReader implements AutoCloseable {
   static final long ALL_READABLE = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentReader.class);
-  private static final int MAX_OPEN_FILES = 128;
+  private static final int MAX_OPEN_DIRECT_FILES = 32;
+  private static final int MAX_OPEN_BUFFERED_FILES = 96;
 
   /** At least the number of reading threads, or a read would map and fault in a new buffer. */
   private static final int MAX_IDLE_BUFFERS = 256;
@@ -29,6 +30,7 @@ final class SegmentReader implements AutoCloseable {
   private final SegmentFiles files;
   private final FrameFormat format;
   private final int segmentBytes;
+  private final boolean isBuffered;
   private final ArrayBlockingQueue<ByteBuffer> idleBuffers =
       new ArrayBlockingQueue<>(MAX_IDLE_BUFFERS);
 
@@ -55,7 +57,9 @@ final class SegmentReader implements AutoCloseable {
     }
   }
 
-  SegmentReader(BlockDirectory directory, SegmentFiles files, FrameFormat format) {
+  SegmentReader(
+      BlockDirectory directory, SegmentFiles files, FrameFormat format, boolean isBuffered) {
+    this.isBuffered = isBuffered;
     this.directory = directory;
     this.files = files;
     this.format = format;
@@ -211,7 +215,9 @@ final class SegmentReader implements AutoCloseable {
         return cached;
       }
     }
-    SharedFile opened = new SharedFile(files.openSegment(segment));
+    SharedFile opened =
+        new SharedFile(
+            isBuffered ? files.openBufferedSegment(segment) : files.openSegment(segment));
     cacheFile(segment, opened);
     return opened;
   }
@@ -219,7 +225,7 @@ final class SegmentReader implements AutoCloseable {
   private synchronized void cacheFile(long segment, SharedFile opened) {
     if (isCacheable(segment) && openFiles.putIfAbsent(segment, opened) == null) {
       opened.referenceCount.incrementAndGet();
-      if (openFiles.size() > MAX_OPEN_FILES) {
+      if (openFiles.size() > (isBuffered ? MAX_OPEN_BUFFERED_FILES : MAX_OPEN_DIRECT_FILES)) {
         openFiles.pollFirstEntry().getValue().releaseReference();
       }
     }

@@ -30,11 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentedLog implements SharedLog, AutoCloseable {
   private static final int RECOVERY_WINDOW_BYTES = 32 << 20;
 
+  /** With the largest default buffer, the tracked chunks cover 4 GiB of the log. */
+  private static final int RING_BYTES_PER_TRACKED_CHUNK = 4096;
+
   private final StorageSettings settings;
   private final SegmentFiles files;
   private final FrameFormat format;
   private final SegmentReader reader;
-  private final ChunkCache chunkCache;
+  private final SegmentReader bufferedReader;
+  private final CachedReader cachedReader;
   private final VerifiedFrames verifiedFrames;
   private final SegmentWriter writer;
   private final ByteBuffer ringMemory;
@@ -80,13 +84,15 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     this.syncRequestListener = syncRequestListener;
     this.files = new SegmentFiles(directory, settings);
     this.format = new FrameFormat(files.getManifest().salt(), directory.getBlockBytes());
-    this.reader = new SegmentReader(directory, files, format);
-    this.chunkCache =
-        new ChunkCache(
+    this.reader = new SegmentReader(directory, files, format, /* isBuffered= */ false);
+    this.bufferedReader = new SegmentReader(directory, files, format, /* isBuffered= */ true);
+    this.cachedReader =
+        new CachedReader(
             reader,
+            bufferedReader,
             format.blockBytes(),
             files.getManifest().segmentBytes(),
-            settings.ringBytes() / 8);
+            Math.ceilDiv(settings.ringBytes(), RING_BYTES_PER_TRACKED_CHUNK));
     this.verifiedFrames = new VerifiedFrames(settings.ringBytes() / 64);
     this.writer = new SegmentWriter(files, reader);
     files.refreshFreeSpace();
@@ -353,7 +359,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     RangeVerifier.Source source =
         isUncached
             ? reader::readRange
-            : (start, bytes, sink) -> chunkCache.readRange(start, bytes, limit, sink);
+            : (start, bytes, sink) -> cachedReader.readRange(start, bytes, limit, sink);
     return new RangeVerifier(source, format, files.getManifest(), limit)
         .readRange(
             position + FrameFormat.HEADER_BYTES,
@@ -406,6 +412,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
           batchStart < syncedEnd && files.releaseRange(batchStart, findPreviousBoundary(syncedEnd));
       if (hasFreedSegment) {
         reader.closeReleasedFiles();
+        bufferedReader.closeReleasedFiles();
         files.refreshFreeSpace();
       }
       return hasFreedSegment;
@@ -491,6 +498,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     files.close();
     writer.close();
     reader.close();
+    bufferedReader.close();
   }
 
   private void sealAndWrite() {
@@ -545,7 +553,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     return readUnlessReleased(
         position,
         output,
-        () -> chunkCache.readRange(end - totalBytes, totalBytes, syncedPosition, sink));
+        () -> cachedReader.readRange(end - totalBytes, totalBytes, syncedPosition, sink));
   }
 
   /** Runs {@code diskRead}, and takes back what it has added to {@code output} unless it counts. */

@@ -43,6 +43,7 @@ public final class MemoryDirectory implements BlockDirectory {
   private long operationsUntilFailure = Long.MAX_VALUE;
   private long readBytes;
   private long readCount;
+  private long bufferedReadBytes;
   private boolean failsNextSync;
   private Runnable discardListener = () -> {};
 
@@ -119,6 +120,10 @@ public final class MemoryDirectory implements BlockDirectory {
     return copy;
   }
 
+  public synchronized long getBufferedReadBytes() {
+    return bufferedReadBytes;
+  }
+
   public synchronized long getReadCount() {
     return readCount;
   }
@@ -187,6 +192,16 @@ public final class MemoryDirectory implements BlockDirectory {
   }
 
   @Override
+  public synchronized BlockFile openBufferedFile(String name) {
+    OpenFile file = (OpenFile) openFile(name);
+    file.isBuffered = true;
+    return file;
+  }
+
+  @Override
+  public void dropCachedPages(String name) {}
+
+  @Override
   public synchronized void renameFile(String oldName, String newName) {
     applyChange(new Change(oldName, newName, getFile(oldName)));
   }
@@ -240,6 +255,7 @@ public final class MemoryDirectory implements BlockDirectory {
 
   private final class OpenFile implements BlockFile {
     private final MemoryFile file;
+    private boolean isBuffered;
 
     OpenFile(MemoryFile file) {
       this.file = file;
@@ -249,6 +265,7 @@ public final class MemoryDirectory implements BlockDirectory {
     public void read(long offset, ByteBuffer buffer) {
       synchronized (MemoryDirectory.this) {
         readCount++;
+        bufferedReadBytes += isBuffered ? buffer.remaining() : 0;
         readBytes += buffer.remaining();
         file.read(offset, buffer);
       }

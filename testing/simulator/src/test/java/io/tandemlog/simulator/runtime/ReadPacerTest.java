@@ -40,20 +40,32 @@ class ReadPacerTest {
   }
 
   @Test
+  void everyShareRunsOneJobWhileCommitsAreSlowAndAllJobsOnceTheyEnd() {
+    measureJobRate(_ -> 5);
+    keepReading();
+    ReadPacer.Share share = pacer.createShare();
+    measureJobRate(jobsPerMilli -> 5 + 10 * jobsPerMilli);
+
+    assertThat(share.getFreeJobCount()).isBetween(1, ReadPacer.MAX_JOB_COUNT / 4);
+    scheduler.runFor(SECOND);
+    assertThat(share.getFreeJobCount()).isEqualTo(ReadPacer.MAX_JOB_COUNT);
+  }
+
+  @Test
   void failureEndsOnlyItsOwnGroup() {
     RuntimeException failure = new IllegalStateException();
     List<Optional<RuntimeException>> outcomes = new ArrayList<>();
-    pacer.runJobs(
-        List.of(
-            () -> {
-              throw failure;
-            },
-            () -> finishedCount += 10),
-        outcomes::add);
+    Runnable failingJob =
+        () -> {
+          throw failure;
+        };
+    List<Runnable> jobs = new ArrayList<>(Collections.nCopies(ReadPacer.MAX_JOB_COUNT, failingJob));
+    jobs.add(() -> finishedCount += 10);
+    pacer.runJobs(jobs, outcomes::add);
     pacer.runJobs(List.of(() -> finishedCount++, () -> finishedCount++), outcomes::add);
     scheduler.runFor(SECOND);
 
-    assertThat(outcomes).containsExactly(Optional.of(failure), Optional.empty());
+    assertThat(outcomes).containsExactlyInAnyOrder(Optional.of(failure), Optional.empty());
     assertThat(finishedCount).isEqualTo(2);
   }
 

@@ -88,6 +88,20 @@ class RebuildDiskUseTest {
   }
 
   @Test
+  void transferThatIsFasterThanTheWritesStaysAheadOfRetention() {
+    // One of the two loops sends 500 KB/s, and the writes are 300 KB/s.
+    startCluster(1, 1_000_000, 10 << 20);
+    writeRecords(() -> true, 30 * SECOND, false);
+
+    replaceDisk();
+    writeRecords(() -> !isRebuilt(), REBUILD_TIMEOUT_NANOS, false);
+
+    assertThat(isRebuilt()).isTrue();
+    assertThat(scenario.getCount("cleaner.released_pinned_log")).isPositive();
+    assertThat(scenario.getCount("replication.snapshot_log_released")).isZero();
+  }
+
+  @Test
   void followerThatLostTheEntriesAfterItsSnapshotIsRebuiltUnderLoad() {
     startCluster(1, 60_000, 20 << 20);
     setRule("{'prefix':'','max_bytes':30000}");

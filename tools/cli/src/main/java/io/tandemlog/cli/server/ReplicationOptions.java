@@ -61,7 +61,7 @@ final class ReplicationOptions {
       names = "--catch-up-rate",
       paramLabel = "SIZE",
       converter = ByteSizes.class,
-      description = "The bytes per second for catch-up and snapshots. Default: 128MiB.")
+      description = "The most bytes per second for catch-up and snapshots. Default: 1GiB.")
   @Nullable Long catchUpBytesPerSecond;
 
   ControlSettings toControlSettings() {

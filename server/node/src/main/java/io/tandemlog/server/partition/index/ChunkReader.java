@@ -49,7 +49,10 @@ public final class ChunkReader {
       output.writeBytes(span, index, length);
       return true;
     }
-    return location.readRecord(log, output);
+    int startIndex = output.writerIndex();
+    // The page cache may hold the result of a faulty read.
+    return location.readRecord(log, output)
+        || location.readRecordUncached(log, output.writerIndex(startIndex));
   }
 
   private boolean isInSpan(long position, int length) {

@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.index;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.Deltas;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
@@ -42,6 +43,14 @@ public final class IndexChunk {
       chunk.setLocation(offset, chunk.getPosition(offset), input.readInt());
     }
     return chunk;
+  }
+
+  /** Returns the timestamp of a stored chunk's first record. */
+  public static long decodeFirstTimestamp(byte[] value) {
+    ArrayReader input = new ArrayReader(value, 0);
+    input.readVarint(); // The record count.
+    input.readVarint(); // The position.
+    return input.readVarint();
   }
 
   /** Returns a copy with room for the entries up to {@code endOffset}. */

@@ -38,7 +38,11 @@ final class SegmentCompaction {
 
   private final ArrayDeque<RecordMove> nextMoves = new ArrayDeque<>();
   private final ArrayDeque<Copy> batch = new ArrayDeque<>();
+  private final RecordMover mover;
   private long batchBytes;
+
+  /** Each sync pads a batch of the log, so small batches of copies share one. */
+  private long uncommittedBytes;
 
   private static final class Copy {
     final RecordMove move;
@@ -64,6 +68,7 @@ final class SegmentCompaction {
     this.reader = reader;
     this.maxBatchBytes = maxBatchBytes;
     this.onDone = onDone;
+    mover = new RecordMover(context);
     compactedRanges = LogRanges.copyOf(step.ranges());
   }
 
@@ -118,7 +123,7 @@ final class SegmentCompaction {
 
   private void moveBatch(List<Runnable> readJobs) {
     if (batch.isEmpty()) {
-      onDone.accept(compactedRanges.listRanges());
+      commitCopies(() -> onDone.accept(compactedRanges.listRanges()));
       return;
     }
     context
@@ -134,31 +139,47 @@ final class SegmentCompaction {
                           if (failure.isPresent()) {
                             throw failure.get();
                           }
-                          appendBatch(new RecordMover(context), releaseHeap);
+                          appendBatch(releaseHeap);
                         }));
   }
 
-  private void appendBatch(RecordMover mover, Runnable releaseHeap) {
+  private void appendBatch(Runnable releaseHeap) {
     context
         .loop()
         .runBlocking(
             Priority.MAINTENANCE,
-            () -> appendCopies(mover),
+            this::appendCopies,
             hasMore -> {
               if (hasMore) {
-                mover.runWhenSynced(() -> appendBatch(mover, releaseHeap));
+                mover.runWhenSynced(() -> appendBatch(releaseHeap));
               } else {
                 releaseHeap.run();
-                if (mover.hasCopies()) {
-                  context.counters().increment("cleaner.moved_records");
-                }
-                mover.commit(this::moveNextBatch);
+                finishBatch();
               }
             });
   }
 
+  private void finishBatch() {
+    uncommittedBytes += batchBytes;
+    if (uncommittedBytes >= MAX_UNSYNCED_BYTES) {
+      commitCopies(this::moveNextBatch);
+    } else {
+      moveNextBatch();
+    }
+  }
+
+  private void commitCopies(Runnable onCommitted) {
+    uncommittedBytes = 0;
+    if (mover.hasCopies()) {
+      context.counters().increment("cleaner.moved_records");
+      mover.commit(onCommitted);
+    } else {
+      onCommitted.run();
+    }
+  }
+
   /** Appends the batch's next copies, and returns whether any are left. */
-  private boolean appendCopies(RecordMover mover) {
+  private boolean appendCopies() {
     for (int byteCount = 0; !batch.isEmpty() && byteCount < MAX_UNSYNCED_BYTES; ) {
       Copy copy = batch.element();
       RecordLocation source = copy.move.source();

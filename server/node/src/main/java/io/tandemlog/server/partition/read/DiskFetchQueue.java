@@ -2,7 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.kernel.ReplayThrottle;
+import io.tandemlog.server.kernel.ReadPacer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,13 +10,16 @@ import java.util.function.Consumer;
 
 /**
  * Runs one loop's disk fetches as a bounded number of jobs, in order of arrival. Urgent fetches go
- * first, and only the others are throttled. See {@code journal/decisions/catch-up-convergence.md}.
+ * first, and only the others are paced. See {@code journal/decisions/catch-up-convergence.md}.
  */
 final class DiskFetchQueue {
-  private static final int MAX_JOB_COUNT = 32;
+  private static final int MAX_JOB_COUNT = ReadPacer.MAX_JOB_COUNT;
 
   /** A job's reads are serial, so it takes no further fetch once it has this many records. */
   private static final int TARGET_JOB_RECORDS = 16;
+
+  /** While fetches wait, paced jobs are this large, so that few of them keep the disk busy. */
+  private static final int MAX_PACED_JOB_RECORDS = 256;
 
   private static final int MAX_JOB_BYTES = 256 << 10;
 
@@ -25,12 +28,11 @@ final class DiskFetchQueue {
 
   private final LoopContext context;
   private final long budgetBytes;
-  private final ReplayThrottle throttle;
+  private final ReadPacer.Share pacedJobs;
   private final Consumer<DiskFetch> completionHandler;
   private final ArrayDeque<Fetch> urgentFetches = new ArrayDeque<>();
   private final ArrayDeque<Fetch> otherFetches = new ArrayDeque<>();
   private int jobCount;
-  private int throttledJobCount;
 
   /** The most that the results of the running jobs can hold. */
   private long jobBytes;
@@ -44,7 +46,7 @@ final class DiskFetchQueue {
     this.context = context;
     this.budgetBytes = budgetBytes;
     this.completionHandler = completionHandler;
-    throttle = new ReplayThrottle(context);
+    pacedJobs = context.readPacer().createShare();
   }
 
   boolean isFull() {
@@ -66,15 +68,19 @@ final class DiskFetchQueue {
   private void startJobs() {
     isStartScheduled = false;
     while (hasJobCapacity() && !urgentFetches.isEmpty()) {
-      new Job(urgentFetches, Priority.DELIVERY, /* isThrottled= */ false).start();
+      new Job(urgentFetches, Priority.DELIVERY, TARGET_JOB_RECORDS).start();
     }
-    boolean isThrottled = throttle.shouldYield();
     while (hasJobCapacity() && !otherFetches.isEmpty()) {
-      if (isThrottled && throttledJobCount >= throttle.getMaxJobCount()) {
+      int freeJobCount = pacedJobs.getFreeJobCount();
+      if (freeJobCount == 0) {
         context.counters().increment("follow.fetch_throttled");
         return;
       }
-      new Job(otherFetches, Priority.CATCH_UP, isThrottled).start();
+      int targetRecords =
+          otherFetches.size() > freeJobCount * TARGET_JOB_RECORDS
+              ? MAX_PACED_JOB_RECORDS
+              : TARGET_JOB_RECORDS;
+      new Job(otherFetches, Priority.CATCH_UP, targetRecords).start();
     }
   }
 
@@ -92,28 +98,35 @@ final class DiskFetchQueue {
   private final class Job {
     private final List<DiskFetch> fetches = new ArrayList<>();
     private final Priority priority;
+    private final boolean isPaced;
+
+    /** Whether it reads its parts serially, because other fetches use the allowed jobs. */
     private final boolean isThrottled;
+
     private int maxBytes;
     private int unreadPartCount;
     private Runnable releaseMemory = () -> {};
 
-    Job(ArrayDeque<Fetch> queue, Priority priority, boolean isThrottled) {
+    Job(ArrayDeque<Fetch> queue, Priority priority, int targetRecords) {
       this.priority = priority;
-      this.isThrottled = isThrottled;
+      isPaced = priority == Priority.CATCH_UP;
       long recordCount = 0;
-      while (maxBytes < MAX_JOB_BYTES && recordCount < TARGET_JOB_RECORDS && !queue.isEmpty()) {
+      while (maxBytes < MAX_JOB_BYTES && recordCount < targetRecords && !queue.isEmpty()) {
         Fetch fetch = queue.remove();
         fetches.add(new DiskFetch(fetch));
         recordCount += fetch.getEndOffset() - fetch.offset;
         maxBytes += fetch.maxBytes;
       }
+      isThrottled = isPaced && (!queue.isEmpty() || pacedJobs.getFreeJobCount() == 1);
     }
 
     void start() {
       jobBytes += maxBytes;
       largeJobBytes += getLargeBytes();
       jobCount++;
-      throttledJobCount += isThrottled ? 1 : 0;
+      if (isPaced) {
+        pacedJobs.onJobStarted();
+      }
       context
           .largeReads()
           .submitJob(
@@ -169,7 +182,9 @@ final class DiskFetchQueue {
         jobBytes -= maxBytes;
         largeJobBytes -= getLargeBytes();
         jobCount--;
-        throttledJobCount -= isThrottled ? 1 : 0;
+        if (isPaced) {
+          pacedJobs.onJobFinished();
+        }
         scheduleJobs();
       }
     }

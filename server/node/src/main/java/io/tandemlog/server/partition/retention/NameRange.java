@@ -24,7 +24,7 @@ import java.util.WeakHashMap;
  *
  * @param end exclusive
  */
-record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
+public record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
   /** Above every byte of UTF-8, so a prefix followed by it is above all names with the prefix. */
   private static final byte END_BYTE = (byte) 0xFF;
 

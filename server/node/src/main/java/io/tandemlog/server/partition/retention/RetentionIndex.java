@@ -80,6 +80,12 @@ public final class RetentionIndex {
     this.partitionId = partitionId;
   }
 
+  /** Returns the stored index's disjoint ranges, whose rules have a limit, in order. Blocks. */
+  public static List<NameRange> listExpiringNames(KeyValueReader store, int partitionId) {
+    return new IndexTable(store, partitionId)
+        .readSummaries().getAll().stream().map(summary -> summary.range).toList();
+  }
+
   /** Records that a stream's first offset has risen, for any reason. */
   public void recordTrim(StreamName name, long oldFirstOffset, long firstOffset) {
     lastTrimChangeCount = ++changeCount;

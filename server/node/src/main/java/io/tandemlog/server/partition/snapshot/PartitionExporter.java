@@ -5,6 +5,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.DamageListener;
+import io.tandemlog.server.partition.index.FirstOffsetReader;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
@@ -15,6 +16,7 @@ import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a partition's checkpoint into values, and items of log data, that hold no position of this
@@ -33,12 +35,17 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   private final ExportReader reader;
   private final RecordBatch batch;
   private final ArrayDeque<PayloadLocation> payloads;
-  private final byte[] endKey;
-  private byte[] nextKey;
+
+  /** The scans that remain. The first continues at {@code nextKey}, if that is set. */
+  private final ArrayDeque<ExportScan> scans;
+
+  private byte @Nullable [] nextKey;
+  private FirstOffsetReader firstOffsets;
 
   /** The offset to resume at, inside the index chunk that {@code nextKey} names. */
   private long resumeOffset;
 
+  /** Blocks. */
   public PartitionExporter(
       int partitionId,
       KeyValueReader store,
@@ -51,13 +58,15 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     reader = new ExportReader(partitionId, currentStore, log, damageListener);
     batch = new RecordBatch(log);
     payloads = new ArrayDeque<>(PayloadLocation.load(store, partitionId));
-    nextKey = StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE);
-    endKey = StoreKeys.getTableStart(partitionId, PartitionKeys.END_TABLE);
+    firstOffsets = new FirstOffsetReader(store, partitionId);
+    scans = new ArrayDeque<>(ExportScan.listScans(store, partitionId));
   }
 
   @Override
   public boolean exportPart(SnapshotPart part) {
-    store.scan(nextKey, endKey, (key, value) -> exportEntry(key, value, part));
+    while (!part.isFull() && !scans.isEmpty()) {
+      continueScan(scans.element(), part);
+    }
     batch.takeJobs().forEach(part::deferRead);
     while (!part.isFull() && !payloads.isEmpty()) {
       exportPayload(payloads.remove(), part);
@@ -73,9 +82,24 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
     return false;
   }
 
-  private boolean exportEntry(byte[] key, byte[] value, SnapshotPart part) {
+  private void continueScan(ExportScan scan, SnapshotPart part) {
+    store.scan(
+        nextKey != null ? nextKey : scan.startKey(),
+        scan.endKey(),
+        (key, value) -> exportEntry(scan, key, value, part));
+    if (!part.isFull()) {
+      scans.remove();
+      nextKey = null;
+      firstOffsets = new FirstOffsetReader(store, partitionId);
+    }
+  }
+
+  private boolean exportEntry(ExportScan scan, byte[] key, byte[] value, SnapshotPart part) {
     boolean isComplete = true;
     if (PartitionKeys.getTable(key) == PartitionKeys.CHUNK_TABLE) {
+      if (!scan.coversChunk(value)) {
+        return true;
+      }
       IndexChunk chunk = IndexChunk.decode(PartitionKeys.getChunkEndOffset(key), value);
       isComplete = exportRecords(PartitionKeys.getChunkStream(key), chunk, part);
     } else {
@@ -88,7 +112,7 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
   /** Exports the chunk's untrimmed records until the part is full. Returns whether all fit. */
   private boolean exportRecords(StreamName name, IndexChunk chunk, SnapshotPart part) {
     ByteBuf output = part.getLogData();
-    long trimmedOffset = PartitionKeys.readFirstOffset(store, partitionId, name);
+    long trimmedOffset = firstOffsets.readFirstOffset(name);
     long startOffset = Math.max(chunk.getFirstOffset(), Math.max(trimmedOffset, resumeOffset));
     resumeOffset = 0;
     if (startOffset >= chunk.getEndOffset()) {

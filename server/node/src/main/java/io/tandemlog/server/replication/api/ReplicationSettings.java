@@ -10,8 +10,8 @@ import java.time.Duration;
  * @param unappliedBytes a leader refuses proposals while its group has more bytes unapplied
  * @param followerWindowBytes the unacknowledged bytes per group and follower
  * @param operationsBytes the heap for unapplied operations; the excess is read from the log again
- * @param catchUpBytesPerSecond the rate of catch-up and snapshots; at least half of it is on top of
- *     the rate of new writes
+ * @param catchUpBytesPerSecond the highest rate of catch-up and snapshots; at least half of it is
+ *     on top of the rate of new writes
  * @param chunkBytes the target size of a message of entries or of a snapshot chunk
  * @param recentEntryCount how many checkpointed entries per group keep their location in memory
  */
@@ -33,7 +33,7 @@ public record ReplicationSettings(
         16 << 20,
         8 << 20,
         heapBytes / 8,
-        128 << 20,
+        1 << 30,
         256 << 10,
         1024);
   }

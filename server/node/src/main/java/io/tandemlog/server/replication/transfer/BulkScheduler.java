@@ -3,33 +3,29 @@ package io.tandemlog.server.replication.transfer;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.server.kernel.LargeReadQueue;
+import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.ReadPacer;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs one loop's reads for catch-up and snapshots in turn, a few at a time and at a limited rate,
- * so that they leave disk and network to live traffic. Each sender queues at most a few jobs.
+ * Runs one loop's reads for catch-up and snapshots in turn, as fast as the {@link ReadPacer}
+ * allows, and up to the operator's rate. Each sender queues at most a few jobs.
  */
 public final class BulkScheduler {
-  private static final int MAX_RUNNING_COUNT = 12;
   private static final double BURST_SECONDS = 0.02;
 
-  /**
-   * After an idle period one more job may run at once per interval. The first jobs create threads
-   * and touch new memory, which stalls the loops if all do it together.
-   */
-  private static final long RAMP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-
-  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** One job alone could fill a slow link, so the pacer's limit also bounds the rate. */
+  private static final double BYTES_PER_NANO_PER_JOB = (32 << 20) / 1e9;
 
   private final NodeLoop loop;
   private final LargeReadQueue largeReads;
-  private final double bytesPerNano;
-  private final double burstBytes;
+  private final ReadPacer.Share pacedJobs;
+  private final double maxBytesPerNano;
+  private double burstBytes;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
   private double availableBytes;
 
@@ -37,20 +33,16 @@ public final class BulkScheduler {
   private double sharedBytes;
 
   private long refillNanos;
-  private long rampStartNanos;
-  private long idleFromNanos;
-  private int runningCount;
   private int rateSuspensionCount;
   private final Timer rateTimer;
 
-  public BulkScheduler(NodeLoop loop, LargeReadQueue largeReads, long bytesPerSecond) {
-    this.loop = loop;
-    this.rateTimer = new Timer(loop, this::startJobs);
-    this.largeReads = largeReads;
-    this.bytesPerNano = bytesPerSecond / 1e9;
-    this.burstBytes = bytesPerSecond * BURST_SECONDS;
-    this.refillNanos = loop.getNanos();
-    this.idleFromNanos = refillNanos;
+  public BulkScheduler(LoopContext context, long maxBytesPerSecond) {
+    loop = context.loop();
+    rateTimer = new Timer(loop, this::startJobs);
+    largeReads = context.largeReads();
+    pacedJobs = context.readPacer().createShare();
+    maxBytesPerNano = maxBytesPerSecond / 1e9;
+    refillNanos = loop.getNanos();
   }
 
   /** Returns the priority of the reads for a follower that is catching up. */
@@ -81,7 +73,7 @@ public final class BulkScheduler {
                 allocatedBytes,
                 work,
                 bytes -> {
-                  runningCount--;
+                  pacedJobs.onJobFinished();
                   availableBytes -= rateSuspensionCount == 0 ? bytes.readableBytes() : 0;
                   completion.accept(bytes);
                   startJobs();
@@ -107,16 +99,14 @@ public final class BulkScheduler {
 
   private void startJobs() {
     long nowNanos = loop.getNanos();
+    double bytesPerNano =
+        Math.min(maxBytesPerNano, pacedJobs.getJobLimit() * BYTES_PER_NANO_PER_JOB);
+    burstBytes = bytesPerNano * 1e9 * BURST_SECONDS;
     availableBytes = Math.min(burstBytes, availableBytes + (nowNanos - refillNanos) * bytesPerNano);
     sharedBytes = Math.min(burstBytes, sharedBytes + (nowNanos - refillNanos) * bytesPerNano / 2);
     refillNanos = nowNanos;
-    rampStartNanos = nowNanos - idleFromNanos >= 0 ? nowNanos : rampStartNanos;
-    idleFromNanos = nowNanos + IDLE_NANOS;
-    long rampCount = 1 + (nowNanos - rampStartNanos) / RAMP_INTERVAL_NANOS;
-    while (!queue.isEmpty()
-        && availableBytes >= 0
-        && runningCount < Math.min(MAX_RUNNING_COUNT, rampCount)) {
-      runningCount++;
+    while (!queue.isEmpty() && availableBytes >= 0 && pacedJobs.getFreeJobCount() > 0) {
+      pacedJobs.onJobStarted();
       queue.removeFirst().run();
     }
     if (!queue.isEmpty() && availableBytes < 0 && !rateTimer.isScheduled()) {
