@@ -40,6 +40,12 @@ public final class PendingWrite {
   int startIndex;
   int endIndex;
 
+  /**
+   * The stream's stored value, if it is short and was loaded for this write. It is empty for a
+   * stream that has none.
+   */
+  byte @Nullable [] loadedValue;
+
   long proposal;
 
   /** The proposal, until the commit timestamp takes effect. */

@@ -108,6 +108,10 @@ public final class Stream extends StreamName {
     return hasDeleteRow && !hasUnappliedWrites();
   }
 
+  boolean isUnchangedSinceLoad() {
+    return changeNumber < 0;
+  }
+
   boolean hasUnappliedWrites() {
     return overlay != null || unappliedRecordCount > 0;
   }

@@ -53,6 +53,8 @@ public final class StreamCache {
   /** The cursors that a stream keeps while only its subscribers keep it in memory. */
   private static final int MAX_SUBSCRIBED_CURSOR_BYTES = 512;
 
+  private static final byte[] NO_VALUE = {};
+
   private final int partitionId;
   private final NodeLoop loop;
   private final KeyValueStore store;
@@ -110,12 +112,12 @@ public final class StreamCache {
   /**
    * The callback of an optional load may run while its stream is still not loaded.
    *
-   * @param namedCursors the cursors that it loads even without {@code needsCursors}
+   * @param write names the cursors that it loads even without {@code needsCursors}
    */
   private record Load(
       Stream stream,
       boolean needsCursors,
-      List<CursorChange> namedCursors,
+      @Nullable PendingWrite write,
       boolean isOptional,
       Runnable callback) {}
 
@@ -208,9 +210,9 @@ public final class StreamCache {
             callback.run();
             joined.forEach(Runnable::run);
           };
-      enqueueLoad(readLoads, new Load(stream, true, List.of(), false, completion));
+      enqueueLoad(readLoads, new Load(stream, true, null, false, completion));
     } else {
-      enqueueLoad(readLoads, new Load(stream, false, List.of(), false, callback));
+      enqueueLoad(readLoads, new Load(stream, false, null, false, callback));
     }
   }
 
@@ -242,11 +244,7 @@ public final class StreamCache {
   /** Loads what a leader's {@code write} needs, ahead of the loads for reads. */
   public void loadForWrite(PendingWrite write, Runnable callback) {
     enqueueWriteLoad(
-        write.stream,
-        /* needsCursors= */ false,
-        write.getCursorChanges(),
-        /* isOptional= */ false,
-        callback);
+        write.stream, /* needsCursors= */ false, write, /* isOptional= */ false, callback);
   }
 
   /**
@@ -256,7 +254,12 @@ public final class StreamCache {
   void loadForEntry(Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
     hasWaitingEntry = true;
     hasPreloadedStreams = true;
-    enqueueWriteLoad(stream, needsCursors, List.of(), isOptional, callback);
+    enqueueWriteLoad(stream, needsCursors, /* write= */ null, isOptional, callback);
+  }
+
+  /** Loads a stream from a {@link PendingWrite#loadedValue} that equals its value in this store. */
+  void loadFromRow(Stream stream, byte[] value) {
+    loadStream(stream, /* needsCursors= */ false, List.of(), value.length == 0 ? null : value);
   }
 
   /** Loads a stream with its cursors on the calling worker, before the loop uses this cache. */
@@ -271,7 +274,7 @@ public final class StreamCache {
   private void enqueueWriteLoad(
       Stream stream,
       boolean needsCursors,
-      List<CursorChange> namedCursors,
+      @Nullable PendingWrite write,
       boolean isOptional,
       Runnable callback) {
     pinForWrite(stream);
@@ -280,7 +283,7 @@ public final class StreamCache {
           unpinForWrite(stream);
           callback.run();
         };
-    enqueueLoad(writeLoads, new Load(stream, needsCursors, namedCursors, isOptional, completion));
+    enqueueLoad(writeLoads, new Load(stream, needsCursors, write, isOptional, completion));
   }
 
   private void addToCache(Stream stream) {
@@ -493,6 +496,20 @@ public final class StreamCache {
     return Arrays.copyOf(states, readCount);
   }
 
+  private void finishLoad(Load load, byte @Nullable [] stored) {
+    PendingWrite write = load.write;
+    if (write != null
+        && !load.stream.isLoaded
+        && (stored == null || stored.length <= MAX_EAGER_STATE_BYTES)) {
+      write.loadedValue = stored == null ? NO_VALUE : stored;
+    }
+    loadStream(
+        load.stream,
+        load.needsCursors,
+        write == null ? List.of() : write.getCursorChanges(),
+        stored);
+  }
+
   /** Eviction cannot release the cursors of a stream that is pinned, pending or changed. */
   private void finishCursorRead(Load load, byte @Nullable [] stored) {
     Stream stream = load.stream;
@@ -528,7 +545,7 @@ public final class StreamCache {
         continue;
       }
       if (i < states.length) {
-        loadStream(load.stream, load.needsCursors, load.namedCursors, states[i]);
+        finishLoad(load, states[i]);
       }
       if (i < states.length || load.isOptional) {
         load.callback.run();
