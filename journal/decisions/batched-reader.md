@@ -9,7 +9,7 @@ index's checksum. A record that fails in its span is read again alone, because a
 decides where they run. The snapshot exporter keeps its own rate limit, since a rebuild that a quorum needs must not yield.
 
 `ReadPacer` runs such jobs for one loop. Every 100 ms it compares the mean commit latency of the loop's leaders with a baseline. Above 1.5 times the baseline,
-and 2 ms more than it, it halves the number of parallel jobs. Otherwise it adds one, up to 16. One job always runs.
+and 2 ms more than it, it halves the number of parallel jobs. Otherwise it adds one, up to 32. Each kind of reader can always run one job; see [catch-up-reads.md](catch-up-reads.md).
 
 ## Options for the baseline
 

@@ -1,5 +1,7 @@
 # Scattered cold reads
 
+Superseded by [catch-up-reads.md](catch-up-reads.md), apart from the throttle on new follows.
+
 ## Problem
 
 A replay of 40,000 streams of 50 records ran at 5,500 to 29,000 records/s. A stream's records are far apart in the

@@ -1,5 +1,7 @@
 # A rebuild could start again for as long as the load lasted
 
+Superseded by [catch-up-reads.md](../../decisions/catch-up-reads.md) for a slow network.
+
 [rebuild-disk-use.md](../../decisions/rebuild-disk-use.md) recorded this as a price of never filling a peer's disk: when a node needs the space that an export reads, the transfer starts again.
 A cleaner that [moves more records](../../decisions/cleaner-segments.md) would have made it common.
 
