@@ -19,7 +19,7 @@ final class CleanerReader {
   }
 
   /** Replaces the contents of {@code record}, or returns false if the record must stay. Blocks. */
-  synchronized boolean readRecord(RecordLocation location, ByteBuf record) {
+  boolean readRecord(RecordLocation location, ByteBuf record) {
     long segment = location.position() / log.getSegmentBytes();
     // Without a checksum, each failure reads the whole frame, which may hold thousands of records.
     // The segment stays anyway, and the repair verifies the skipped records on other workers.

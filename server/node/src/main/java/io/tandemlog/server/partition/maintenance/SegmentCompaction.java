@@ -79,7 +79,6 @@ final class SegmentCompaction {
   /** Returns the jobs that read the new batch. */
   private List<Runnable> fillBatch() {
     RecordBatch records = new RecordBatch(context.log());
-    List<Copy> separateCopies = new ArrayList<>();
     batchBytes = 0;
     while (!nextMoves.isEmpty() || moves.readPage(nextMoves)) {
       RecordLocation source = nextMoves.element().source();
@@ -91,25 +90,20 @@ final class SegmentCompaction {
       batchBytes += source.length() + COPY_OVERHEAD_BYTES;
       // A large record would be on the heap twice, and one without a checksum needs its own frame.
       if (source.hasChecksum() && source.length() <= RecordBatch.MAX_SPAN_BYTES) {
-        records.addRecord(source, record -> keepRecord(copy, record));
-      } else {
-        separateCopies.add(copy);
+        records.addRecord(
+            source, record -> copy.bytes = record == null ? null : ByteBufUtil.getBytes(record));
       }
     }
-    List<Runnable> jobs = new ArrayList<>(records.takeJobs());
-    if (!separateCopies.isEmpty()) {
-      separateCopies.sort(Comparator.comparingLong(copy -> copy.move.source().position()));
-      jobs.add(() -> separateCopies.forEach(this::readSeparately));
-    }
-    return jobs;
+    return records.takeJobs();
   }
 
-  private void keepRecord(Copy copy, @Nullable ByteBuf record) {
-    if (record != null) {
-      copy.bytes = ByteBufUtil.getBytes(record);
-    } else {
-      readSeparately(copy);
-    }
+  /** Reads the records that the jobs have omitted, or could not verify. */
+  private boolean readMissingRecords() {
+    batch.stream()
+        .filter(copy -> copy.bytes == null)
+        .sorted(Comparator.comparingLong(copy -> copy.move.source().position()))
+        .forEachOrdered(this::readSeparately);
+    return true;
   }
 
   private void readSeparately(Copy copy) {
@@ -139,7 +133,7 @@ final class SegmentCompaction {
                           if (failure.isPresent()) {
                             throw failure.get();
                           }
-                          appendBatch(releaseHeap);
+                          context.loop().runBlocking(Priority.MAINTENANCE, this::readMissingRecords, _ -> appendBatch(releaseHeap));
                         }));
   }
 

@@ -41,8 +41,8 @@ public final class PendingWrite {
   int endIndex;
 
   /**
-   * The stream's stored value, if it is short and was loaded for this write. It is empty for a
-   * stream that has none.
+   * The stream's stored value, if it is short and was loaded for this write. Followers look up a
+   * stream that has none themselves, and so notice if the leader's store has lost it.
    */
   byte @Nullable [] loadedValue;
 

@@ -53,8 +53,6 @@ public final class StreamCache {
   /** The cursors that a stream keeps while only its subscribers keep it in memory. */
   private static final int MAX_SUBSCRIBED_CURSOR_BYTES = 512;
 
-  private static final byte[] NO_VALUE = {};
-
   private final int partitionId;
   private final NodeLoop loop;
   private final KeyValueStore store;
@@ -259,7 +257,7 @@ public final class StreamCache {
 
   /** Loads a stream from a {@link PendingWrite#loadedValue} that equals its value in this store. */
   void loadFromRow(Stream stream, byte[] value) {
-    loadStream(stream, /* needsCursors= */ false, List.of(), value.length == 0 ? null : value);
+    loadStream(stream, /* needsCursors= */ false, List.of(), value);
   }
 
   /** Loads a stream with its cursors on the calling worker, before the loop uses this cache. */
@@ -500,8 +498,8 @@ public final class StreamCache {
     PendingWrite write = load.write;
     if (write != null
         && !load.stream.isLoaded
-        && (stored == null || stored.length <= MAX_EAGER_STATE_BYTES)) {
-      write.loadedValue = stored == null ? NO_VALUE : stored;
+        && stored != null && stored.length <= MAX_EAGER_STATE_BYTES) {
+      write.loadedValue = stored;
     }
     loadStream(
         load.stream,
