@@ -16,4 +16,8 @@ The value is that of the leader's applied state, and a trim may be logged betwee
 the cache has evicted it. So the row names the leader's applied clock, and a follower ignores the value if it has started a checkpoint at or after that clock. An entry's index would do as well, but
 not across a partition's split.
 
-A follower still looks a stream up for a trim, for a value of over 128 bytes, when the leader's cache had the stream, and between its start and its first checkpoint.
+The first version also told the followers when a stream had no value. That made creating 10 million streams 1.6 times as fast, but two of 400 seeds failed. They delete a stream from
+the leader's store, and expect the followers to halt at its next offset; instead, all replicas overwrote its first record. So followers check a new stream themselves.
+**The cost that remains:** a value that is wrong in the leader's store, although its checksums are right, now reaches the followers instead of halting them.
+
+A follower still looks up a new stream, and others for a trim, for a value of over 128 bytes, when the leader's cache had the stream, and between its start and its first checkpoint.

@@ -37,7 +37,7 @@ class SegmentRecyclingTest {
                 new Class<?>[] {BlockDirectory.class},
                 (_, method, arguments) -> {
                   Object result = method.invoke(fixture.directory, arguments);
-                  if (method.getName().equals("openFile")) {
+                  if (method.getName().startsWith("open")) {
                     afterOpen.run();
                   }
                   return result;

@@ -1,6 +1,5 @@
 package io.tandemlog.server.partition.maintenance;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
@@ -10,7 +9,6 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -133,7 +131,12 @@ final class SegmentCompaction {
                           if (failure.isPresent()) {
                             throw failure.get();
                           }
-                          context.loop().runBlocking(Priority.MAINTENANCE, this::readMissingRecords, _ -> appendBatch(releaseHeap));
+                          context
+                              .loop()
+                              .runBlocking(
+                                  Priority.MAINTENANCE,
+                                  this::readMissingRecords,
+                                  _ -> appendBatch(releaseHeap));
                         }));
   }
 

@@ -498,7 +498,8 @@ public final class StreamCache {
     PendingWrite write = load.write;
     if (write != null
         && !load.stream.isLoaded
-        && stored != null && stored.length <= MAX_EAGER_STATE_BYTES) {
+        && stored != null
+        && stored.length <= MAX_EAGER_STATE_BYTES) {
       write.loadedValue = stored;
     }
     loadStream(
