@@ -1,5 +1,7 @@
 # Leaders leave slow nodes
 
+Superseded by [node-delay.md](node-delay.md).
+
 ## Problem
 
 After [coalescing](coalescing.md), 48 machines at 150,000/s had a delivery p50 of 55 ms and a p99 of 125 to 200 ms. Timing

@@ -1,5 +1,7 @@
 # A node with a slow link kept its leaderships, and stalled commits at the other nodes
 
+Superseded by [node-delay.md](../../decisions/node-delay.md).
+
 ## Finding
 
 An independent tester (a model) limited one of three nodes to 10 Mbit/s. Behind one transaction of 16 MiB, small commits waited up to their timeout

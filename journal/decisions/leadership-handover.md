@@ -1,0 +1,47 @@
+# Planned changes of leadership
+
+## Problem
+
+A rolling restart, done as documented, cost more than a crash. On three nodes of 3 cores, with 380,000 follows and 65,000 exchanges a second, the worst deliveries of its three steps were 1.1, 6.7 and 0.2 s, with 15,226 aborts.
+A kill cost 1.0 s. Reading the code gave four causes:
+
+1. A stopping leader refused writes with fences from the first moment, and sent all clients away at once.
+2. A transfer dropped the `PREPARE`s that the old leader had not logged. The other partitions then asked the new leader before the clients had resent them, so it fenced them all.
+3. `healthy` ignored leaderships, and a restarted node got none for 15 s. The next stop therefore gave all 48 to one node.
+4. A successor needed only a current log, not an applied one.
+
+## A transfer without aborts
+
+| Option | Verdict |
+|---|---|
+| Announce the transfer, and wait until every gateway has stopped sending | Not built. The slowest of 1,000 nodes would set the pause. |
+| Forward the dropped `PREPARE`s to the successor | Not built. Queries can overtake them, so it needs the next row too, and a second copy of each payload. |
+| The new leader lets queries for unknown ids wait for 150 ms | Chosen. Clients already resend at the route change, and no message is added. |
+
+Under load a transfer takes 11 to 29 ms from its start until the successor serves, and 60 to 120 ms for the first ones to a new process. From a node with 100 ms of delay it takes 230 to 290 ms, and last voters then still abort.
+
+## Who can take over
+
+An offer and an acceptance for each group would add a round trip on the very link that is slow. Heartbeats instead list the replicas that lag, and the groups that the node wants back. Both lists are normally empty.
+The receiver paces its own return, so several leaders cannot flood it.
+
+## The pace
+
+All rows are single runs of the setting above. The first two had 65,000 exchanges a second, and the others 50,000.
+
+| Version | Worst delivery at the three stops, ms | Aborts |
+|---|---|---|
+| Before | 1,147; 6,685; 212 | 15,226 |
+| Cheap transfers; a stop takes 0.5 s and a return 4 s | 1,286; 3,473; 9,634 | 48,526 |
+| Steps follow the utilization, and [a node sheds only if others remain](node-delay.md#the-decision) | 156; 350; 807 | 663 |
+| Clients leave one at a time, and return along with the leaderships | 135; 268; 219 | 12 |
+
+**The wrong guess** was that aborts were the cost. Most of it is the receiver's: 16 clients reopen 100,000 follows, on code that a restarted process has never run. The third version sent clients back only after all leaderships,
+so the restarted node was still cold as a gateway when the next node stopped.
+
+A loaded stop now takes 7 to 8 s, within the `stop-timeout` of 20 s, and a node is healthy about 15 s after its start. An idle node stops in under a second.
+
+## The probe
+
+`/ready` keeps its meaning, because a load balancer may use a node that is catching up. `/rejoined` adds conditions that are latched once after the start, so a later fault elsewhere does not make a pod unready.
+A node that stays too slow for its leaderships passes after 30 s, so that it cannot block a rollout.
