@@ -10,5 +10,5 @@ An independent tester (a model) ran 100,000 seeds at 8fe76806, and traced seven 
 
 Seeds 202309 and 202338 later showed a fourth. The check of `HISTORY_CHANGED` took a keyed transaction with one stream for a transaction of one partition, although its sender's partition takes part.
 
-Seed 9202892 (7ba909f6) showed a fifth. The recovery from an inconsistent replica had to finish within 90 s, while the simulator went on crashing nodes, 198 times in all. A halted follower
-never had the time for its snapshot. The crashes now end after 90 s, and the usual limit starts then. In that seed the snapshot is installed 0.25 s later. A recovery that is stuck without faults still fails.
+Seeds 9202892 and 9205130 (7ba909f6), the only failures among 20,000, showed a fifth. The recovery from an inconsistent replica had to finish within 90 s, while the simulator went on crashing nodes, 198 times in the first. A halted follower
+never had the time for its snapshot. The crashes now end after 90 s, and the usual limit starts then. In both seeds the snapshot is installed within 1 s. A recovery that is stuck without faults still fails.
