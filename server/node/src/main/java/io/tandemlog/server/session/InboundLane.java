@@ -18,7 +18,7 @@ final class InboundLane {
   private final ReassemblyBudget reassemblyBudget;
   private final Runnable creditListener;
 
-  /** The bytes that each loop has handled and not reported. Each loop owns its own element. */
+  /** The bytes posted to each loop for which it has not been asked to report. */
   private final int[] unreportedBytesByLoop;
 
   /** The credit that the sender still has, counting the frames that have arrived. */
@@ -82,7 +82,7 @@ final class InboundLane {
       for (int mask = readLoopMask(message, message.readerIndex()); mask != 0; mask &= mask - 1) {
         int loopIndex = Integer.numberOfTrailingZeros(mask);
         InboundBatch batch = shard.sorter.shareMessage(loopIndex, nodeId, message);
-        addDeliveryCallback(batch, loopIndex, messageBytes);
+        recordPosted(batch, loopIndex, messageBytes);
         handOverReservation(batch, loopIndex);
       }
       releasePartialMessage();
@@ -169,8 +169,7 @@ final class InboundLane {
   }
 
   private void postMessages(ByteBuf messages) {
-    int[] bytesByLoop = new int[shard.loopCount];
-    @Nullable InboundBatch[] lastBatchByLoop = new InboundBatch[shard.loopCount];
+
     for (int index = messages.readerIndex(); index < messages.writerIndex(); ) {
       int messageBytes = readMessageBytes(messages, index);
       if (messageBytes > messages.writerIndex() - index) {
@@ -179,16 +178,10 @@ final class InboundLane {
       }
       for (int mask = readLoopMask(messages, index); mask != 0; mask &= mask - 1) {
         int loopIndex = Integer.numberOfTrailingZeros(mask);
-        lastBatchByLoop[loopIndex] = shard.sorter.copyMessage(loopIndex, nodeId, messages, index);
-        bytesByLoop[loopIndex] += messageBytes;
+        InboundBatch batch = shard.sorter.copyMessage(loopIndex, nodeId, messages, index);
+        recordPosted(batch, loopIndex, messageBytes);
       }
       index += messageBytes;
-    }
-    for (int loopIndex = 0; loopIndex < bytesByLoop.length; loopIndex++) {
-      InboundBatch batch = lastBatchByLoop[loopIndex];
-      if (batch != null) {
-        addDeliveryCallback(batch, loopIndex, bytesByLoop[loopIndex]);
-      }
     }
   }
 
@@ -197,9 +190,16 @@ final class InboundLane {
         messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET), shard.loopCount);
   }
 
-  private void addDeliveryCallback(InboundBatch batch, int loopIndex, int bytes) {
+  private void recordPosted(InboundBatch batch, int loopIndex, int bytes) {
     unhandledBytes += bytes;
-    batch.addDeliveryCallback(() -> reportFromTargetLoop(loopIndex, bytes));
+    int postedBytes = unreportedBytesByLoop[loopIndex] + bytes;
+    // All loops together withhold under a quarter of the window, so the sender cannot deadlock.
+    if (postedBytes < windowBytes / (4 * shard.loopCount)) {
+      unreportedBytesByLoop[loopIndex] = postedBytes;
+    } else {
+      unreportedBytesByLoop[loopIndex] = 0;
+      batch.addDeliveryCallback(() -> reportFromTargetLoop(loopIndex, postedBytes));
+    }
   }
 
   private static int readMessageBytes(ByteBuf messages, int index) {
@@ -214,20 +214,16 @@ final class InboundLane {
     return PeerFrames.getMessageBytes(messages, index);
   }
 
-  private void reportFromTargetLoop(int loopIndex, int bytes) {
-    SessionShard target = shard.layer.getShard(loopIndex);
-    int handledBytes = unreportedBytesByLoop[loopIndex] + bytes;
-    // All loops together withhold under a quarter of the window, so the sender cannot deadlock.
-    if (handledBytes < windowBytes / (4 * shard.loopCount)) {
-      unreportedBytesByLoop[loopIndex] = handledBytes;
-      return;
-    }
-    unreportedBytesByLoop[loopIndex] = 0;
-    target.mailboxes.post(
-        shard.loop.getIndex(),
-        () -> {
-          unhandledBytes -= handledBytes;
-          announceCredit();
-        });
+  private void reportFromTargetLoop(int loopIndex, int handledBytes) {
+    shard
+        .layer
+        .getShard(loopIndex)
+        .mailboxes
+        .post(
+            shard.loop.getIndex(),
+            () -> {
+              unhandledBytes -= handledBytes;
+              announceCredit();
+            });
   }
 }

@@ -232,7 +232,10 @@ final class LoopMessenger implements Messenger {
     Batch batch = outbox.openBatch;
     if (batch == null || !outbox.sizer.hasCapacity(batch.messages)) {
       batch =
-          new Batch(outbox, shard.loop.getAllocator().buffer(outbox.sizer.estimateBatchBytes()));
+          new Batch(
+              outbox,
+              shard.layer.getOwningShard(outbox.nodeId),
+              shard.loop.getAllocator().buffer(outbox.sizer.estimateBatchBytes()));
       outbox.openBatch = batch;
       batches.add(batch);
     }
@@ -269,11 +272,10 @@ final class LoopMessenger implements Messenger {
   }
 
   private void handToSession(Batch batch) {
-    SessionShard owner = shard.layer.getOwningShard(batch.outbox.nodeId);
-    if (owner.loop.getIndex() == shard.loop.getIndex()) {
-      owner.enqueue(batch);
+    if (batch.getOwnerIndex() == shard.loop.getIndex()) {
+      batch.run();
     } else {
-      shard.mailboxes.post(owner.loop.getIndex(), () -> owner.enqueue(batch));
+      shard.mailboxes.post(batch.getOwnerIndex(), batch);
     }
   }
 }

@@ -45,7 +45,7 @@ final class Outbox {
   }
 
   /** Consecutive messages of one outbox. The batch is handed over whole, with its buffer. */
-  static final class Batch {
+  static final class Batch implements Runnable {
     final Outbox outbox;
     final ByteBuf messages;
 
@@ -55,9 +55,22 @@ final class Outbox {
     /** The size of its last message if that is above the lane window, and otherwise 0. */
     int largeMessageBytes;
 
-    Batch(Outbox outbox, ByteBuf messages) {
+    private final SessionShard owner;
+
+    Batch(Outbox outbox, SessionShard owner, ByteBuf messages) {
       this.outbox = outbox;
+      this.owner = owner;
       this.messages = messages;
+    }
+
+    int getOwnerIndex() {
+      return owner.loop.getIndex();
+    }
+
+    /** Queues the batch in its session, on that session's loop. */
+    @Override
+    public void run() {
+      owner.enqueue(this);
     }
   }
 }

@@ -253,8 +253,9 @@ final class PeerLink implements ConnectionHandler {
     if (isClosed || !connection.isWritable()) {
       return;
     }
-    writeControlFrames();
     long queuedBytes = outbound.getQueuedBytes();
+    output.setExpectedBytes(queuedBytes);
+    writeControlFrames();
     if (outbound.writeNextFrame(output)) {
       lastWriteNanos = shard.loop.getNanos();
 
