@@ -54,6 +54,12 @@ of 9 MB/s at one sample, so the link between those two machines is the likely li
 The reads slowed the log's writes from 140 to about 500 µs. The urgent fetches are what makes a follow converge, so the others went back
 to 3 to 1 jobs. [performance.md](../../docs/reference/performance.md) has the result.
 
+## A fetch must reach the moving tail
+
+A fetch was sized for the known backlog *r*, plus a quarter and 8 records. If the stream gains *g* records per round trip, the next backlog is *g* - 8 - *r*/4, which settles above zero for any *g* over 8. Such a follow
+stayed two round trips behind, and went live only by luck after a larger lag. A follow now remembers the size that covers twice the last gain, and stays urgent across a wait for credit if that credit covers its backlog.
+That a lag of seconds on 48 machines had this cause is not shown. One fetch still holds at most 2 MiB.
+
 ## Wrong guesses and limits
 
 - The gateway balancer was suspected, because it moved 84 clients in that run. A move is one way to fall behind, but so is any
@@ -61,7 +67,6 @@ to 3 to 1 jobs. [performance.md](../../docs/reference/performance.md) has the re
 - The first regression test for change 2 passed without it: a backlog of one record needs no second fetch.
 - Parallel parts read all of a fetch before the gateway sees that the follow's credit covers two records. Six of 66,000 seeds
   with a tiny credit and a slow disk then timed out. A fetch now asks for no more records than its credit covers.
-- A follow that runs out of credit loses its urgency for one turn.
 - If live records alone fill a connection's link, no fetch starts.
 - Retention by size gives each partition an equal share, so the busiest stream of that run was kept for only about 20 s.
 - On 48 machines the lag fell from 24 s to 5 s, but is not gone ([separate-machines.md](../measurements/separate-machines.md)).

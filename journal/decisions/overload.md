@@ -1,5 +1,7 @@
 # Overload
 
+Its budget is superseded by [destination-limits.md](destination-limits.md).
+
 ## Problem
 
 The first admission control was a fixed budget: 32 MB in flight per gateway, shared equally among its

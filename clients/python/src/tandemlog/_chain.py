@@ -38,12 +38,14 @@ class PendingCommit:
 
     __slots__ = (
         "abandoned_predecessor",
+        "buffer_bytes",
         "call_time",
         "chain",
         "charged_bytes",
         "content",
         "first_call_time",
         "gap_position",
+        "is_backlog",
         "is_cancelled",
         "is_error_unreported",
         "is_retransmitted",
@@ -68,7 +70,10 @@ class PendingCommit:
         self.state = UNSENT
         self.sequence = 0
         self.submit_micros = 0
+        self.buffer_bytes = content.get_buffer_bytes()
         self.charged_bytes = 0
+        # Whether the transmission in flight belongs to the backlog of an outage.
+        self.is_backlog = False
         # When this submission began, and when the first one did that may have committed the key.
         self.call_time = self.first_call_time = read_clocks() if content.is_keyed else None
         # The time from `call_time` to the assignment of the current sequence.
@@ -137,11 +142,12 @@ class SenderChain:
     """
 
     __slots__ = (
+        "_backlog_end_ordinal",
         "_send_cursor",
         "_sequences",
         "_state_counts",
         "_stream_uses",
-        "_tail",
+        "buffer_bytes",
         "failure_count",
         "head",
         "is_backing_off",
@@ -149,6 +155,7 @@ class SenderChain:
         "key",
         "last_error",
         "probed_cause",
+        "tail",
         "window",
     )
 
@@ -163,8 +170,12 @@ class SenderChain:
         self.last_error: TandemError | None = None
         # The cause that this chain's next answer tests, for the chains that still wait on it.
         self.probed_cause: tuple[ErrorCode, int] | None = None
+        # What its transactions are charged against the submission buffer.
+        self.buffer_bytes = 0
+        # The transactions with lower ordinals have waited for an outage.
+        self._backlog_end_ordinal = 0
         self._sequences = sequences
-        self._tail: PendingCommit | None = None
+        self.tail: PendingCommit | None = None
         # Everything before this transaction is in flight or aborted.
         self._send_cursor: PendingCommit | None = None
         self._state_counts = [0, 0, 0, 0]
@@ -180,14 +191,22 @@ class SenderChain:
     def has_aborted(self) -> bool:
         return self._state_counts[ABORTED] > 0
 
+    def mark_backlog(self) -> None:
+        """Records that all its present transactions have waited for an outage."""
+        self._backlog_end_ordinal = self.tail.ordinal + 1 if self.tail else 0
+
+    def has_backlog(self) -> bool:
+        return self.head is not None and self.head.ordinal < self._backlog_end_ordinal
+
     def append_commit(self, commit: PendingCommit) -> None:
+        self.buffer_bytes += commit.buffer_bytes
         self._state_counts[UNSENT] += 1
-        commit.previous = self._tail
-        if self._tail:
-            self._tail.next = commit
+        commit.previous = self.tail
+        if self.tail:
+            self.tail.next = commit
         else:
             self.head = commit
-        self._tail = commit
+        self.tail = commit
         self._send_cursor = self._send_cursor or commit
 
     def poll_sendable(self) -> PendingCommit | None:
@@ -227,6 +246,7 @@ class SenderChain:
         self._renumber_if_resolved()
 
     def remove_commit(self, commit: PendingCommit) -> None:
+        self.buffer_bytes -= commit.buffer_bytes
         self._release_sequence(commit)
         self._state_counts[UNSENT] -= 1
         if self._send_cursor is commit:
@@ -243,7 +263,7 @@ class SenderChain:
                     commit.sequence if stops_series else commit.abandoned_predecessor
                 )
         else:
-            self._tail = commit.previous
+            self.tail = commit.previous
         commit.previous = commit.next = None
         self._renumber_if_resolved()
 

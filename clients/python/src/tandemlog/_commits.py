@@ -1,13 +1,13 @@
 """Sends transactions, interprets their results and enforces deadlines."""
 
 import asyncio
-import math
 from collections import deque
 
 from . import _wire as wire
 from ._chain import IN_FLIGHT, UNSENT, PendingCommit, SenderChain, Waiter
 from ._commit_future import CommitFuture, RefusedFuture
 from ._connection import GatewayConnection
+from ._deadlines import CommitDeadlines
 from ._limits import COMMIT_OVERHEAD_BYTES
 from ._retries import RetryScheduler
 from ._sequences import SequenceTable
@@ -15,6 +15,7 @@ from ._stopped_senders import StoppedSenders
 from ._wire import MalformedFrameError, Reader
 from ._zstd import Compressor
 from .errors import ErrorCode, TandemError, copy_error, create_timeout_message
+from .settings import Settings
 from .transaction import EncodedTransaction, Transaction
 from .values import CommitResult
 
@@ -23,13 +24,13 @@ COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED = range(7)
 _COMMITS_PER_TURN = 32
 # The actual value of a refusal that concerns no particular partition.
 _WHOLE_GATEWAY = -1
-# A scan for deadlines visits every transaction, so scans are spaced by this much for each.
-_SCAN_SPACING_SECONDS_PER_COMMIT = 20e-6
+# The condition of a refusal for a partition that has no leader, and elects none.
+_OUTAGE_CONDITION = "outage"
 
 
 class CommitPipeline:
     def __init__(
-        self, gateway: GatewayConnection, buffer_limit_bytes: int, compressor: Compressor | None
+        self, gateway: GatewayConnection, settings: Settings, compressor: Compressor | None
     ) -> None:
         self.window_bytes = 0
         # Set while the submission buffer is below its limit, so that any valid transaction fits.
@@ -46,8 +47,13 @@ class CommitPipeline:
         self._sequences = SequenceTable(gateway)
         self._retries = RetryScheduler(self._queue_to_send, self._limit_outage_share)
         self._chains: dict[object, SenderChain] = {}
+        self._deadlines = CommitDeadlines(self._list_commits, self._on_deadline)
         self._send_queue: deque[SenderChain] = deque()
-        self._buffer_limit_bytes = buffer_limit_bytes
+        # The chains with the backlog of an outage, and their part of `_charged_bytes`.
+        self._backlog_queue: deque[SenderChain] = deque()
+        self._backlog_bytes = 0
+        self._fails_fast = settings.fail_fast
+        self._buffer_limit_bytes = settings.submission_buffer_bytes
         self._buffer_bytes = 0
         self._submission_count = 0
         # Whether a commit has been answered during an outage, or has found the buffer full.
@@ -55,7 +61,6 @@ class CommitPipeline:
         self._charged_bytes = 0
         # Set from a refusal by the whole gateway until it has answered every transmission.
         self._cut_off_reason: str | None = None
-        self._scan_time = math.inf
         self._close_reason: TandemError | None = None
 
     def submit(self, transaction: Transaction, timeout: float) -> asyncio.Future[CommitResult]:
@@ -64,15 +69,18 @@ class CommitPipeline:
             if self._close_reason and commit.outcome is None:
                 raise copy_error(self._close_reason, is_outcome_known=False)
         except TandemError as error:
-            refusal = RefusedFuture(loop=self._loop)
-            refusal.set_exception(copy_error(error, is_outcome_known=error.is_outcome_known))
-            return refusal
+            return _create_refusal(copy_error(error, is_outcome_known=error.is_outcome_known))
         waiter = Waiter(CommitFuture(loop=self._loop), timeout, self._loop.time() + timeout)
         if commit.outcome is None:
             commit.waiters.append(waiter)
             self._waiter_count += 1
             self._calls_ended.clear()
-            self._schedule_scan(waiter.deadline)
+            cause = commit.chain.last_error
+            if cause and commit.chain.is_backing_off and self._should_fail_fast(cause):
+                self._fail_waiting_commit(commit, cause)
+                # A loop that retries at once must yield, or the chain would never be resumed.
+                return _create_refusal(waiter.future.exception())
+            self._deadlines.watch_deadline(commit, waiter.deadline)
         else:
             _notify_waiters([waiter], commit.outcome)
         return waiter.future
@@ -125,6 +133,8 @@ class CommitPipeline:
         commit.ordinal = self._submission_count
         self._submission_count += 1
         chain.append_commit(commit)
+        if chain.failure_count:
+            self._retries.outage_chains.update_chain(chain)
         self._queue_to_send(chain)
         return commit
 
@@ -133,7 +143,7 @@ class CommitPipeline:
             self._has_other_demand = True
             message = f"submission_buffer_bytes ({self._buffer_limit_bytes}) are in use"
             raise TandemError(ErrorCode.OVERLOADED, message, is_outcome_known=not content.is_keyed)
-        self._buffer_bytes += _get_buffer_bytes(content)
+        self._buffer_bytes += content.get_buffer_bytes()
         if self._buffer_bytes >= self._buffer_limit_bytes:
             self.writable.clear()
 
@@ -141,8 +151,13 @@ class CommitPipeline:
         self.window_bytes = window_bytes
         self._sequences.schedule_report()
 
+    def on_window(self, reader: Reader) -> None:
+        self.window_bytes = reader.read_varint()
+        if partition := reader.read_tagged_fields().get(wire.WINDOW_PARTITION_TAG):
+            self._retries.on_partition_available(Reader(partition).read_varint())
+
     def on_disconnected(self) -> None:
-        self._charged_bytes = 0
+        self._charged_bytes = self._backlog_bytes = 0
         self._cut_off_reason = None
         for commit in self._sequences.unfinished.values():
             if commit.state == IN_FLIGHT:
@@ -174,6 +189,8 @@ class CommitPipeline:
         else:
             raise MalformedFrameError(f"COMMIT_RESULT has unknown status {status}")
         self._charged_bytes -= commit.charged_bytes
+        if commit.is_backlog:
+            self._backlog_bytes -= commit.charged_bytes
         self._queue_to_send(commit.chain)
         # A node sends GOAWAY when it is cut off, which a client that connects later has missed.
         if refusal and (refusal.code, refusal.actual_value) == (
@@ -191,14 +208,16 @@ class CommitPipeline:
         """Serves the chains in turn, so that one pipelining sender cannot keep the whole window."""
         gateway = self._gateway
         if not (
-            self._send_queue and self._can_send() and gateway.clock.confirm_time(gateway.send_ping)
+            self._choose_queue()
+            and self._can_send()
+            and gateway.clock.confirm_time(gateway.send_ping)
         ):
             return
-        while self._send_queue and self._can_send():
-            chain = self._send_queue.popleft()
-            chain.is_queued_to_send = self._send_turn(chain)
-            if chain.is_queued_to_send:
-                self._send_queue.append(chain)
+        while (queue := self._choose_queue()) and self._can_send():
+            chain = queue.popleft()
+            chain.is_queued_to_send = False
+            if self._send_turn(chain):
+                self._queue_to_send(chain)
 
     def has_unfinished_calls(self) -> bool:
         return self._waiter_count > 0
@@ -251,9 +270,14 @@ class CommitPipeline:
             # No partition has seen the sequence, so it need not hold the watermark.
             self._on_aborted(commit, error)
             return
-        commit.chain.last_error = error
+        # A successor's refusal must not hide its cause.
+        if error.code != ErrorCode.ABORTED or commit.chain.last_error is None:
+            commit.chain.last_error = error
         commit.chain.window = 1
         self._schedule_resend(commit, error)
+        if self._should_fail_fast(error):
+            for waiting in list(commit.chain):
+                self._fail_waiting_commit(waiting, error)
 
     def _on_expired(self, commit: PendingCommit) -> None:
         self._sequences.reset_submit_time_if_far_ahead()
@@ -291,6 +315,10 @@ class CommitPipeline:
             error.is_outcome_known = commit.is_failure_proven_by(error.code)
             self._finish_with_answer(commit, error)
             return
+        if self._should_fail_fast(error):
+            error.is_outcome_known = not commit.content.is_keyed
+            self._finish_with_answer(commit, error)
+            return
         chain = commit.chain
         if chain.has_aborted():
             # An abort that follows from an earlier one is progress towards renumbering.
@@ -299,6 +327,24 @@ class CommitPipeline:
             chain.last_error = error
             self._retries.suspend_chain(chain, error)
         chain.mark_aborted(commit)
+
+    def _should_fail_fast(self, error: TandemError) -> bool:
+        return self._fails_fast and (
+            error.code == ErrorCode.DISK_FULL or error.condition == _OUTAGE_CONDITION
+        )
+
+    def _fail_waiting_commit(self, commit: PendingCommit, cause: TandemError) -> None:
+        """Ends the calls of a transaction whose chain awaits an unavailable partition's outcome.
+
+        One with a sequence stays in its chain, as after a timeout.
+        """
+        if commit.state == UNSENT:
+            commit.is_error_unreported = not commit.has_caller()
+            self._finish_commit(commit, commit.create_abandon_error(cause))
+        elif commit.waiters:
+            message = f"the commit may still take effect; the last error was: {cause.message}"
+            error = TandemError(cause.code, message, is_outcome_known=False)
+            self._finish_waiters(commit.waiters, error)
 
     def _schedule_resend(self, commit: PendingCommit, error: TandemError | None) -> None:
         chain = commit.chain
@@ -321,9 +367,11 @@ class CommitPipeline:
         if commit.is_abandoned():
             commit.chain.stop_series(commit)
         commit.chain.remove_commit(commit)
+        if commit.chain.failure_count:
+            self._retries.outage_chains.update_chain(commit.chain)
         if commit.chain.head is None:
             del self._chains[commit.chain.key]
-        self._buffer_bytes -= _get_buffer_bytes(commit.content)
+        self._buffer_bytes -= commit.buffer_bytes
         if self._buffer_bytes < self._buffer_limit_bytes:
             self.writable.set()
         self._finish_waiters(commit.waiters, outcome)
@@ -352,8 +400,14 @@ class CommitPipeline:
     def _queue_to_send(self, chain: SenderChain) -> None:
         if chain.head and not chain.is_queued_to_send and not chain.is_backing_off:
             chain.is_queued_to_send = True
-            self._send_queue.append(chain)
+            (self._backlog_queue if chain.has_backlog() else self._send_queue).append(chain)
             self._gateway.defer_flush()
+
+    def _choose_queue(self) -> deque[SenderChain]:
+        """A backlog goes first, but leaves half of the window to the other senders."""
+        if self._backlog_queue and 2 * self._backlog_bytes < self.window_bytes:
+            return self._backlog_queue
+        return self._send_queue
 
     def _can_send(self) -> bool:
         return (
@@ -391,11 +445,16 @@ class CommitPipeline:
                 commit.pending_millis, repeat_millis, len(streams), *streams
             )
         body += commit.content.tagged_fields
+        commit.is_backlog = commit.chain.has_backlog()
+        if commit.is_backlog:
+            body += wire.encode_tagged_field(wire.BACKLOG_TAG, b"")
         self._gateway.send_frame(wire.COMMIT, fields, body)
         commit.charged_bytes = (
             len(fields) + len(body) + commit.content.saved_bytes + COMMIT_OVERHEAD_BYTES
         )
         self._charged_bytes += commit.charged_bytes
+        if commit.is_backlog:
+            self._backlog_bytes += commit.charged_bytes
         if commit.is_retransmitted:
             self._gateway.statistics.resends += 1
 
@@ -407,50 +466,20 @@ class CommitPipeline:
         if not self._has_other_demand:
             return
         self._has_other_demand = False
-        excess_bytes = -(self._buffer_limit_bytes // 2)
-        unsent: list[PendingCommit] = []
-        for chain in self._retries.list_outage_chains():
-            for commit in chain:
-                excess_bytes += _get_buffer_bytes(commit.content)
-                if commit.state == UNSENT:
-                    unsent.append(commit)
-        unsent.sort(key=lambda commit: commit.ordinal)
-        dropped = []
-        while excess_bytes > 0 and len(unsent) > 1:
-            commit = unsent.pop()
-            excess_bytes -= _get_buffer_bytes(commit.content)
-            commit.gap_position = self.stopped_senders.record_drop(commit.content)
-            dropped.append(commit)
+        chains = self._retries.outage_chains
+        dropped = chains.list_newest_unsent(chains.buffer_bytes - self._buffer_limit_bytes // 2)
         for commit in reversed(dropped):
+            commit.gap_position = self.stopped_senders.record_drop(commit.content)
+        for commit in dropped:
             message = "half of the submission buffer waits for unavailable partitions"
-            if commit.chain.last_error:
-                message += f"; the last error was: {commit.chain.last_error}"
-            error = TandemError(ErrorCode.UNAVAILABLE, message)
-            self._finish_commit(commit, commit.create_abandon_error(error))
+            code = ErrorCode.UNAVAILABLE
+            if cause := commit.chain.last_error:
+                message += f"; the last error was: {cause}"
+                code = ErrorCode.DISK_FULL if cause.code == ErrorCode.DISK_FULL else code
+            self._finish_commit(commit, commit.create_abandon_error(TandemError(code, message)))
 
     def _list_commits(self) -> list[PendingCommit]:
         return [commit for chain in self._chains.values() for commit in chain]
-
-    def _schedule_scan(self, scan_time: float) -> None:
-        if scan_time < self._scan_time:
-            self._scan_time = scan_time
-            self._loop.call_at(scan_time, self._scan_deadlines, scan_time)
-
-    def _scan_deadlines(self, scan_time: float) -> None:
-        if scan_time != self._scan_time:
-            return
-        self._scan_time = next_deadline = math.inf
-        now = self._loop.time()
-        commits = self._list_commits()
-        for commit in commits:
-            expired = [waiter for waiter in commit.waiters if waiter.deadline <= now]
-            if expired:
-                commit.waiters = [waiter for waiter in commit.waiters if waiter.deadline > now]
-                self._on_deadline(commit, expired)
-            for waiter in commit.waiters:
-                next_deadline = min(next_deadline, waiter.deadline)
-        spacing_seconds = len(commits) * _SCAN_SPACING_SECONDS_PER_COMMIT
-        self._schedule_scan(max(next_deadline, now + spacing_seconds))
 
     def _on_deadline(self, commit: PendingCommit, expired: list[Waiter]) -> None:
         """Reports "failed" and drops the transaction, or reports "unknown" and keeps it."""
@@ -470,8 +499,11 @@ class CommitPipeline:
             self._finish_waiters(expired, error)
 
 
-def _get_buffer_bytes(content: EncodedTransaction) -> int:
-    return len(content.body) + content.saved_bytes + COMMIT_OVERHEAD_BYTES
+def _create_refusal(error: BaseException | None) -> RefusedFuture:
+    assert error is not None
+    refusal = RefusedFuture(loop=asyncio.get_running_loop())
+    refusal.set_exception(error)
+    return refusal
 
 
 def _notify_waiters(waiters: list[Waiter], outcome: CommitResult | TandemError) -> None:

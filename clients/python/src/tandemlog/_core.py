@@ -18,7 +18,7 @@ class ClientCore:
     def __init__(self, servers: str | Iterable[str], settings: Settings) -> None:
         self.gateway = GatewayConnection(servers, settings, self)
         compressor = Compressor() if settings.compression == "zstd" else None
-        self.commits = CommitPipeline(self.gateway, settings.submission_buffer_bytes, compressor)
+        self.commits = CommitPipeline(self.gateway, settings, compressor)
         self.follows = FollowTable(self.gateway, settings.delivery_budget_bytes)
         self.requests = RequestTable(self.gateway, settings.request_timeout)
         self.connected_or_closed = asyncio.Event()
@@ -63,7 +63,7 @@ class ClientCore:
         elif frame_type == wire.COMMIT_RESULT:
             self.commits.on_result(reader)
         elif frame_type == wire.COMMIT_WINDOW:
-            self.commits.window_bytes = reader.read_varint()
+            self.commits.on_window(reader)
         elif frame_type == wire.RESPONSE:
             self.requests.on_response(reader)
         else:

@@ -26,6 +26,7 @@ class SettingsArguments(TypedDict, total=False):
     delivery_budget_bytes: int
     compression: Compression
     pin_gateway: bool
+    fail_fast: bool
     placement_key: str | None
 
 
@@ -49,6 +50,10 @@ class Settings:
     # failover; turn it on behind a proxy, or to address one node
     # (journal/decisions/client-connection.md).
     pin_gateway: bool = False
+    # Fails a commit to a partition that accepts no writes at once, so that its sender goes on. It
+    # is off because a retry is then stored after the sender's later commits; turn it on if a sender
+    # must not wait for one receiver (journal/decisions/outage-containment.md).
+    fail_fast: bool = False
     placement_key: str | None = None
 
     def __post_init__(self) -> None:

@@ -41,6 +41,10 @@ class EncodedTransaction(NamedTuple):
     # For each append, the index of its stream and its index among that stream's records.
     append_locations: list[tuple[int, int]]
 
+    def get_buffer_bytes(self) -> int:
+        """Returns what it is charged against the submission buffer."""
+        return len(self.body) + self.saved_bytes + limits.COMMIT_OVERHEAD_BYTES
+
     def keeps_position(self) -> bool:
         """Returns whether its sender waits for it after a drop. A series never repeats one."""
         return self.is_ordered and self.series is None

@@ -14,6 +14,9 @@ public record ErrorDetail(
   /** The condition of the error that refuses a revoked token. No node will accept it again. */
   public static final String REVOKED_CONDITION = "revoked";
 
+  /** The condition of {@code UNAVAILABLE} for a partition that has no leader, and elects none. */
+  public static final String OUTAGE_CONDITION = "outage";
+
   /** The {@code actualValue} of a failed condition on a stream that the caller may not read. */
   public static final long HIDDEN_VALUE = Long.MIN_VALUE;
 

@@ -31,6 +31,7 @@ public final class ClientBuilder {
   @Nullable String placementKey;
   boolean isGatewayPinned;
   boolean restartsTimeoutOnProgress;
+  boolean failsFast;
   private boolean isPlaintextCredentialAllowed;
   private @Nullable Compression compression;
   private @Nullable TlsContexts tls;
@@ -176,6 +177,17 @@ public final class ClientBuilder {
    */
   public ClientBuilder restartCommitTimeoutOnProgress(boolean restartsTimeoutOnProgress) {
     this.restartsTimeoutOnProgress = restartsTimeoutOnProgress;
+    return this;
+  }
+
+  /**
+   * With true, a commit to a partition that is known to accept no writes fails at once, retryably,
+   * and its sender's later commits go on. It is off by default because a retry is then stored after
+   * those; turn it on if a sender must not wait for one receiver (see
+   * journal/decisions/outage-containment.md).
+   */
+  public ClientBuilder failFast(boolean failsFast) {
+    this.failsFast = failsFast;
     return this;
   }
 

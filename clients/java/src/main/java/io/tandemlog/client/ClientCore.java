@@ -36,9 +36,7 @@ final class ClientCore implements GatewayConnection.Listener {
     connectTimeoutNanos = ClientContext.toNanos(settings.connectTimeout);
     gateway = new GatewayConnection(context, settings, identity, this);
     follows = new FollowTable(context, gateway, settings.deliveryBudgetBytes);
-    commits =
-        new CommitPipeline(
-            context, gateway, buffer, follows::sendOpens, settings.restartsTimeoutOnProgress);
+    commits = new CommitPipeline(context, gateway, buffer, follows::sendOpens, settings);
     requests = new RequestTable(context, gateway, ClientContext.toNanos(settings.requestTimeout));
   }
 

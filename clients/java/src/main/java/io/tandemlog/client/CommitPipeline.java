@@ -16,13 +16,10 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.EventLoop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +31,6 @@ final class CommitPipeline {
   /** The actual value of a refusal that concerns no particular partition. */
   private static final long WHOLE_GATEWAY = -1;
 
-  /** A scan for deadlines visits every transaction, so scans are spaced by this much for each. */
-  private static final long SCAN_SPACING_NANOS_PER_COMMIT = 1000;
-
   final StoppedSenders stoppedSenders = new StoppedSenders();
   private final ClientContext context;
   private final EventLoop loop;
@@ -45,16 +39,10 @@ final class CommitPipeline {
   private final Runnable sendFollowOpens;
   private final SequenceTable sequences;
   private final RetryScheduler retries;
-  private final boolean restartsTimeoutOnProgress;
+  private final CommitDeadlines deadlines;
+  private final boolean failsFast;
   private final Map<Object, SenderChain> chains = new LinkedHashMap<>();
-  private final ArrayDeque<SenderChain> sendQueue = new ArrayDeque<>();
-
-  /**
-   * The chains that repeat transactions, oldest first, ahead of the send queue. A repetition can
-   * take three rounds, and each would otherwise wait behind the whole backlog of an outage.
-   */
-  private final PriorityQueue<SenderChain> retryQueue =
-      new PriorityQueue<>(Comparator.comparingLong(chain -> chain.retryOrdinal));
+  private final SendQueues sendQueues = new SendQueues();
 
   /** Set from a refusal by the whole gateway until it has answered every transmission. */
   private @Nullable String cutOffReason;
@@ -64,18 +52,19 @@ final class CommitPipeline {
   private long submissionCount;
   private long windowBytes;
   private long chargedBytes;
+
+  /** The part of {@link #chargedBytes} that belongs to the backlog of an outage. */
+  private long backlogBytes;
+
   private boolean hasAnswerInOutage;
   private boolean isSendDeferred;
-  private boolean isScanScheduled;
-  private long scanNanos;
 
   CommitPipeline(
       ClientContext context,
       GatewayConnection gateway,
       SubmissionBuffer buffer,
       Runnable sendFollowOpens,
-      boolean restartsTimeoutOnProgress) {
-    this.restartsTimeoutOnProgress = restartsTimeoutOnProgress;
+      ClientBuilder settings) {
     this.context = context;
     this.loop = context.loop;
     this.gateway = gateway;
@@ -83,6 +72,10 @@ final class CommitPipeline {
     this.sendFollowOpens = sendFollowOpens;
     this.sequences = new SequenceTable(loop, gateway);
     this.retries = new RetryScheduler(context, this::queueToSend, this::limitOutageShare);
+    this.deadlines =
+        new CommitDeadlines(
+            loop, settings.restartsTimeoutOnProgress, this::getAllCommits, this::onDeadline);
+    this.failsFast = settings.failsFast;
   }
 
   void submit(PendingCommit commit, Waiter waiter) {
@@ -120,9 +113,10 @@ final class CommitPipeline {
     if (commit.chain == null) {
       commit.isErrorUnreported = false;
       notifyWaiters(commit, commit.error);
+    } else if (commit.chain.isBackingOff && shouldFailFast(commit.chain.lastError)) {
+      failWaitingCommit(commit, requireNonNull(commit.chain.lastError));
     } else {
-      waiter.deadlineNanos = loop.getNanos() + waiter.timeoutNanos;
-      scheduleScan(waiter.deadlineNanos);
+      deadlines.startTimeout(commit, waiter);
     }
   }
 
@@ -146,6 +140,7 @@ final class CommitPipeline {
 
   void onDisconnected() {
     chargedBytes = 0;
+    backlogBytes = 0;
     cutOffReason = null;
     for (PendingCommit commit : sequences.getUnfinished()) {
       if (commit.state == State.IN_FLIGHT) {
@@ -183,6 +178,7 @@ final class CommitPipeline {
       default -> throw new MalformedFrameException("COMMIT_RESULT has unknown status " + status);
     }
     chargedBytes -= commit.chargedBytes;
+    backlogBytes -= commit.isBacklog ? commit.chargedBytes : 0;
     queueToSend(chain);
     // A node sends GOAWAY when it is cut off, which a client that connects later has missed.
     if (refusal != null
@@ -264,9 +260,15 @@ final class CommitPipeline {
       onAborted(chain, commit, error);
       return;
     }
-    chain.lastError = error;
+    // A successor's refusal must not hide its cause.
+    if (error.code() != ErrorCode.ABORTED || chain.lastError == null) {
+      chain.lastError = error;
+    }
     chain.resetWindow();
     resend(chain, commit, error);
+    if (shouldFailFast(error)) {
+      listCommits(chain).forEach(waiting -> failWaitingCommit(waiting, error));
+    }
   }
 
   private void onExpired(SenderChain chain, PendingCommit commit) {
@@ -313,6 +315,10 @@ final class CommitPipeline {
           commit, new TandemException(error, commit.isFailureProvenBy(error.code()), null));
       return;
     }
+    if (shouldFailFast(error)) {
+      finishWithAnswer(commit, new TandemException(error, !commit.content.isKeyed, null));
+      return;
+    }
     if (chain.hasAborted()) {
       // An abort that follows from an earlier one is progress towards renumbering.
       chain.growWindow();
@@ -321,6 +327,27 @@ final class CommitPipeline {
       retries.backOff(chain, error);
     }
     chain.markAborted(commit);
+  }
+
+  private boolean shouldFailFast(@Nullable ErrorDetail error) {
+    return failsFast
+        && error != null
+        && (error.code() == ErrorCode.DISK_FULL
+            || error.condition().equals(ErrorDetail.OUTAGE_CONDITION));
+  }
+
+  /**
+   * Ends the calls of a transaction whose chain waits for an outcome from an unavailable partition.
+   * One with a sequence stays in its chain, as after a timeout.
+   */
+  private void failWaitingCommit(PendingCommit commit, ErrorDetail cause) {
+    if (commit.state == State.UNSENT) {
+      commit.isErrorUnreported = !commit.hasCaller();
+      finishCommit(commit, commit.createAbandonError(cause));
+    } else if (commit.waiters != null) {
+      String message = "the commit may still take effect; the last error was: " + cause.message();
+      notifyWaiters(commit, TandemException.ofUnknownOutcome(cause.code(), message));
+    }
   }
 
   private void resend(SenderChain chain, PendingCommit commit, @Nullable ErrorDetail error) {
@@ -378,30 +405,17 @@ final class CommitPipeline {
   }
 
   private void queueToSend(SenderChain chain) {
-    enqueue(chain);
+    sendQueues.addChain(chain);
     deferSend();
   }
 
-  /** A chain may be in both queues. Its second turn may then have nothing to send. */
-  private void enqueue(SenderChain chain) {
-    PendingCommit head = chain.getHead();
-    if (chain.isBackingOff || head == null) {
-      return;
-    }
-    if (!chain.isRetrying()) {
-      if (!chain.isQueuedToSend) {
-        chain.isQueuedToSend = true;
-        sendQueue.add(chain);
-      }
-    } else if (!chain.isQueuedToRetry) {
-      chain.isQueuedToRetry = true;
-      chain.retryOrdinal = head.ordinal;
-      retryQueue.add(chain);
-    }
+  private boolean hasQueuedChains() {
+    return sendQueues.hasChain(canSendBacklog());
   }
 
-  private boolean hasQueuedChains() {
-    return !sendQueue.isEmpty() || !retryQueue.isEmpty();
+  /** A backlog goes first, but leaves half of the window to the other senders. */
+  private boolean canSendBacklog() {
+    return 2 * backlogBytes < windowBytes;
   }
 
   boolean hasUnresolvedCommits() {
@@ -425,15 +439,9 @@ final class CommitPipeline {
     // Opens are paced and commits are not, so commits get only the remaining output buffer.
     sendFollowOpens.run();
     while (hasQueuedChains() && canSend()) {
-      SenderChain chain = retryQueue.poll();
-      if (chain != null) {
-        chain.isQueuedToRetry = false;
-      } else {
-        chain = sendQueue.remove();
-        chain.isQueuedToSend = false;
-      }
+      SenderChain chain = requireNonNull(sendQueues.pollChain(canSendBacklog()));
       if (sendTurn(chain)) {
-        enqueue(chain);
+        sendQueues.addChain(chain);
       }
     }
   }
@@ -472,9 +480,14 @@ final class CommitPipeline {
       Wire.writeVarints(output, commit.content.listAppendStreams());
     }
     body.taggedFields.write(output);
+    commit.isBacklog = requireNonNull(commit.chain).hasBacklog();
+    if (commit.isBacklog) {
+      TaggedFields.writeField(output, FieldTag.COMMIT_BACKLOG, unused -> {});
+    }
     commit.chargedBytes =
         Wire.endFrame(output, startIndex) - 1 + body.savedBytes + Limits.COMMIT_OVERHEAD_BYTES;
     chargedBytes += commit.chargedBytes;
+    backlogBytes += commit.isBacklog ? commit.chargedBytes : 0;
     if (commit.isRetransmitted) {
       context.statistics.increment(Counter.RESENDS);
     }
@@ -490,31 +503,22 @@ final class CommitPipeline {
       return;
     }
     hasAnswerInOutage = false;
-    long excessBytes = -buffer.getOutageShareBytes();
-    List<PendingCommit> unsent = new ArrayList<>();
-    for (SenderChain chain : retries.listOutageChains()) {
-      for (PendingCommit commit = chain.getHead(); commit != null; commit = commit.next) {
-        excessBytes += commit.content.getBufferBytes();
-        if (commit.state == State.UNSENT) {
-          unsent.add(commit);
-        }
-      }
+    long excessBytes = retries.outageChains.getBufferBytes() - buffer.getOutageShareBytes();
+    List<PendingCommit> dropped =
+        retries.outageChains.listNewestUnsent(Math.max(excessBytes, sharedExcessBytes));
+    for (int index = dropped.size() - 1; index >= 0; index--) {
+      stoppedSenders.recordDrop(dropped.get(index));
     }
-    excessBytes = Math.max(excessBytes, sharedExcessBytes);
-    unsent.sort(Comparator.comparingLong(commit -> commit.ordinal));
-    int keptCount = unsent.size();
-    while (excessBytes > 0 && keptCount > 1) {
-      PendingCommit commit = unsent.get(--keptCount);
-      excessBytes -= commit.content.getBufferBytes();
-      stoppedSenders.recordDrop(commit);
-    }
-    for (PendingCommit commit : unsent.subList(keptCount, unsent.size())) {
+    for (PendingCommit commit : dropped) {
       ErrorDetail cause = requireNonNull(commit.chain).lastError;
       String message =
           "half of the submission buffer waits for unavailable partitions"
               + (cause == null ? "" : "; the last error was: " + cause.message());
-      finishCommit(
-          commit, commit.createAbandonError(ErrorDetail.of(ErrorCode.UNAVAILABLE, message)));
+      ErrorCode code =
+          cause != null && cause.code() == ErrorCode.DISK_FULL
+              ? ErrorCode.DISK_FULL
+              : ErrorCode.UNAVAILABLE;
+      finishCommit(commit, commit.createAbandonError(ErrorDetail.of(code, message)));
     }
   }
 
@@ -541,61 +545,16 @@ final class CommitPipeline {
 
   private List<PendingCommit> getAllCommits() {
     List<PendingCommit> commits = new ArrayList<>();
-    for (SenderChain chain : chains.values()) {
-      for (PendingCommit commit = chain.getHead(); commit != null; commit = commit.next) {
-        commits.add(commit);
-      }
-    }
+    chains.values().forEach(chain -> commits.addAll(listCommits(chain)));
     return commits;
   }
 
-  private void scheduleScan(long dueNanos) {
-    if (!isScanScheduled || dueNanos - scanNanos < 0) {
-      isScanScheduled = true;
-      scanNanos = dueNanos;
-      loop.schedule(
-          dueNanos - loop.getNanos(),
-          () -> {
-            if (isScanScheduled && scanNanos == dueNanos) {
-              scanDeadlines();
-            }
-          });
+  private static List<PendingCommit> listCommits(SenderChain chain) {
+    List<PendingCommit> commits = new ArrayList<>();
+    for (PendingCommit commit = chain.getHead(); commit != null; commit = commit.next) {
+      commits.add(commit);
     }
-  }
-
-  private void scanDeadlines() {
-    isScanScheduled = false;
-    long now = loop.getNanos();
-    long minRemainingNanos = Long.MAX_VALUE;
-    List<PendingCommit> commits = getAllCommits();
-    for (PendingCommit commit : commits) {
-      Waiter waiter = commit.waiters;
-      Waiter expired = null;
-      commit.waiters = null;
-      while (waiter != null) {
-        Waiter next = waiter.next;
-        if (restartsTimeoutOnProgress) {
-          long restartedNanos = requireNonNull(commit.chain).progressNanos + waiter.timeoutNanos;
-          waiter.deadlineNanos += Math.max(0, restartedNanos - waiter.deadlineNanos);
-        }
-        if (waiter.deadlineNanos - now > 0) {
-          minRemainingNanos = Math.min(minRemainingNanos, waiter.deadlineNanos - now);
-          waiter.next = commit.waiters;
-          commit.waiters = waiter;
-        } else {
-          waiter.next = expired;
-          expired = waiter;
-        }
-        waiter = next;
-      }
-      if (expired != null) {
-        onDeadline(commit, expired);
-      }
-    }
-    if (minRemainingNanos != Long.MAX_VALUE) {
-      long spacingNanos = commits.size() * SCAN_SPACING_NANOS_PER_COMMIT;
-      scheduleScan(now + Math.max(minRemainingNanos, spacingNanos));
-    }
+    return commits;
   }
 
   /** Reports "failed" and drops the transaction, or reports "unknown" and keeps it in its chain. */

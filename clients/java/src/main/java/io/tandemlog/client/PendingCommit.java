@@ -73,6 +73,9 @@ final class PendingCommit {
   /** What the transmission in flight is charged against the commit window. */
   int chargedBytes;
 
+  /** Whether the transmission in flight belongs to the backlog of an outage. */
+  boolean isBacklog;
+
   @Nullable Waiter waiters;
   @Nullable SenderChain chain;
   @Nullable PendingCommit previous;

@@ -6,12 +6,11 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,26 +27,52 @@ final class RetryScheduler {
   private static final int RELEASES_PER_SUCCESS = 4;
   private static final int RELEASES_PER_SUCCESS_UNDER_OVERLOAD = 2;
 
+  /** The chains of a queue that is this old hold a backlog, which must not delay the others. */
+  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** No failover takes this long. */
   private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final Cause REPEATED_RESEND = new Cause(ErrorCode.UNKNOWN, 0);
 
   /** An error code, and the partition that the error names in its actual value. */
-  record Cause(ErrorCode code, long partition) {}
+  record Cause(ErrorCode code, long partition) {
+    /** Returns whether it is a partition that accepts no writes. */
+    boolean isPartitionFailure() {
+      return (code == ErrorCode.UNAVAILABLE || code == ErrorCode.DISK_FULL) && partition >= 0;
+    }
+  }
+
+  /** The chains that wait for one cause. */
+  private static final class WaitQueue {
+    final ArrayDeque<SenderChain> chains = new ArrayDeque<>();
+    final long startNanos;
+
+    /** Whether its chains are in {@code outageChains}. */
+    boolean isOutage;
+
+    /** The chain that it has released last. The queue outlives that probe. */
+    @Nullable SenderChain lastProbe;
+
+    WaitQueue(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  /**
+   * The chains that wait for partitions that have accepted no writes for longer than a failover.
+   */
+  final OutageChains outageChains = new OutageChains();
 
   private final ClientContext context;
   private final Consumer<SenderChain> onReady;
   private final Runnable onOutage;
-  private final Map<Cause, ArrayDeque<SenderChain>> queues = new HashMap<>();
+  private final Map<Cause, WaitQueue> queues = new HashMap<>();
 
-  /** The chain that each queue has released last. The queue outlives that probe. */
-  private final Map<Cause, SenderChain> lastProbes = new HashMap<>();
+  /** The queues for partitions that accept no writes, oldest first. */
+  private final Set<WaitQueue> failureQueues = new LinkedHashSet<>();
 
-  /** When each queue for an unavailable partition was created, oldest first. */
-  private final Map<Cause, Long> outageStartNanos = new LinkedHashMap<>();
-
-  /** {@code onOutage} runs at intervals while {@link #listOutageChains} can have a chain. */
+  /** {@code onOutage} runs at intervals while {@link #outageChains} can have a chain. */
   RetryScheduler(ClientContext context, Consumer<SenderChain> onReady, Runnable onOutage) {
     this.onOutage = onOutage;
     this.context = context;
@@ -67,16 +92,19 @@ final class RetryScheduler {
       context.loop.schedule(context.getBackoffNanos(chain.failureCount), () -> resume(chain));
       return;
     }
-    ArrayDeque<SenderChain> queue = queues.get(cause);
+    WaitQueue queue = queues.get(cause);
     if (queue == null) {
-      queue = new ArrayDeque<>();
+      queue = new WaitQueue(context.loop.getNanos());
       queues.put(cause, queue);
-      if (cause.code() == ErrorCode.UNAVAILABLE && cause.partition() >= 0) {
-        outageStartNanos.put(cause, context.loop.getNanos());
+      if (cause.isPartitionFailure()) {
+        failureQueues.add(queue);
       }
       scheduleProbes(cause, Math.min(chain.failureCount, PROBE_BACKOFF_LEVEL));
     }
-    queue.add(chain);
+    queue.chains.add(chain);
+    if (queue.isOutage) {
+      outageChains.addChain(chain);
+    }
   }
 
   /** Records that a transaction of {@code chain} got a final answer. */
@@ -91,28 +119,14 @@ final class RetryScheduler {
     release(new Cause(ErrorCode.UNAVAILABLE, partition), Integer.MAX_VALUE);
   }
 
-  /** Returns the chains that wait for partitions that have been unavailable beyond a failover. */
-  List<SenderChain> listOutageChains() {
-    return outageStartNanos.keySet().stream()
-        .filter(this::isOutage)
-        .flatMap(
-            cause ->
-                Stream.concat(
-                    requireNonNull(queues.get(cause)).stream(),
-                    Stream.ofNullable(findProbe(cause))))
-        .toList();
-  }
-
   /** Returns whether a partition has been unavailable for longer than its last answers take. */
   boolean hasOutage() {
-    return !outageStartNanos.isEmpty()
-        && context.loop.getNanos() - outageStartNanos.values().iterator().next()
-            >= OUTAGE_NANOS / 5;
+    return !failureQueues.isEmpty()
+        && getAgeNanos(failureQueues.iterator().next()) >= BACKLOG_NANOS;
   }
 
-  private boolean isOutage(Cause cause) {
-    Long startNanos = outageStartNanos.get(cause);
-    return startNanos != null && context.loop.getNanos() - startNanos >= OUTAGE_NANOS;
+  private long getAgeNanos(WaitQueue queue) {
+    return context.loop.getNanos() - queue.startNanos;
   }
 
   private static @Nullable Cause getSharedCause(SenderChain chain, @Nullable ErrorDetail error) {
@@ -128,6 +142,9 @@ final class RetryScheduler {
   private void finishProbe(SenderChain chain, @Nullable Cause newCause) {
     Cause cause = chain.probedCause;
     chain.probedCause = null;
+    if (cause != null) {
+      chain.leaveOutageChains();
+    }
     if (cause != null && !cause.equals(newCause)) {
       boolean isOverload = cause.code() == ErrorCode.OVERLOADED;
       release(cause, isOverload ? RELEASES_PER_SUCCESS_UNDER_OVERLOAD : RELEASES_PER_SUCCESS);
@@ -139,13 +156,23 @@ final class RetryScheduler {
   }
 
   private void sendProbes(Cause cause) {
-    int waitingCount = requireNonNull(queues.get(cause)).size();
-    if (waitingCount == 0 && findProbe(cause) == null) {
+    WaitQueue queue = requireNonNull(queues.get(cause));
+    int waitingCount = queue.chains.size();
+    SenderChain probe = queue.lastProbe;
+    boolean isProbing = probe != null && probe.getHead() != null && cause.equals(probe.probedCause);
+    if (waitingCount == 0 && !isProbing) {
       queues.remove(cause);
-      lastProbes.remove(cause);
-      outageStartNanos.remove(cause);
+      failureQueues.remove(queue);
     } else {
-      if (isOutage(cause) && cause.equals(outageStartNanos.keySet().iterator().next())) {
+      if (!queue.isOutage && cause.isPartitionFailure() && getAgeNanos(queue) >= OUTAGE_NANOS) {
+        queue.isOutage = true;
+        queue.chains.forEach(outageChains::addChain);
+      }
+      // A probe still waits for the outage, and can be its only chain.
+      if (queue.isOutage && isProbing && requireNonNull(probe).outageChains == null) {
+        outageChains.addChain(probe);
+      }
+      if (queue.isOutage && queue.equals(failureQueues.iterator().next())) {
         onOutage.run();
       }
       release(cause, 1 + (int) Math.sqrt(waitingCount) / 8);
@@ -153,22 +180,18 @@ final class RetryScheduler {
     }
   }
 
-  /** Returns the chain released last for {@code cause}, or null if it awaits no answer. */
-  private @Nullable SenderChain findProbe(Cause cause) {
-    SenderChain probe = lastProbes.get(cause);
-    return probe != null && probe.getHead() != null && cause.equals(probe.probedCause)
-        ? probe
-        : null;
-  }
-
   private void release(Cause cause, int chainCount) {
-    ArrayDeque<SenderChain> queue = queues.get(cause);
-    while (queue != null && chainCount > 0 && !queue.isEmpty()) {
-      SenderChain chain = queue.remove();
+    WaitQueue queue = queues.get(cause);
+    while (queue != null && chainCount > 0 && !queue.chains.isEmpty()) {
+      SenderChain chain = queue.chains.remove();
+      chain.leaveOutageChains();
       if (chain.getHead() != null) {
         chainCount--;
+        if (getAgeNanos(queue) >= BACKLOG_NANOS) {
+          chain.markBacklog();
+        }
         chain.probedCause = cause;
-        lastProbes.put(cause, chain);
+        queue.lastProbe = chain;
         resume(chain);
       }
     }

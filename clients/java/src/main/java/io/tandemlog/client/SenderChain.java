@@ -23,9 +23,11 @@ final class SenderChain {
 
   boolean isQueuedToSend;
   boolean isQueuedToRetry;
+  boolean isQueuedAsBacklog;
 
-  /** The ordinal of the head when the chain entered the retry queue. */
+  // The ordinal of the head when the chain entered each of those queues.
   long retryOrdinal;
+  long backlogOrdinal;
 
   /** When the chain was created, or one of its transactions last got its result. */
   long progressNanos;
@@ -37,6 +39,9 @@ final class SenderChain {
   /** The cause that this chain's next answer tests, for the chains that still wait on it. */
   RetryScheduler.@Nullable Cause probedCause;
 
+  /** The index that has this chain, if it waits for an outage. */
+  @Nullable OutageChains outageChains;
+
   private final SequenceTable sequences;
   private @Nullable PendingCommit head;
   private @Nullable PendingCommit tail;
@@ -47,6 +52,10 @@ final class SenderChain {
   /** Null until a transaction checks a stream other than the sender. */
   private @Nullable StreamUses streamUses;
 
+  /** The transactions with lower ordinals have waited for an outage. */
+  private long backlogEndOrdinal;
+
+  private long bufferBytes;
   private int inFlightCount;
   private int unresolvedCount;
   private int abortedCount;
@@ -61,6 +70,24 @@ final class SenderChain {
     return head;
   }
 
+  @Nullable PendingCommit getTail() {
+    return tail;
+  }
+
+  /** Returns what its transactions are charged against the submission buffer. */
+  long getBufferBytes() {
+    return bufferBytes;
+  }
+
+  /** Records that all its present transactions have waited for an outage. */
+  void markBacklog() {
+    backlogEndOrdinal = requireNonNull(tail).ordinal + 1;
+  }
+
+  boolean hasBacklog() {
+    return head != null && head.ordinal < backlogEndOrdinal;
+  }
+
   boolean hasAborted() {
     return abortedCount > 0;
   }
@@ -70,6 +97,8 @@ final class SenderChain {
   }
 
   void append(PendingCommit commit) {
+    OutageChains index = leaveOutageChains();
+    bufferBytes += commit.content.getBufferBytes();
     commit.chain = this;
     commit.previous = tail;
     if (tail == null) {
@@ -81,6 +110,18 @@ final class SenderChain {
     if (sendCursor == null) {
       sendCursor = commit;
     }
+    if (index != null) {
+      index.addChain(this);
+    }
+  }
+
+  /** Returns the index that had this chain, or null. */
+  @Nullable OutageChains leaveOutageChains() {
+    OutageChains index = outageChains;
+    if (index != null) {
+      index.removeChain(this);
+    }
+    return index;
   }
 
   /**
@@ -128,6 +169,8 @@ final class SenderChain {
   }
 
   void remove(PendingCommit commit) {
+    OutageChains index = leaveOutageChains();
+    bufferBytes -= commit.content.getBufferBytes();
     releaseSequence(commit);
     if (sendCursor == commit) {
       sendCursor = commit.next;
@@ -151,6 +194,9 @@ final class SenderChain {
     commit.next = null;
     commit.chain = null;
     renumberIfResolved();
+    if (index != null) {
+      index.addChain(this);
+    }
   }
 
   /** One more per answer doubles the window in each round trip. */

@@ -52,7 +52,8 @@ final class RecoveryCounters {
   /** The last parts of the names that are concatenated at run time. */
   private static final Map<String, List<String>> SUFFIXES_BY_PREFIX =
       Map.of(
-          "commit.refused_by_gateway.", REFUSAL_CODES,
+          "commit.refused_by_gateway.",
+              List.of("ABORTED", "DISK_FULL", "OVERLOADED", "UNAVAILABLE"),
           "commit.refused_by_leader.", REFUSAL_CODES,
           "connection.evicted.",
               List.of("input_limit", "input_stalled", "output_limit", "output_stalled"));

@@ -74,6 +74,33 @@ class CatchUpTest {
   }
 
   @Test
+  void followGoesLiveAlthoughItsStreamGrowsDuringEachFetch() {
+    List<String> senders = IntStream.range(0, 100).mapToObj(index -> "agent-" + index).toList();
+    // These make the gateway expect small records.
+    scenario.commit(writer, appendToAll("receipt", senders.toArray(String[]::new)));
+    senders.forEach(
+        sender ->
+            FollowEvents.followStream(reader, sender, Position.offset(0))
+                .awaitTexts(scenario, List.of("receipt")));
+    scenario.network.setExtraDelay(gateway.getHost(), 20 * MILLISECOND);
+    ExchangeLoad load =
+        new ExchangeLoad(
+            scenario,
+            writer,
+            ExchangeLoad.findStreams(scenario, "sender", 100, scenario.cluster.getNode(2)),
+            List.of(busyStream));
+    load.setRate(2000);
+    scenario.runFor(SECOND / 2);
+    FollowEvents follow = FollowEvents.followStream(reader, busyStream, Position.last(1));
+    scenario.runFor(2 * SECOND);
+
+    long missedCount = scenario.getCount("follow.missed_push");
+    scenario.runFor(SECOND);
+    assertThat(scenario.getCount("follow.missed_push")).isPositive().isEqualTo(missedCount);
+    assertThat(follow.caughtUpOffset).isPositive();
+  }
+
+  @Test
   void readFinishesBeforeTheConnectionsFollowsHaveCaughtUp() {
     scenario.commit(writer, appendToAll("settings", busyStream));
     String backlog = scenario.findStream(scenario.cluster.getNode(1), "backlog");

@@ -148,6 +148,27 @@ class PartitionOutageTest extends TwoPartitionFixture {
   }
 
   @Test
+  void senderThatFailsFastGoesOnWithoutTheUnavailableReceiver() {
+    TandemClient failing =
+        cluster.addClient(builder -> builder.servers(gateway.getAddress()).failFast(true)).client();
+    participant.kill();
+    scenario.runFor(5 * SECOND);
+
+    Transaction refused = appendToAll("refused", sender, receiver).build();
+    var attempt = failing.commit(refused);
+    var next = failing.commit(appendToAll("next", sender, thirdStream).build());
+    scenario.runFor(3 * Scenario.STEP_NANOS);
+    assertThat(attempt).isCompletedExceptionally();
+    assertThat(next).isCompleted();
+
+    participant.start();
+    scenario.commit(otherClient, appendToAll("", receiver));
+    scenario.runFor(SECOND);
+    cluster.waitFor(failing.commit(refused));
+    assertThat(scenario.readTexts(sender)).containsExactly("next", "refused");
+  }
+
+  @Test
   void transactionsBehindOneInDoubtLeaveTheWindowToHealthyStreams() {
     scenario.holdMessages(participant, coordinator);
     blocked.add(startCommit(otherClient, appendToAll("in doubt", sender, receiver)));

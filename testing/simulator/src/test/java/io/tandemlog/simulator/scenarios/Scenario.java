@@ -11,6 +11,7 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -57,7 +58,17 @@ final class Scenario {
    * Without a relay, a held message is not replaced by one on another path.
    */
   static Scenario startUnreplicated(int nodeCount, int partitionCount) {
+    return startUnreplicated(ClusterSettings.createDefault(nodeCount, partitionCount));
+  }
+
+  static Scenario startUnreplicated(int nodeCount, int partitionCount, long heapBytes) {
     ClusterSettings defaults = ClusterSettings.createDefault(nodeCount, partitionCount);
+    StorageSettings storage = defaults.storage().withSizes(8 << 20, 1 << 20);
+    return startUnreplicated(
+        changeSettings(defaults, 1, storage).withData(DataSettings.createDefault(heapBytes)));
+  }
+
+  private static Scenario startUnreplicated(ClusterSettings defaults) {
     SessionSettings base = defaults.sessions();
     SessionSettings withoutRelay =
         new SessionSettings(

@@ -60,6 +60,7 @@ public final class CommitFrame {
   private long previousDistance;
   private long seenTimestamp;
   private KeyParser.@Nullable KeyFields keyFields;
+  private boolean isBacklog;
   private @Nullable IdempotencyKey key;
   private boolean isContentValidated;
   private int senderHash;
@@ -133,6 +134,7 @@ public final class CommitFrame {
     if (compressedRecords != null) {
       records.readCompressedRecords(compressedRecords);
     }
+    isBacklog = fields.findValue(FieldTag.COMMIT_BACKLOG) != null;
     encodeWrites();
     header.contentDigest = Long.hashCode(contentDigest);
   }
@@ -158,6 +160,33 @@ public final class CommitFrame {
 
   int getContentDigest() {
     return header.contentDigest;
+  }
+
+  /** Returns the sequence of the sender's preceding unfinished transaction, or 0. */
+  long getPreviousSequence() {
+    return previousDistance == 0 ? 0 : header.sequence - previousDistance;
+  }
+
+  long getWatermark() {
+    return header.watermark;
+  }
+
+  /** Updates a held transaction with the client's latest {@code watermark}. */
+  void raiseWatermark(long watermark) {
+    header.watermark = Math.clamp(watermark, header.watermark, header.sequence);
+  }
+
+  /**
+   * Orders it after a predecessor that has committed at or below {@code timestamp}, as a client
+   * would.
+   */
+  void replacePredecessor(long timestamp) {
+    previousDistance = 0;
+    seenTimestamp = Math.max(seenTimestamp, timestamp);
+  }
+
+  boolean isBacklog() {
+    return isBacklog;
   }
 
   long getSubmitMicros() {

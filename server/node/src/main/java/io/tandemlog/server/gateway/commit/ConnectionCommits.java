@@ -1,5 +1,6 @@
 package io.tandemlog.server.gateway.commit;
 
+import static io.tandemlog.server.gateway.commit.CommitScheduler.WHOLE_GATEWAY;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -34,9 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Scatters one connection's transactions to their partitions, and relays the results. It keeps no
- * payload: when a message may have been lost, it asks the client to send the transaction again.
+ * payload that it has sent: when a message may have been lost, it asks the client to send the
+ * transaction again.
  */
-public final class ConnectionCommits {
+public final class ConnectionCommits implements HeldCommits.Owner {
   /** A safety net behind route resets. It also frees the window from transactions in doubt. */
   private static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -51,6 +53,9 @@ public final class ConnectionCommits {
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
+  private final CommitServices services;
+  private final CommitScheduler scheduler;
+  private final HeldCommits held;
   private final FullPartitions fullPartitions;
   private final long startMicros;
   private final CommitFrame frame;
@@ -58,7 +63,7 @@ public final class ConnectionCommits {
   private final CommitBudget budget;
   private final long clientId;
   private final Access access;
-  private final Long2ObjectLinkedOpenHashMap<InFlight> inFlight =
+  private final Long2ObjectLinkedOpenHashMap<GatewayCommit> inFlight =
       new Long2ObjectLinkedOpenHashMap<>(2);
   private final BitSet touchedPartitions = new BitSet();
 
@@ -66,10 +71,14 @@ public final class ConnectionCommits {
   private final BitSet awaitedPartitions = new BitSet();
 
   private @Nullable Finish unforwardedFinish;
+  private long watermark;
   private long highestSequence;
   private long invalidCompressedBytes;
   private long highestResentSequence;
-  private long inFlightBytes;
+
+  /** What the held transactions and those in flight are charged against the budget. */
+  private long usedBytes;
+
   private long grantedWindowBytes;
 
   // What the client and the gateway have charged for recent transactions. Both decay.
@@ -79,25 +88,18 @@ public final class ConnectionCommits {
   private long activeUntilNanos;
   private long nextFinishNanos;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record InFlight(
-      long sequence, int contentDigest, int chargedBytes, int[] partitions, long startNanos) {}
-
   public ConnectionCommits(
-      LoopContext context,
-      FullPartitions fullPartitions,
-      CommitFrame frame,
-      ClientOutput output,
-      CommitBudget budget,
-      long clientId,
-      Access access) {
-    this.frame = frame;
+      CommitServices services, ClientOutput output, long clientId, Access access) {
+    this.services = services;
+    context = services.context();
+    frame = services.frame();
+    scheduler = services.scheduler();
+    fullPartitions = services.fullPartitions();
+    budget = services.budget();
+    held = new HeldCommits(services, this);
     this.access = access;
-    this.context = context;
-    this.fullPartitions = fullPartitions;
     startMicros = context.cluster().getClusterMicros();
     this.output = output;
-    this.budget = budget;
     this.clientId = clientId;
     grantedWindowBytes = budget.getWindowBytes();
     activeUntilNanos = context.loop().getNanos();
@@ -107,20 +109,29 @@ public final class ConnectionCommits {
   public void onCommit(ByteBuf body) {
     int frameBytes = body.readableBytes() + Limits.COMMIT_OVERHEAD_BYTES;
     long sequence = Wire.readVarint(body);
-    if (inFlight.containsKey(sequence)) {
+    if (inFlight.containsKey(sequence) || held.containsSequence(sequence)) {
       throw new MalformedFrameException("sequence " + sequence + " has an unanswered transmission");
     }
+    checkInvalidCompressedBytes();
     long nowNanos = context.loop().getNanos();
     activeUntilNanos = nowNanos + ACTIVE_NANOS;
+    int startIndex = body.readerIndex();
     try {
       frame.parseBody(clientId, sequence, body, access);
       frameBytes += frame.getSavedBytes();
+      watermark = frame.getWatermark();
       int[] partitions = frame.listPartitions();
       int chargedBytes = Math.max(frameBytes, frame.estimateMemoryBytes());
       sampledFrameBytes += frameBytes;
       sampledChargedBytes += chargedBytes;
-      InvalidRequestException.throwIfRefusingWrites(context.cluster());
-      InvalidRequestException.throwIfPresent(findRefusal(sequence, partitions, chargedBytes));
+      GatewayCommit commit =
+          new GatewayCommit(
+              sequence, frame.getContentDigest(), chargedBytes, partitions, nowNanos, nowNanos);
+      checkRoutes(commit);
+      checkDisks(commit);
+      if (!budget.canAdmitTransaction(usedBytes, chargedBytes)) {
+        throw new InvalidRequestException(services.createOverloadError(WHOLE_GATEWAY));
+      }
       if (isFarAhead(frame.getSubmitMicros())) {
         checkClusterTimeConfirmed();
         context.counters().increment("commit.submit_time_ahead");
@@ -128,54 +139,81 @@ public final class ConnectionCommits {
         output.endFrame();
         return;
       }
-      validateContent();
-      inFlight.put(
-          sequence,
-          new InFlight(sequence, frame.getContentDigest(), chargedBytes, partitions, nowNanos));
-      addInFlightBytes(chargedBytes);
+      if (!held.tryHold(commit, body, startIndex)) {
+        sendPrepares(commit);
+      }
+      chargeBytes(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
-      sendPrepares(partitions);
     } catch (InvalidRequestException e) {
-      context.counters().increment("commit.refused_by_gateway." + e.getError().code());
-      e.getError().write(beginResult(sequence).writeByte(CommitStatus.REFUSED));
-      output.endFrame();
+      checkInvalidCompressedBytes();
+      sendRefusal(sequence, e.getError());
+      if (e.getError().code().isRetryable()) {
+        held.onRefused(sequence);
+      }
     }
   }
 
-  /**
-   * Relays a coordinator's result, whose {@code body} starts at the sequence, and reports its
-   * timestamp to {@code upstream}.
-   */
-  public void onResult(ByteBuf body, UpstreamRequests upstream) {
+  @Override
+  public boolean isInFlight(long sequence) {
+    return inFlight.containsKey(sequence);
+  }
+
+  @Override
+  public void sendHeld(GatewayCommit commit, ByteBuf body) throws InvalidRequestException {
+    frame.parseBody(clientId, commit.sequence(), body, access);
+    frame.raiseWatermark(watermark);
+    // After any other answer for its predecessor, it would have been refused.
+    if (frame.getPreviousSequence() != 0 && !isInFlight(frame.getPreviousSequence())) {
+      frame.replacePredecessor(services.upstream().getSeenTimestamp());
+    }
+    // The partition map may have changed.
+    GatewayCommit sent = commit.withRoute(frame.listPartitions(), context.loop().getNanos());
+    checkRoutes(sent);
+    checkDisks(sent);
+    sendPrepares(sent);
+  }
+
+  @Override
+  public void refuseHeld(GatewayCommit commit, ErrorDetail error) {
+    chargeBytes(-commit.chargedBytes());
+    sendRefusal(commit.sequence(), error);
+  }
+
+  /** Relays a coordinator's result, whose {@code body} starts at the sequence. */
+  public void onResult(ByteBuf body) {
+    UpstreamRequests upstream = services.upstream();
     long sequence = Wire.readVarint(body);
-    InFlight transaction = inFlight.get(sequence);
+    GatewayCommit transaction = inFlight.get(sequence);
     // An earlier connection with this client id may have sent other content under the sequence.
     if (transaction != null
-        && PrepareHeader.matchesDigest(transaction.contentDigest, body.readInt())) {
+        && PrepareHeader.matchesDigest(transaction.contentDigest(), body.readInt())) {
       inFlight.remove(sequence);
-      addInFlightBytes(-transaction.chargedBytes);
+      chargeBytes(-transaction.chargedBytes());
       int status = body.getByte(body.readerIndex());
+      long nowNanos = context.loop().getNanos();
+      scheduler.completeCommit(transaction, status == CommitStatus.COMMITTED, nowNanos);
       if (status == CommitStatus.ABORTED) {
         ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
         fullPartitions.onAbort(reason);
-        if (reason.code() == ErrorCode.OVERLOADED) {
-          budget.recordOverload();
-        }
+        scheduler.recordAbort(transaction, reason, nowNanos);
         upstream.observeTimestamp(body.readLong());
         output.sendTimestamp();
         access.hideUnreadableValues(reason).write(beginResult(sequence).writeByte(status));
         output.endFrame();
+        held.onNotCommitted(sequence);
         return;
       }
       if (status != CommitStatus.EXPIRED && status != CommitStatus.RESEND) {
         upstream.observeTimestamp(body.getLong(body.readerIndex() + 1));
       }
       if (status == CommitStatus.COMMITTED) {
-        budget.recordCommit(
-            transaction.chargedBytes, context.loop().getNanos() - transaction.startNanos);
+        budget.latencies.record(nowNanos - transaction.arrivalNanos());
       }
       beginResult(sequence).writeBytes(body);
       output.endFrame();
+      if (status != CommitStatus.COMMITTED) {
+        held.onNotCommitted(sequence);
+      }
     }
   }
 
@@ -193,9 +231,9 @@ public final class ConnectionCommits {
   }
 
   public void onRouteReset(int partitionId) {
-    List<InFlight> affected = new ArrayList<>();
-    for (InFlight transaction : inFlight.values()) {
-      for (int touched : transaction.partitions) {
+    List<GatewayCommit> affected = new ArrayList<>();
+    for (GatewayCommit transaction : inFlight.values()) {
+      for (int touched : transaction.partitions()) {
         if (touched == partitionId) {
           affected.add(transaction);
         }
@@ -242,20 +280,20 @@ public final class ConnectionCommits {
   }
 
   public boolean isActive(long nowNanos) {
-    return !inFlight.isEmpty() || nowNanos - activeUntilNanos < 0;
+    return usedBytes > 0 || nowNanos - activeUntilNanos < 0;
   }
 
   /** Runs timeouts, and tells the client of a new window. */
   public void onTick(long nowNanos) {
     while (!inFlight.isEmpty()) {
-      InFlight oldest = requireNonNull(inFlight.get(inFlight.firstLongKey()));
-      long transferNanos = PrepareHeader.getTransferNanos(oldest.chargedBytes);
-      if (nowNanos - oldest.startNanos < RESEND_TIMEOUT_NANOS + transferNanos) {
+      GatewayCommit oldest = requireNonNull(inFlight.get(inFlight.firstLongKey()));
+      long transferNanos = PrepareHeader.getTransferNanos(oldest.chargedBytes());
+      if (nowNanos - oldest.sentNanos() < RESEND_TIMEOUT_NANOS + transferNanos) {
         break;
       }
-      budget.recordOverload();
       requestResend(oldest, "commit.resend_after_timeout");
     }
+    held.onTick();
     // An active client's next PREPARE carries the same promise, unless its watermark is held back.
     if (unforwardedFinish != null
         && nowNanos - nextFinishNanos >= 0
@@ -276,20 +314,26 @@ public final class ConnectionCommits {
   }
 
   public void close() {
-    addInFlightBytes(-inFlightBytes);
+    chargeBytes(-usedBytes);
+    held.close();
+    inFlight.values().forEach(scheduler::releaseCommit);
     inFlight.clear();
     forwardFinish();
   }
 
   /** No budget counts a refused transaction, so a connection gets only a limited number. */
+  private void checkInvalidCompressedBytes() {
+    if (invalidCompressedBytes > Limits.MAX_TRANSACTION_BYTES) {
+      throw new MalformedFrameException(
+          "too much invalid compressed data: " + invalidCompressedBytes + " bytes");
+    }
+  }
+
   private void validateContent() throws InvalidRequestException {
     try {
       frame.validateContent();
     } catch (InvalidRequestException e) {
       invalidCompressedBytes += frame.getSavedBytes();
-      if (invalidCompressedBytes > Limits.MAX_TRANSACTION_BYTES) {
-        throw new MalformedFrameException("too much invalid compressed data: " + e.getMessage());
-      }
       throw e;
     }
   }
@@ -305,34 +349,38 @@ public final class ConnectionCommits {
     return Math.max(1, (long) (windowBytes * ratio));
   }
 
-  private @Nullable ErrorDetail findRefusal(long sequence, int[] partitions, int chargedBytes) {
-    // Only the leaders know the outcome of a sequence that an earlier transmission may have
-    // reached.
-    // They log at most one fence for it, after which the client uses a new sequence.
-    boolean mayHaveOutcome =
-        frame.getSubmitMicros() < startMicros || sequence <= highestResentSequence;
+  private void checkRoutes(GatewayCommit commit) throws InvalidRequestException {
     ClusterView cluster = context.cluster();
-
-    for (int partitionId : partitions) {
+    InvalidRequestException.throwIfRefusingWrites(cluster);
+    for (int partitionId : commit.partitions()) {
       if (!hasLeader(partitionId)) {
         awaitedPartitions.set(partitionId);
         String message = "partition " + partitionId + " has no reachable leader";
-        return new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", partitionId);
-      }
-      ErrorDetail diskError = fullPartitions.findRefusal(partitionId);
-      if (diskError != null && !mayHaveOutcome) {
-        return diskError;
+        boolean isOutage =
+            cluster.getLeader(partitionId) == ClusterView.NO_NODE
+                && !cluster.isElectionInProgress();
+        String condition = isOutage ? ErrorDetail.OUTAGE_CONDITION : "";
+        throw new InvalidRequestException(
+            new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", condition, partitionId));
       }
     }
     // An unsent PREPARE keeps its memory after a RESEND, and shares it with the node's entries.
-    if (!budget.canAdmitTransaction(inFlightBytes, chargedBytes)
-        || !context
-            .messenger()
-            .hasCapacity(cluster.getLeader(partitions[0]), Lane.COMMIT, chargedBytes)) {
-      String message = "node " + cluster.getLocalNodeId() + " has too many transactions in flight";
-      return new ErrorDetail(ErrorCode.OVERLOADED, message, "", "", -1);
+    int coordinatorNodeId = cluster.getLeader(commit.partitions()[0]);
+    if (!context.messenger().hasCapacity(coordinatorNodeId, Lane.COMMIT, commit.chargedBytes())) {
+      throw new InvalidRequestException(services.createOverloadError(WHOLE_GATEWAY));
     }
-    return null;
+  }
+
+  /**
+   * Only the leaders know the outcome of a sequence that an earlier transmission may have reached.
+   * They log at most one fence for it, after which the client uses a new sequence.
+   */
+  private void checkDisks(GatewayCommit commit) throws InvalidRequestException {
+    if (frame.getSubmitMicros() >= startMicros && commit.sequence() > highestResentSequence) {
+      for (int partitionId : commit.partitions()) {
+        InvalidRequestException.throwIfPresent(fullPartitions.findRefusal(partitionId));
+      }
+    }
   }
 
   /**
@@ -364,9 +412,13 @@ public final class ConnectionCommits {
     return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId);
   }
 
-  private void sendPrepares(int[] partitions) {
+  /** Sends the transaction in the shared frame. */
+  private void sendPrepares(GatewayCommit commit) throws InvalidRequestException {
+    validateContent();
+    inFlight.put(commit.sequence(), commit);
+    scheduler.chargeCommit(commit);
     Messenger messenger = context.messenger();
-    for (int partitionId : partitions) {
+    for (int partitionId : commit.partitions()) {
       int nodeId = context.cluster().getLeader(partitionId);
       ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
       Wire.writeVarint(message.writeByte(context.loop().getIndex()), access.getTokenVersion());
@@ -408,18 +460,26 @@ public final class ConnectionCommits {
     }
   }
 
-  private void requestResend(InFlight transaction, String counterName) {
+  private void requestResend(GatewayCommit transaction, String counterName) {
     context.counters().increment(counterName);
-    inFlight.remove(transaction.sequence);
-    addInFlightBytes(-transaction.chargedBytes);
-    highestResentSequence = Math.max(highestResentSequence, transaction.sequence);
-    beginResult(transaction.sequence).writeByte(CommitStatus.RESEND);
+    inFlight.remove(transaction.sequence());
+    scheduler.releaseCommit(transaction);
+    chargeBytes(-transaction.chargedBytes());
+    highestResentSequence = Math.max(highestResentSequence, transaction.sequence());
+    beginResult(transaction.sequence()).writeByte(CommitStatus.RESEND);
+    output.endFrame();
+    held.onNotCommitted(transaction.sequence());
+  }
+
+  private void sendRefusal(long sequence, ErrorDetail error) {
+    context.counters().increment("commit.refused_by_gateway." + error.code());
+    error.write(beginResult(sequence).writeByte(CommitStatus.REFUSED));
     output.endFrame();
   }
 
-  private void addInFlightBytes(long bytes) {
-    inFlightBytes += bytes;
-    budget.add(bytes);
+  private void chargeBytes(long bytes) {
+    usedBytes += bytes;
+    budget.chargeBytes(bytes);
   }
 
   private ByteBuf beginResult(long sequence) {

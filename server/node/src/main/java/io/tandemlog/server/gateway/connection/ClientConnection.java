@@ -94,14 +94,7 @@ final class ClientConnection implements ConnectionHandler {
     commits =
         services == null
             ? null
-            : new ConnectionCommits(
-                services.context(),
-                services.fullPartitions(),
-                services.commitFrame(),
-                output,
-                gateway.budget,
-                clientId,
-                access);
+            : new ConnectionCommits(services.commits(), output, clientId, access);
     follows =
         services == null
             ? null

@@ -9,6 +9,8 @@ import io.tandemlog.protocol.Welcome;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.server.gateway.commit.CommitBudget;
 import io.tandemlog.server.gateway.commit.CommitFrame;
+import io.tandemlog.server.gateway.commit.CommitScheduler;
+import io.tandemlog.server.gateway.commit.CommitServices;
 import io.tandemlog.server.gateway.commit.FullPartitions;
 import io.tandemlog.server.gateway.commit.KeyParser;
 import io.tandemlog.server.gateway.follow.ConnectionFollows;
@@ -65,7 +67,7 @@ public final class Gateway {
     this.loop = loop;
     this.admin = admin;
     coalescer = new Coalescer(loop);
-    budget = new CommitBudget(budgetBytes, loop.getNanos());
+    budget = new CommitBudget(budgetBytes);
   }
 
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
@@ -75,14 +77,20 @@ public final class Gateway {
       FollowMemory followMemory,
       KeyParser keyParser) {
     FollowService follows = new FollowService(context, upstream, outputMonitor, followMemory);
+    CommitScheduler scheduler = new CommitScheduler(context, budget.getBudgetBytes());
     services =
         new GatewayServices(
             context,
             follows,
             new RequestServices(context, upstream, new ExplainRequests(context)),
-            new FullPartitions(context, upstream),
-            new CommitFrame(context.cluster(), keyParser));
-    context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body, upstream));
+            new CommitServices(
+                context,
+                upstream,
+                budget,
+                scheduler,
+                new FullPartitions(context, upstream),
+                new CommitFrame(context.cluster(), keyParser)));
+    context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body));
     context
         .cluster()
         .addListener(
@@ -90,6 +98,7 @@ public final class Gateway {
               @Override
               public void onRouteReset(int partitionId) {
                 follows.onRouteReset(partitionId);
+                scheduler.onRouteReset(partitionId);
                 for (ClientConnection client : clients.values()) {
                   if (client.commits != null) {
                     client.commits.onRouteReset(partitionId);
@@ -172,7 +181,7 @@ public final class Gateway {
         summary ->
             consumer.accept(
                 new GatewaySample(
-                    clients.size(), budget.getInFlightBytes(), budget.latencies.copy(), summary)));
+                    clients.size(), budget.getUsedBytes(), budget.latencies.copy(), summary)));
   }
 
   /**
@@ -232,10 +241,10 @@ public final class Gateway {
     return services == null ? List.of() : services.context().cluster().getGatewayAddresses();
   }
 
-  private void onResult(ByteBuf body, UpstreamRequests upstream) {
+  private void onResult(ByteBuf body) {
     ClientConnection client = clients.get(body.readLong());
     if (client != null && client.commits != null) {
-      client.commits.onResult(body, upstream);
+      client.commits.onResult(body);
     }
   }
 
@@ -250,9 +259,10 @@ public final class Gateway {
     isTickScheduled = false;
     long nowNanos = loop.getNanos();
     List<ClientConnection> current = List.copyOf(clients.values());
-    budget.updateBudget(
-        nowNanos,
-        services == null ? 1 : services.context().cluster().getNodeCount(),
+    if (services != null) {
+      services.commits().scheduler().onTick();
+    }
+    budget.updateShares(
         (int)
             current.stream()
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))

@@ -70,8 +70,15 @@ final class CatchUpScheduler {
   void enqueue(Follow follow, boolean isUrgent) {
     follow.setPhase(Follow.Phase.QUEUED);
     // A read has a timeout, so it cannot wait behind all follows of its connection.
-    follow.owner.catchUpQueue.add(follow, isUrgent || follow.isSnapshot());
+    follow.owner.catchUpQueue.add(follow, isUrgent || follow.isSnapshot() || canGoLive(follow));
     activate(follow.owner.catchUpQueue);
+  }
+
+  /** Returns whether the follow of a busy stream has credit for all that it has missed. */
+  private static boolean canGoLive(Follow follow) {
+    return follow.getUrgentFetchBytes() > 0
+        && follow.subscription != null
+        && follow.subscription.tailOffset - follow.nextOffset <= follow.recordCredit;
   }
 
   /** Ends a follow, whose outstanding request is {@code request}. */
@@ -203,10 +210,13 @@ final class CatchUpScheduler {
               : MARGIN_RECORDS
                   + follow.byteCredit / Math.max(1, follow.owner.catchUpQueue.estimatedRecordBytes);
       maxRecords = Math.min(follow.recordCredit, usefulRecords);
-      // The margin covers larger records, and those that a busy stream gains meanwhile.
+      // The margin covers larger records, and the few that the stream gains meanwhile.
       long backlog = Math.min(subscription.tailOffset - offset, maxRecords);
       long recordCount = backlog + Math.min(backlog, MARGIN_RECORDS + backlog / 4);
-      long estimatedBytes = recordCount * follow.owner.catchUpQueue.estimatedRecordBytes;
+      long estimatedBytes =
+          Math.max(
+              recordCount * follow.owner.catchUpQueue.estimatedRecordBytes,
+              canGoLive(follow) ? follow.getUrgentFetchBytes() : 0);
       long limit =
           follow.isHeadersOnly ? MAX_FETCH_BYTES : Math.min(follow.byteCredit, MAX_FETCH_BYTES);
       maxBytes =
@@ -282,12 +292,19 @@ final class CatchUpScheduler {
     private void deliverResult(FetchResult result) {
       long firstOffset = result.firstOffset();
       boolean hasRecords = result.records().isReadable();
-      offerRecords(result);
+      long meanRecordBytes = offerRecords(result);
       if (!hasRecords && !result.isDeleted() && follow.nextOffset < firstOffset) {
         follow.owner.end(
             follow, ErrorDetail.ofTrimmed(subscription.toString(), follow.nextOffset, firstOffset));
       }
       subscription.updateTail(result.nextOffset(), result.isDeleted());
+      // The tail moves during a fetch, so a fetch for the known backlog would never reach it.
+      long gainedCount = subscription.tailOffset - knownTailOffset;
+      long expectedCount = subscription.tailOffset - follow.nextOffset + 2 * gainedCount;
+      follow.setUrgentFetchBytes(
+          gainedCount > 0 && isNextTurnUrgent()
+              ? Math.clamp(expectedCount * meanRecordBytes, 0, MAX_FETCH_BYTES)
+              : 0);
     }
 
     /**
@@ -300,8 +317,11 @@ final class CatchUpScheduler {
               > follow.nextOffset - offset;
     }
 
-    /** The last record is only a timestamp and a length, if it exceeded {@code maxBytes}. */
-    private void offerRecords(FetchResult result) {
+    /**
+     * Returns the records' mean size. The last one is only a timestamp and a length, if it exceeded
+     * {@code maxBytes}.
+     */
+    private long offerRecords(FetchResult result) {
       int recordCount = 0;
       long totalBytes = 0;
       int length = 0;
@@ -320,11 +340,13 @@ final class CatchUpScheduler {
         }
       }
       follow.setLargeRecordBytes(Math.max(length, refusedBytes));
-      if (recordCount > 0) {
-        CatchUpQueue queue = follow.owner.catchUpQueue;
-        long meanBytes = Math.min(totalBytes / recordCount, MAX_FETCH_BYTES);
-        queue.estimatedRecordBytes = (int) ((3L * queue.estimatedRecordBytes + meanBytes) / 4);
+      if (recordCount == 0) {
+        return 0;
       }
+      CatchUpQueue queue = follow.owner.catchUpQueue;
+      long meanBytes = Math.min(totalBytes / recordCount, MAX_FETCH_BYTES);
+      queue.estimatedRecordBytes = (int) ((3L * queue.estimatedRecordBytes + meanBytes) / 4);
+      return meanBytes;
     }
   }
 }

@@ -21,6 +21,8 @@ final class Follow extends FollowId {
   private static final int SNAPSHOT_FLAG = 2;
   private static final int STARTING_FLAG = 4;
   private static final int SUSPENDED_FLAG = 8;
+  private static final int FLAG_BITS = 4;
+  private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
   private static final int PHASE_BITS = 3;
   private static final int PHASE_MASK = (1 << PHASE_BITS) - 1;
   private static final int MAX_STORED_RECORD_BYTES =
@@ -34,6 +36,8 @@ final class Follow extends FollowId {
   long nextOffset = UNRESOLVED;
   int recordCredit;
   int byteCredit;
+
+  /** The flags in the low bits, and above them the scale of {@link #getUrgentFetchBytes}. */
   private byte flags;
 
   /** The phase in the low bits, and above them the binary logarithm of the large record's size. */
@@ -64,6 +68,19 @@ final class Follow extends FollowId {
   void setLargeRecordBytes(int bytes) {
     int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(bytes);
     packedState = (byte) ((exponent << PHASE_BITS) | (packedState & PHASE_MASK));
+  }
+
+  /** Returns the size of the fetch that takes a busy stream's follow to the tail, or else 0. */
+  int getUrgentFetchBytes() {
+    int scale = Byte.toUnsignedInt(flags) >> FLAG_BITS;
+    return scale == 0 ? 0 : CatchUpScheduler.MIN_FETCH_BYTES << (scale - 1);
+  }
+
+  /** Rounds {@code bytes} up to a power of two. It may be 0, and at most 64 MiB. */
+  void setUrgentFetchBytes(int bytes) {
+    int unitCount = Math.max(0, bytes - 1) / CatchUpScheduler.MIN_FETCH_BYTES;
+    int scale = bytes == 0 ? 0 : 1 + Integer.SIZE - Integer.numberOfLeadingZeros(unitCount);
+    flags = (byte) ((scale << FLAG_BITS) | (flags & FLAG_MASK));
   }
 
   /** Returns whether the client needs no further FOLLOW_CAUGHT_UP. */

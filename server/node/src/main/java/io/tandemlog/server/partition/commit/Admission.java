@@ -376,7 +376,8 @@ final class Admission {
           "a stream of the transaction waits for partition %d, which has no reachable leader"
               .formatted(blockingPartition);
       return new AbortReason.Refusal(
-          new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", "", blockingPartition));
+          new ErrorDetail(
+              ErrorCode.UNAVAILABLE, message, "", ErrorDetail.OUTAGE_CONDITION, blockingPartition));
     }
     ErrorDetail error = conditions.checkWrites(attempt.writes, overlay.getNanos());
     return error != null ? new AbortReason.Refusal(error) : attempt.votes.getAbortReason();

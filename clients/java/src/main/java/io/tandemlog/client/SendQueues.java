@@ -1,0 +1,67 @@
+package io.tandemlog.client;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which chain sends next. Runs on the loop. A chain may be in several queues, and its
+ * second turn may then have nothing to send.
+ */
+final class SendQueues {
+  private final ArrayDeque<SenderChain> newQueue = new ArrayDeque<>();
+
+  /**
+   * The chains that repeat transactions, oldest first, ahead of the new ones. A repetition can take
+   * three rounds, and each would otherwise wait behind all that was submitted during a failover.
+   */
+  private final PriorityQueue<SenderChain> retryQueue =
+      new PriorityQueue<>(Comparator.comparingLong(chain -> chain.retryOrdinal));
+
+  /** The chains with the backlog of an outage, oldest first. It can take long to drain. */
+  private final PriorityQueue<SenderChain> backlogQueue =
+      new PriorityQueue<>(Comparator.comparingLong(chain -> chain.backlogOrdinal));
+
+  void addChain(SenderChain chain) {
+    PendingCommit head = chain.getHead();
+    if (chain.isBackingOff || head == null) {
+      return;
+    }
+    if (chain.hasBacklog()) {
+      if (!chain.isQueuedAsBacklog) {
+        chain.isQueuedAsBacklog = true;
+        chain.backlogOrdinal = head.ordinal;
+        backlogQueue.add(chain);
+      }
+    } else if (!chain.isRetrying()) {
+      if (!chain.isQueuedToSend) {
+        chain.isQueuedToSend = true;
+        newQueue.add(chain);
+      }
+    } else if (!chain.isQueuedToRetry) {
+      chain.isQueuedToRetry = true;
+      chain.retryOrdinal = head.ordinal;
+      retryQueue.add(chain);
+    }
+  }
+
+  boolean hasChain(boolean includesBacklog) {
+    return !newQueue.isEmpty()
+        || !retryQueue.isEmpty()
+        || (includesBacklog && !backlogQueue.isEmpty());
+  }
+
+  @Nullable SenderChain pollChain(boolean includesBacklog) {
+    if (includesBacklog && !backlogQueue.isEmpty()) {
+      backlogQueue.element().isQueuedAsBacklog = false;
+      return backlogQueue.remove();
+    } else if (!retryQueue.isEmpty()) {
+      retryQueue.element().isQueuedToRetry = false;
+      return retryQueue.remove();
+    } else if (!newQueue.isEmpty()) {
+      newQueue.element().isQueuedToSend = false;
+    }
+    return newQueue.poll();
+  }
+}

@@ -1,0 +1,22 @@
+package io.tandemlog.server.gateway.commit;
+
+/**
+ * A transmission that the gateway has accepted and not answered.
+ *
+ * @param partitions the coordinator first
+ * @param sentNanos when its PREPAREs were sent, or {@code arrivalNanos} while it is held
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record GatewayCommit(
+    long sequence,
+    int contentDigest,
+    int chargedBytes,
+    int[] partitions,
+    long arrivalNanos,
+    long sentNanos) {
+
+  GatewayCommit withRoute(int[] newPartitions, long newSentNanos) {
+    return new GatewayCommit(
+        sequence, contentDigest, chargedBytes, newPartitions, arrivalNanos, newSentNanos);
+  }
+}

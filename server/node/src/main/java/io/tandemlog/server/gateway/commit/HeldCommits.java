@@ -1,0 +1,269 @@
+package io.tandemlog.server.gateway.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.gateway.commit.CommitScheduler.Ticket;
+import io.tandemlog.server.gateway.output.InvalidRequestException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's transactions that wait in the {@link CommitScheduler}.
+ *
+ * <p>A coordinator aborts a transaction whose predecessor it does not know. So a successor waits
+ * while its predecessor is held, and is refused here if that does not commit.
+ */
+final class HeldCommits implements CommitScheduler.Sender {
+  private static final ErrorDetail PREDECESSOR_REFUSED =
+      ErrorDetail.of(ErrorCode.ABORTED, "the sender's preceding transaction has not committed");
+
+  /** A held transaction keeps its client's watermark back, and so the leaders' memory. */
+  private static final long LONG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_REFUSED_SEQUENCES = 1024;
+
+  private final CommitServices services;
+  private final CommitScheduler scheduler;
+  private final Owner owner;
+
+  private final Long2ObjectOpenHashMap<Held> heldByPredecessor = new Long2ObjectOpenHashMap<>(0);
+
+  /** Each refuses one successor, so a retransmission is not refused twice for one cause. */
+  private final LongLinkedOpenHashSet refusedSequences = new LongLinkedOpenHashSet(0);
+
+  private final Flow newFlow = new Flow();
+
+  /** The transactions that have waited for an outage take turns with the connection's others. */
+  private final Flow backlogFlow = new Flow();
+
+  private boolean hasRefusalSinceTick;
+
+  /** The transactions that share one turn in each queue. */
+  private static final class Flow {
+    /** In the order of arrival. */
+    final Long2ObjectLinkedOpenHashMap<Held> heldBySequence = new Long2ObjectLinkedOpenHashMap<>(0);
+
+    long heldBytes;
+
+    // The arrivals that found a transaction held, by whether they had to wait too. Both decay.
+    long passedCount;
+    long blockedCount;
+
+    /**
+     * Returns whether more transactions for a slow partition should wait in the client. If few
+     * others would pass them, a full window is the cheaper way to slow the client down.
+     */
+    boolean delaysOthers(long maxHeldBytes, long nowNanos) {
+      if (heldBySequence.isEmpty() || passedCount <= blockedCount / 2) {
+        return false;
+      }
+      Held oldest = requireNonNull(heldBySequence.get(heldBySequence.firstLongKey()));
+      return heldBytes > maxHeldBytes
+          || nowNanos - oldest.ticket.commit.arrivalNanos() > LONG_HOLD_NANOS;
+    }
+
+    void decayCounts() {
+      passedCount -= (passedCount + 3) / 4;
+      blockedCount -= (blockedCount + 3) / 4;
+    }
+  }
+
+  /** The connection, which has the transactions in flight and answers the client. */
+  interface Owner {
+    boolean isInFlight(long sequence);
+
+    /** {@code body} starts after the frame's sequence, and is valid during the call. */
+    void sendHeld(GatewayCommit commit, ByteBuf body) throws InvalidRequestException;
+
+    void refuseHeld(GatewayCommit commit, ErrorDetail error);
+  }
+
+  /**
+   * A held transaction.
+   *
+   * @param awaitedPartition what it, or its first held predecessor, waited for at its arrival
+   */
+  private record Held(
+      Ticket ticket, Flow flow, long previousSequence, int awaitedPartition, ByteBuf body) {}
+
+  HeldCommits(CommitServices services, Owner owner) {
+    this.services = services;
+    this.owner = owner;
+    scheduler = services.scheduler();
+  }
+
+  boolean containsSequence(long sequence) {
+    return hasHeld() && findHeld(sequence) != null;
+  }
+
+  /**
+   * Returns false if the transaction in the shared frame may be sent now. Otherwise it copies
+   * {@code body} from {@code startIndex}, which is after the sequence.
+   */
+  boolean tryHold(GatewayCommit commit, ByteBuf body, int startIndex)
+      throws InvalidRequestException {
+    CommitFrame frame = services.frame();
+    long previousSequence = frame.getPreviousSequence();
+    checkPredecessor(commit.sequence(), previousSequence);
+    if (frame.isBacklog()) {
+      scheduler.onBacklog(commit);
+    }
+    int stageIndex = scheduler.findFullStage(commit, 0, commit.arrivalNanos());
+    if (stageIndex == CommitScheduler.NO_STAGE && !hasHeld()) {
+      return false;
+    }
+    Flow flow = frame.isBacklog() ? backlogFlow : newFlow;
+    Held predecessor = findHeld(previousSequence);
+    // Once a predecessor's result has reached the client, its coordinator may forget it.
+    boolean isPredecessorAnswered = previousSequence != 0 && !owner.isInFlight(previousSequence);
+    if (predecessor == null && (stageIndex == CommitScheduler.NO_STAGE || isPredecessorAnswered)) {
+      flow.passedCount++;
+      return false;
+    }
+    flow.blockedCount++;
+    int awaitedPartition =
+        predecessor != null
+            ? predecessor.awaitedPartition
+            : CommitScheduler.getPartitionId(commit, stageIndex);
+    // A backlog gets half of the window, so each flow keeps half of its part for other partitions.
+    long maxHeldBytes = services.budget().getWindowBytes() / 4;
+    if (awaitedPartition != CommitScheduler.WHOLE_GATEWAY
+        && flow.delaysOthers(maxHeldBytes, commit.arrivalNanos())) {
+      throw new InvalidRequestException(services.createOverloadError(awaitedPartition));
+    }
+    Ticket ticket = new Ticket(commit, flow, this);
+    int length = body.writerIndex() - startIndex;
+    ByteBuf copy = services.context().loop().getAllocator().buffer(length, length);
+    addHeld(
+        new Held(
+            ticket,
+            flow,
+            previousSequence,
+            awaitedPartition,
+            copy.writeBytes(body, startIndex, length)));
+    if (predecessor == null) {
+      scheduler.addTicket(ticket, stageIndex);
+    }
+    return true;
+  }
+
+  @Override
+  public void sendCommit(GatewayCommit commit) {
+    ByteBuf body = removeHeld(commit.sequence());
+    try {
+      owner.sendHeld(commit, body);
+      Held successor = heldByPredecessor.get(commit.sequence());
+      if (successor != null) {
+        scheduler.addTicket(successor.ticket, /* stageIndex= */ 0);
+      }
+    } catch (InvalidRequestException e) {
+      owner.refuseHeld(commit, e.getError());
+      onRefused(commit.sequence());
+    } finally {
+      body.release();
+    }
+  }
+
+  @Override
+  public void refuseCommit(GatewayCommit commit, int stalledPartition) {
+    removeHeld(commit.sequence()).release();
+    owner.refuseHeld(commit, services.createOverloadError(stalledPartition));
+    onRefused(commit.sequence());
+  }
+
+  /** Records that {@code sequence} was refused, so that its successors are too. */
+  void onRefused(long sequence) {
+    hasRefusalSinceTick = true;
+    refusedSequences.add(refuseSuccessors(sequence));
+    if (refusedSequences.size() > MAX_REFUSED_SEQUENCES) {
+      refusedSequences.removeFirstLong();
+    }
+  }
+
+  /** Records that {@code sequence} has left the transactions in flight without committing. */
+  void onNotCommitted(long sequence) {
+    if (heldByPredecessor.containsKey(sequence)) {
+      onRefused(sequence);
+    }
+  }
+
+  void onTick() {
+    if (!hasRefusalSinceTick && !refusedSequences.isEmpty()) {
+      refusedSequences.clear();
+      refusedSequences.trim();
+    }
+    hasRefusalSinceTick = false;
+    newFlow.decayCounts();
+    backlogFlow.decayCounts();
+  }
+
+  void close() {
+    for (Flow flow : List.of(newFlow, backlogFlow)) {
+      while (!flow.heldBySequence.isEmpty()) {
+        removeHeld(flow.heldBySequence.firstLongKey()).release();
+      }
+    }
+  }
+
+  private boolean hasHeld() {
+    return newFlow.heldBytes + backlogFlow.heldBytes > 0;
+  }
+
+  private @Nullable Held findHeld(long sequence) {
+    Held held = newFlow.heldBySequence.get(sequence);
+    return held != null ? held : backlogFlow.heldBySequence.get(sequence);
+  }
+
+  private void checkPredecessor(long sequence, long previousSequence)
+      throws InvalidRequestException {
+    if (!refusedSequences.isEmpty()) {
+      refusedSequences.remove(sequence);
+      if (refusedSequences.remove(previousSequence)) {
+        throw new InvalidRequestException(PREDECESSOR_REFUSED);
+      }
+    }
+    if (hasHeld() && heldByPredecessor.containsKey(previousSequence)) {
+      String message = "another held transaction follows sequence " + previousSequence;
+      throw new InvalidRequestException(ErrorDetail.of(ErrorCode.ABORTED, message));
+    }
+  }
+
+  /** Refuses the held successors of {@code sequence}, and returns the chain's last sequence. */
+  private long refuseSuccessors(long sequence) {
+    long lastSequence = sequence;
+    for (Held successor = heldByPredecessor.get(sequence);
+        successor != null;
+        successor = heldByPredecessor.get(lastSequence)) {
+      lastSequence = successor.ticket.commit.sequence();
+      removeHeld(lastSequence).release();
+      owner.refuseHeld(successor.ticket.commit, PREDECESSOR_REFUSED);
+    }
+    return lastSequence;
+  }
+
+  private void addHeld(Held held) {
+    services.context().counters().increment("commit.held_by_gateway");
+    held.flow.heldBySequence.put(held.ticket.commit.sequence(), held);
+    if (held.previousSequence != 0) {
+      heldByPredecessor.put(held.previousSequence, held);
+    }
+    held.flow.heldBytes += held.ticket.commit.chargedBytes();
+  }
+
+  /** Returns the frame's copy, which the caller releases. */
+  private ByteBuf removeHeld(long sequence) {
+    Held held = requireNonNull(findHeld(sequence));
+    held.flow.heldBySequence.remove(sequence);
+    scheduler.cancelTicket(held.ticket);
+    heldByPredecessor.remove(held.previousSequence);
+    held.flow.heldBytes -= held.ticket.commit.chargedBytes();
+    return held.body;
+  }
+}

@@ -1,0 +1,124 @@
+package io.tandemlog.simulator.client;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.TaggedFields;
+import io.tandemlog.protocol.Wire;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a client does while one partition accepts no writes, and afterwards. */
+class OutageContainmentTest extends ScriptedClientFixture {
+  private static final int PARTITION = 7;
+  private static final ErrorDetail OUTAGE =
+      new ErrorDetail(
+          ErrorCode.UNAVAILABLE, "no leader", "", ErrorDetail.OUTAGE_CONDITION, PARTITION);
+
+  @Test
+  void failFastEndsOnlyTheRefusedCommit() {
+    TandemClient client = connect(createBuilder().failFast(true));
+    Transaction refused = createAppend("s", "a").build();
+    var first = client.commit(refused);
+    var _ = client.commit(createAppend("s", "b").build());
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1");
+    sent.get(0).answer(CommitStatus.REFUSED, OUTAGE::write);
+    sent.get(1).answerAborted(ErrorCode.ABORTED);
+
+    assertUnavailable(awaitError(first), /* isOutcomeKnown= */ true);
+    expectCommits("b:3<0").getFirst().answerCommitted(0);
+    runUntilQuiet();
+    var _ = client.commit(refused);
+    expectCommits("a:4<0");
+  }
+
+  @Test
+  void failFastWaitsForAnElection() {
+    TandemClient client = connect(createBuilder().failFast(true));
+    var commit = client.commit(createAppend("s", "a").build());
+    expectCommits("a:1<0").getFirst().answerRefused(PARTITION);
+    expectCommits("a:2<0").getFirst().answerCommitted(0);
+    await(commit);
+  }
+
+  @Test
+  void failFastKeepsATransactionInDoubtAheadOfItsSender() {
+    TandemClient client = connect(createBuilder().failFast(true));
+    Transaction inDoubt = createAppend("s", "a").build();
+    var first = client.commit(inDoubt);
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.RESEND);
+    expectCommits("a:1<0").getFirst().answer(CommitStatus.REFUSED, OUTAGE::write);
+
+    assertUnavailable(awaitError(first), /* isOutcomeKnown= */ false);
+    assertUnavailable(awaitError(client.commit(createAppend("s", "b").build())), true);
+    ReceivedCommit probe = expectCommits("a:1<0").getFirst();
+    var retry = client.commit(inDoubt);
+    probe.answerCommitted(5);
+    assertThat(await(retry).getOffsets()).containsExactly(5);
+  }
+
+  @Test
+  void backlogOfAnOutageLeavesHalfOfTheWindowToOtherSenders() {
+    TandemClient client = connect(createBuilder());
+    for (int index = 0; index < 100; index++) {
+      var _ = client.commit(createAppend("s" + index, "a").build());
+    }
+    refuseCommits(OUTAGE, 2 * SECOND);
+    cluster
+        .getGateway()
+        .send(
+            FrameType.COMMIT_WINDOW,
+            body -> {
+              Wire.writeVarint(body, 20_000);
+              TaggedFields.writeField(
+                  body,
+                  FieldTag.COMMIT_WINDOW_PARTITION,
+                  value -> Wire.writeVarint(value, PARTITION));
+            });
+    runUntilQuiet();
+    assertThat(cluster.commits).hasSizeBetween(15, 20);
+    cluster.commits.clear();
+
+    var _ = client.commit(createAppend("other", "b").build());
+    runUntilQuiet();
+    assertThat(cluster.commits).map(ReceivedCommit::data).containsExactly("b");
+  }
+
+  @Test
+  void transactionsForAFullDiskLeaveHalfOfTheSubmissionBuffer() {
+    TandemClient client = connect(createBuilder().submissionBufferBytes(20_000));
+    var commits =
+        IntStream.range(0, 50)
+            .mapToObj(index -> client.commit(createAppend("s" + index % 5, "a").build()))
+            .toList();
+    refuseCommits(new ErrorDetail(ErrorCode.DISK_FULL, "full", "", "", PARTITION), 6 * SECOND);
+
+    assertThat(client.isWritable()).isTrue();
+    assertThat(commits.subList(0, 18)).noneMatch(commit -> commit.isDone());
+    assertThat(commits.subList(20, 38))
+        .allMatch(commit -> awaitError(commit).getCode() == ErrorCode.DISK_FULL);
+  }
+
+  private void refuseCommits(ErrorDetail error, long durationNanos) {
+    for (int step = 0; step < 2000; step++) {
+      scheduler.runFor(durationNanos / 2000);
+      cluster.commits.forEach(commit -> commit.answer(CommitStatus.REFUSED, error::write));
+      cluster.commits.clear();
+    }
+  }
+
+  private static void assertUnavailable(TandemException error, boolean isOutcomeKnown) {
+    assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(error.isRetryable()).isTrue();
+    assertThat(error.isOutcomeKnown()).isEqualTo(isOutcomeKnown);
+  }
+}
