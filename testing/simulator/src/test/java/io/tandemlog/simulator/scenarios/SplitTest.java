@@ -173,7 +173,6 @@ class SplitTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("automatic splits are off")
   void addedNodesCauseSplitsAndGetTheRing() {
     SplitScenario split = new SplitScenario(1, ClusterSettings.createDefault(3, 26));
     SimulatedCluster cluster = split.cluster;

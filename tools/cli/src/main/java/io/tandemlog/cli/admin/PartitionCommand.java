@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "partition",
     description =
         "Split a partition, or recover those that have lost a majority of their replicas for good.",
-    subcommands = PartitionCommand.RecoverCommand.class)
+    subcommands = {PartitionCommand.SplitCommand.class, PartitionCommand.RecoverCommand.class})
 public final class PartitionCommand {
   private PartitionCommand() {}
 

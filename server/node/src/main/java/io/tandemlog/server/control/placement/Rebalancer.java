@@ -125,7 +125,7 @@ public final class Rebalancer {
     GrowthState growth = editor.getResult().growth();
     List<NodeRecord> ringNodes = listRingNodes();
     if (!growth.isRestoringRing() || ringNodes.isEmpty()) {
-
+      SplitPlanner.startSplits(editor, readyIds.cardinality(), this::isSettled);
       ClusterMetadata metadata = editor.getResult();
       if (metadata.partitions().listPendingSplits().stream()
           .anyMatch(

@@ -119,7 +119,6 @@ class PlacementTest {
   }
 
   @Property(tries = 40)
-  @net.jqwik.api.Disabled("automatic splits are off")
   void grownClusterHasTheShapeOfANewOne(
       @ForAll @IntRange(min = 1, max = 4) int oldPerZone,
       @ForAll @IntRange(min = 2, max = 8) int factor,
@@ -152,7 +151,6 @@ class PlacementTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @org.junit.jupiter.api.Disabled("automatic splits are off")
   void growthByOneNodeAtATimeKeepsFewPeers(boolean hasZones) {
     formCluster(3, 48, 3, index -> hasZones ? "zone-" + index : "");
     for (int index = 3; index < 60; index++) {
@@ -183,7 +181,6 @@ class PlacementTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("automatic splits are off")
   void splitsAlternateWithMovesInALargeGrowth() {
     formCluster(3, 48, 3, index -> "zone-" + index);
     addNodes(297, index -> "zone-" + index % 3);
@@ -195,7 +192,6 @@ class PlacementTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("automatic splits are off")
   void partitionCountOfTheOperatorHoldsUntilTheDefaultRises() {
     formCluster(24, 12, 3, _ -> "");
     settleCluster();
