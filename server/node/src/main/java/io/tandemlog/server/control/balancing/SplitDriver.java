@@ -45,7 +45,7 @@ public final class SplitDriver {
 
   private final Map<Integer, String> obstacles = new TreeMap<>();
 
-  /** For how many ticks in a row each sealed parent has had no leader. */
+  /** For how many ticks in a row each sealed parent has had no leader, and its children have. */
   private final Int2IntOpenHashMap leaderlessTickCounts = new Int2IntOpenHashMap();
 
   private record Member(int groupId, int nodeId) {}
@@ -96,7 +96,7 @@ public final class SplitDriver {
 
   private void advanceSplit(PartitionSplit split, ReplicaStatus status) {
     if (split.listChildIds().intStream().allMatch(splits::hasEntries)) {
-      reportChildren(status);
+      reportChildren(split, status);
       return;
     }
     if (splits.prepareChildren(split) && status.isCaughtUp()) {
@@ -110,8 +110,12 @@ public final class SplitDriver {
     }
   }
 
-  private void reportChildren(ReplicaStatus parent) {
-    if (parent.leaderId() != ClusterView.NO_NODE) {
+  private void reportChildren(PartitionSplit split, ReplicaStatus parent) {
+    if (parent.leaderId() != ClusterView.NO_NODE
+        || split
+            .listChildIds()
+            .intStream()
+            .anyMatch(id -> view.getLeader(id) == ClusterView.NO_NODE)) {
       leaderlessTickCounts.remove(parent.groupId());
     }
     boolean isStalled = leaderlessTickCounts.addTo(parent.groupId(), 1) >= STALL_TICK_COUNT;

@@ -16,7 +16,8 @@ import java.util.List;
  * Tells the controller that its sender has replicas of both children of a pending split.
  *
  * @param voterIds those of the sealed parent
- * @param isParentStalled whether the parent has long had no leader, so that no voter catches up
+ * @param isParentStalled whether only the children have had leaders for a while, so that no voter
+ *     can catch up in the parent
  */
 public record SplitReport(int parentId, List<Integer> voterIds, boolean isParentStalled) {
   static final MessageType<SplitReport> TYPE =
