@@ -2,8 +2,8 @@ package io.tandemlog.server.control.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
-import io.tandemlog.server.control.metadata.NodeDescription;
 import io.tandemlog.server.control.placement.InitialPlacement;
 import io.tandemlog.server.control.placement.NodeHealth;
 import io.tandemlog.server.kernel.PartitionMap;
