@@ -19,6 +19,7 @@
     <module>server/http</module>
     <module>tools/json-formats</module>
     <module>tools/local-cluster</module>
+    <module>tools/backup</module>
     <module>tools/cli</module>
     <module>tools/testkit</module>
     <module>testing/simulator</module>
@@ -140,6 +141,11 @@
       <dependency>
         <groupId>io.tandemlog</groupId>
         <artifactId>tandem-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tandemlog</groupId>
+        <artifactId>tandem-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

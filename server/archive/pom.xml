@@ -17,6 +17,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tandemlog</groupId>
       <artifactId>tandem-protocol</artifactId>
     </dependency>
@@ -48,6 +52,10 @@
 
   <build>
     <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
       <!-- bin/simulate builds with maven.test.skip, and needs the test jar. -->
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

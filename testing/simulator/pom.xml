@@ -14,6 +14,15 @@
   <dependencies>
     <dependency>
       <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-archive</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
       <artifactId>tandem-server</artifactId>
     </dependency>
     <dependency>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tandemlog</groupId>
+      <artifactId>tandem-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tandemlog</groupId>
       <artifactId>tandem-server</artifactId>
     </dependency>
     <dependency>

@@ -20,6 +20,12 @@ public record ErrorDetail(
   /** The {@code actualValue} of a failed condition on a stream that the caller may not read. */
   public static final long HIDDEN_VALUE = Long.MIN_VALUE;
 
+  /** The refusal of every request while a backup is being restored. */
+  public static final ErrorDetail RESTORE_RUNNING =
+      of(
+          ErrorCode.UNAVAILABLE,
+          "a backup is being restored into this cluster; if \"tandem backup restore\" was interrupted, repeat it");
+
   public static ErrorDetail of(ErrorCode code, String message) {
     return new ErrorDetail(code, message, "", "", 0);
   }

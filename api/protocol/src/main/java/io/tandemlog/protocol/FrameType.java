@@ -34,6 +34,7 @@ public final class FrameType {
   public static final int EXPLAIN = 52;
   public static final int ADMIN = 53;
   public static final int RESPONSE = 54;
+  public static final int BACKUP = 55;
 
   private FrameType() {}
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.BackupRoute;
 import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -188,6 +189,11 @@ final class DefaultClient implements TandemClient {
   @Override
   public CompletableFuture<String> admin(String command, String argumentsJson) {
     return requests.admin(command, argumentsJson);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> sendBackupRequest(BackupRoute route, byte[] request) {
+    return requests.sendBackupRequest(route, request);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.BackupRoute;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
@@ -115,6 +116,13 @@ final class RequestSubmitter {
 
   CompletableFuture<String> explain(String stream) {
     return submitForStream(FrameType.EXPLAIN, stream, encodeStrings(stream), Wire::readString);
+  }
+
+  CompletableFuture<byte[]> sendBackupRequest(BackupRoute route, byte[] request) {
+    ByteBuf body = Unpooled.buffer();
+    route.write(body);
+    Wire.writeBytes(Wire.reserveBytes(body, request.length), request);
+    return submit(FrameType.BACKUP, body, Wire::readBytes);
   }
 
   CompletableFuture<String> admin(String command, String argumentsJson) {

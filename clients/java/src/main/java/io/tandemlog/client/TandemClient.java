@@ -1,5 +1,6 @@
 package io.tandemlog.client;
 
+import io.tandemlog.protocol.BackupRoute;
 import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import java.time.Duration;
@@ -168,6 +169,11 @@ public interface TandemClient extends AutoCloseable {
 
   /** Runs an administrative command and returns JSON. It works on an uninitialized node too. */
   CompletableFuture<String> admin(String command, String argumentsJson);
+
+  /** Sends one request of {@code tandem backup}. Its encoding is internal to each release. */
+  default CompletableFuture<byte[]> sendBackupRequest(BackupRoute route, byte[] request) {
+    throw new UnsupportedOperationException("this client sends no backup requests");
+  }
 
   /**
    * Stops or resumes reading from the socket, to test how a cluster treats a stalled client. The

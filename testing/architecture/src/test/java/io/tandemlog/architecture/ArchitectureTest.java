@@ -63,6 +63,7 @@ class ArchitectureTest {
           "java\\.io\\.(File|RandomAccessFile).*",
           "io\\.netty\\.(channel|bootstrap)\\..*",
           "org\\.rocksdb\\..*",
+          "io\\.tandemlog\\.archive\\.store\\.(S3Store|DirectoryStore|HttpUrlClient).*",
           "io\\.tandemlog\\.(protocol\\.transport\\.netty|storage\\.disk)\\..*",
           "java\\.lang\\.(Thread|ProcessBuilder)\\..*",
           "java\\.util\\.Timer\\..*",
@@ -96,7 +97,8 @@ class ArchitectureTest {
     "http, http json client server protocol raft storage",
     "checker, checker",
     "localcluster, localcluster client protocol",
-    "cli, cli localcluster http json client server protocol raft storage",
+    "backup, backup archive client protocol",
+    "cli, cli backup archive localcluster http json client server protocol raft storage",
     "testkit, testkit client server protocol",
     "bench, bench cli localcluster client protocol storage checker examples"
   })

@@ -9,6 +9,7 @@ import io.tandemlog.cli.admin.PlacementKeysCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
 import io.tandemlog.cli.admin.TokenCommand;
+import io.tandemlog.cli.backup.BackupCommand;
 import io.tandemlog.cli.commit.AppendCommand;
 import io.tandemlog.cli.commit.CommitCommand;
 import io.tandemlog.cli.io.BadInputException;
@@ -81,6 +82,7 @@ public final class TandemCommand {
           ClusterCommand.class,
           NodeCommand.class,
           PartitionCommand.class,
+          BackupCommand.class,
           TokenCommand.class,
           TlsCommand.class,
 

@@ -1,7 +1,9 @@
 package io.tandemlog.server.kernel;
 
+import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One of a node's event loops. An exception that escapes a task stops the node. */
@@ -54,4 +56,10 @@ public interface NodeLoop extends EventLoop {
    * loop. {@code work} must not block, and must read only data that no other thread changes.
    */
   <T> void runComputation(Supplier<T> work, Consumer<T> completion);
+
+  /**
+   * Runs {@code work}, which may wait for an object store, on a thread that nothing else needs,
+   * then {@code completion} on this loop.
+   */
+  <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion);
 }

@@ -97,6 +97,11 @@ public final class StoredRecord {
     }
   }
 
+  /** Returns whether the readable bytes are exactly one intact record. Consumes them. */
+  public static boolean isOneRecord(ByteBuf record) {
+    return isIntact(record, record.readerIndex(), record.readableBytes()) && areIntact(record);
+  }
+
   /** Throws unless the next {@code length} bytes have a record's fields. Consumes nothing. */
   static void checkLayout(ByteBuf input, int length) {
     int startIndex = input.readerIndex();

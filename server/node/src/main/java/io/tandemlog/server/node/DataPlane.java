@@ -16,11 +16,13 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.PartitionHost;
 import io.tandemlog.server.partition.PartitionMachine;
+import io.tandemlog.server.partition.backup.BackupService;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
@@ -68,7 +70,8 @@ public final class DataPlane implements PartitionMetrics {
    */
   public StateMachine.Factory start(LoopContext context) {
     upstream = new UpstreamRequests(context);
-    gateway.start(context, upstream, followMemory, new KeyParser(context.cluster()));
+    BackupCalls backupCalls = new BackupCalls(context);
+    gateway.start(context, upstream, backupCalls, followMemory, new KeyParser(context.cluster()));
     partitions =
         new PartitionHost(
             context,
@@ -78,6 +81,7 @@ public final class DataPlane implements PartitionMetrics {
             recentTrims,
             followMemory.getLeaderBudget());
     partitions.start();
+    new BackupService(context, partitions, backupCalls).registerHandlers();
     return partitions;
   }
 
@@ -161,6 +165,12 @@ public final class DataPlane implements PartitionMetrics {
   public TimelineStatus getTimelineStatus(int partitionId) {
     PartitionMachine machine = partitions == null ? null : partitions.find(partitionId);
     return machine == null ? TimelineStatus.VERIFIED : machine.getTimelineStatus();
+  }
+
+  @Override
+  public boolean isRestoring(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state != null && state.getRestore().isBlocking();
   }
 
   /** Returns the submit time below which a partition's replica here has forgotten all ids. */

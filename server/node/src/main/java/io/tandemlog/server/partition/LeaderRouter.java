@@ -56,7 +56,9 @@ final class LeaderRouter {
                     partitionId,
                     request,
                     leader.getCommits()::getDurableTimestamp);
-            if (!leader.refuseIfLoadsAreFull(responder)) {
+            if (leader.isRestoring()) {
+              responder.sendError(ErrorDetail.RESTORE_RUNNING);
+            } else if (!leader.refuseIfLoadsAreFull(responder)) {
               handlerSelector.apply(leader).accept(responder, request.body());
             }
           }

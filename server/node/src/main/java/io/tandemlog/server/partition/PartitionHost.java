@@ -19,6 +19,7 @@ import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.backup.BackupService;
 import io.tandemlog.server.partition.commit.CommittedPrepares;
 import io.tandemlog.server.partition.commit.LeaderBudgets;
 import io.tandemlog.server.partition.commit.LeaderServices;
@@ -57,7 +58,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one loop: creates them, and routes messages and events to them. */
 public final class PartitionHost
-    implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener {
+    implements StateMachine.Factory, Messenger.Listener, ClusterView.Listener, BackupService.Host {
 
   private static final long MAX_UNDO_BYTES = 32 << 20;
 
@@ -120,10 +121,7 @@ public final class PartitionHost
     timelineVerifier = new TimelineVerifier(context);
     fetches =
         new FetchServer(
-            context,
-            leaderSettings.deliveryBudgetBytes(),
-            this::onDamagedRecord,
-            this::getDamageRefusal);
+            context, leaderSettings.deliveryBudgetBytes(), this, this::getDamageRefusal);
   }
 
   public void start() {
@@ -147,6 +145,12 @@ public final class PartitionHost
     scheduleKeyExpiry();
   }
 
+  @Override
+  public long getExpiredKeyTimestamp(Replica replica) {
+    return getKeyPolicy(replica).expiredTimestamp();
+  }
+
+  @Override
   public @Nullable PartitionMachine find(int partitionId) {
     return machines.get(partitionId);
   }
@@ -326,7 +330,9 @@ public final class PartitionHost
             partitionId,
             request,
             () -> machine == null ? 0 : machine.state.getClock());
-    if (machine != null) {
+    if (machine != null && machine.state.getRestore().isBlocking()) {
+      responder.sendError(ErrorDetail.RESTORE_RUNNING);
+    } else if (machine != null) {
       StreamHistory history = machine.leader == null ? null : machine.leader.getHistory();
       if (!LoadAdmission.refuseIfFull(
           context, machine.state.getStreams().isReadQueueFull(), responder)) {
@@ -338,6 +344,7 @@ public final class PartitionHost
     }
   }
 
+  @Override
   public void onDamagedRecord(int partitionId, StreamName name, RecordLocation location) {
     Scrubber.reportDamage(context, location.position(), location.position() + location.length());
     repairRecord(partitionId, name, location, () -> {});

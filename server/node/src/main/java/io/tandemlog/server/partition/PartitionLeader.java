@@ -114,6 +114,10 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     return commits;
   }
 
+  boolean isRestoring() {
+    return state.getRestore().isBlocking();
+  }
+
   StreamCache getStreams() {
     return state.getStreams();
   }

@@ -2,6 +2,8 @@ package io.tandemlog.server.partition;
 
 import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.partition.backup.BackupSource;
+import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.keys.StoredKeys;
 import io.tandemlog.server.partition.maintenance.Cleaner;
@@ -14,11 +16,13 @@ import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
 import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.server.replication.api.StateMachine;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's replica: its replicated state, and its leader while it has that role. */
-public final class PartitionMachine implements StateMachine {
+public final class PartitionMachine implements StateMachine, BackupSource {
   final Replica replica;
   public final PartitionState state;
   @Nullable PartitionLeader leader;
@@ -31,6 +35,9 @@ public final class PartitionMachine implements StateMachine {
 
   /** Whether a checkpoint is requested or running. */
   private boolean isCheckpointPending;
+
+  /** The observers of the next checkpoint that starts. */
+  private final List<CheckpointObserver> checkpointObservers = new ArrayList<>();
 
   private boolean isWaitingForCheckpoint;
   private boolean isLoadingFilter;
@@ -132,6 +139,9 @@ public final class PartitionMachine implements StateMachine {
 
   @Override
   public String requestSplit(PartitionSplit split) {
+    if (state.getRestore().isBlocking()) {
+      return "the end of the restore";
+    }
     return leader == null || !state.getTimelines().isVerified()
         ? "the comparison with all other partitions that follows a reboot"
         : leader.getCommits().requestSplit(split, this::onLeaderStop);
@@ -165,6 +175,9 @@ public final class PartitionMachine implements StateMachine {
   public Checkpoint startCheckpoint() {
     isCheckpointPending = true;
     loadKeyFilters();
+    List<CheckpointObserver> observers = List.copyOf(checkpointObservers);
+    checkpointObservers.clear();
+    observers.forEach(CheckpointObserver::onCaptured);
     return new PartitionCheckpoint(
         state,
         Objects.requireNonNullElseGet(upgrade.captureState(), () -> StateCodec.captureState(state)),
@@ -172,7 +185,36 @@ public final class PartitionMachine implements StateMachine {
         host.getKeyPolicy(replica),
         host.getArchivePolicy(state),
         () -> Cleaner.reportGarbage(host.context),
-        this::onCheckpointWritten);
+        () -> {
+          observers.forEach(CheckpointObserver::onWritten);
+          onCheckpointWritten();
+        });
+  }
+
+  @Override
+  public Replica getReplica() {
+    return replica;
+  }
+
+  @Override
+  public PartitionState getState() {
+    return state;
+  }
+
+  @Override
+  public @Nullable CommitDriver findCommits() {
+    return leader == null ? null : leader.getCommits();
+  }
+
+  @Override
+  public void recordRestoredTimestamp(long timestamp) {
+    Objects.requireNonNull(leader).getHistory().recordTimestamp(timestamp);
+  }
+
+  @Override
+  public void requestCheckpoint(CheckpointObserver observer) {
+    checkpointObservers.add(observer);
+    replica.requestCheckpoint();
   }
 
   @Override

@@ -260,6 +260,11 @@ final class LocalReplica implements Replica {
   }
 
   @Override
+  public Runnable pinStoredRecords() {
+    return host.exportPins.pinPosition(host.node.getViewGeneration());
+  }
+
+  @Override
   public int[] getPeerVoters() {
     int localId = host.cluster.getLocalNodeId();
     return state.raftLog.getConfiguration().voters().stream()

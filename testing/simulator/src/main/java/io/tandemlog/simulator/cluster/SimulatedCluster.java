@@ -196,6 +196,19 @@ public final class SimulatedCluster {
     return copy;
   }
 
+  /**
+   * Starts an empty cluster on new hosts of the same network, whose names start with {@code
+   * newPrefix}.
+   */
+  public SimulatedCluster startOtherCluster(String newPrefix, ClusterSettings otherSettings) {
+    SimulatedCluster other =
+        new SimulatedCluster(scheduler, otherSettings, secret, network, newPrefix);
+    IntStream.range(0, otherSettings.nodeCount()).forEach(_ -> other.addNode());
+    other.initialize();
+    other.waitUntilReplicated();
+    return other;
+  }
+
   /** Ends {@code node} for good, and drops it from {@link #getNodes}. */
   public void retireNode(SimulatedNode node) {
     node.retire();

@@ -20,6 +20,7 @@ import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
 import io.tandemlog.simulator.workload.AgentWorkload;
+import io.tandemlog.simulator.workload.BackupWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
@@ -144,7 +145,6 @@ public final class SeedRun {
     Workload workload = new Workload(cluster, workloadSettings);
     FaultInjector injector = new FaultInjector(cluster, workload, administrator, allowedFaults);
     workload.start(workloadSettings.burstSize() * ((5 * MILLISECOND) << random.nextInt(3)));
-    new SaturationDetector().watchCluster(cluster, workload::stopIssuing);
     RetentionWorkload retention =
         workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION_CHANGES)
             ? RetentionWorkload.startWorkload(cluster, counts)
@@ -158,6 +158,19 @@ public final class SeedRun {
     if (positions != null) {
       positions.start();
     }
+    BackupWorkload backups =
+        workloadSettings.features().contains(WorkloadSettings.Feature.BACKUPS)
+            ? BackupWorkload.startWorkload(cluster, counts)
+            : null;
+    new SaturationDetector()
+        .watchCluster(
+            cluster,
+            () -> {
+              workload.stopIssuing();
+              if (backups != null) {
+                backups.stop();
+              }
+            });
     injector.runFaults(random.nextLong(2 * SECOND, 12 * SECOND));
 
     scheduler.trace(() -> "faults have ended");
@@ -173,6 +186,9 @@ public final class SeedRun {
     }
     if (positions != null) {
       positions.stop();
+    }
+    if (backups != null) {
+      backups.stop();
     }
     List<SeenState> finalStates;
     try {
@@ -202,6 +218,9 @@ public final class SeedRun {
     }
     if (positions != null) {
       positions.finish();
+    }
+    if (backups != null) {
+      backups.finish();
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();

@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.Cycle;
 import io.tandemlog.server.kernel.Iteration;
@@ -9,6 +10,7 @@ import io.tandemlog.server.kernel.Priority;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -146,6 +148,12 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   @Override
   public <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
     process.runComputation(this, work, completion);
+  }
+
+  @Override
+  public <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion) {
+    process.runComputation(
+        this, () -> work.apply(process.host.network.getObjectStore()), completion);
   }
 
   void setBlocked(boolean isBlocked) {

@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class SimulatedNetwork {
   private static final long RETRANSMISSION_NANOS = 200 * Scheduler.MILLISECOND;
 
   final Scheduler scheduler;
+  private final MemoryObjectStore objectStore = new MemoryObjectStore(1);
   final NetworkSettings settings;
   private final Map<String, SimulatedHost> hosts = new HashMap<>();
   private final Map<String, Listener> listeners = new HashMap<>();
@@ -45,6 +47,11 @@ public final class SimulatedNetwork {
   public SimulatedNetwork(Scheduler scheduler, NetworkSettings settings) {
     this.scheduler = scheduler;
     this.settings = settings;
+  }
+
+  /** Returns the store that every host reaches, whatever links are cut. */
+  public MemoryObjectStore getObjectStore() {
+    return objectStore;
   }
 
   public SimulatedHost addHost(String name) {

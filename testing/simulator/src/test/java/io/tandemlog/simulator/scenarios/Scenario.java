@@ -36,7 +36,7 @@ final class Scenario {
     this(SimulatedCluster.start(seed, settings));
   }
 
-  private Scenario(SimulatedCluster cluster) {
+  Scenario(SimulatedCluster cluster) {
     this.cluster = cluster;
     network = cluster.getNetwork();
   }

@@ -30,7 +30,7 @@ public final class ByteSizes implements ITypeConverter<Long> {
         "'" + text + "' is not a positive size, such as 500B, 512MiB or 10GB");
   }
 
-  static String formatSize(long byteCount) {
+  public static String formatSize(long byteCount) {
     int exponent = Math.min(PREFIXES.length(), (63 - Long.numberOfLeadingZeros(byteCount)) / 10);
     return exponent <= 0
         ? byteCount + " B"

@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.util.Optional;
 
 /** Shows progress on standard error: redrawn on a terminal, and one line per change elsewhere. */
-final class ProgressBar implements AutoCloseable {
+public final class ProgressBar implements AutoCloseable {
   private static final int BAR_WIDTH = 30;
 
   private final PrintWriter error;
@@ -13,7 +13,7 @@ final class ProgressBar implements AutoCloseable {
   private long totalCount;
   private String lastLine = "";
 
-  ProgressBar(Console console) {
+  public ProgressBar(Console console) {
     error = console.error();
     isTerminal =
         console.isProcessOutput()
@@ -25,10 +25,11 @@ final class ProgressBar implements AutoCloseable {
   /** Shows {@code remainingCount} as a share of the highest count so far. */
   void showProgress(long remainingCount, String description) {
     totalCount = Math.max(totalCount, remainingCount);
-    int filledWidth =
-        totalCount == 0
-            ? BAR_WIDTH
-            : (int) ((totalCount - remainingCount) * BAR_WIDTH / totalCount);
+    showShare(totalCount - remainingCount, totalCount, description);
+  }
+
+  public void showShare(long doneCount, long wholeCount, String description) {
+    int filledWidth = wholeCount == 0 ? BAR_WIDTH : (int) (doneCount * BAR_WIDTH / wholeCount);
     String line =
         "[" + "#".repeat(filledWidth) + "-".repeat(BAR_WIDTH - filledWidth) + "] " + description;
     if (!line.equals(lastLine)) {
@@ -44,5 +45,6 @@ final class ProgressBar implements AutoCloseable {
     if (isTerminal && !lastLine.isEmpty()) {
       error.println();
     }
+    lastLine = "";
   }
 }

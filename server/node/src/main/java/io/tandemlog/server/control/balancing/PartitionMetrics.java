@@ -17,4 +17,7 @@ public interface PartitionMetrics {
   long getClockMicros(int partitionId);
 
   TimelineStatus getTimelineStatus(int partitionId);
+
+  /** Returns whether a restore of a backup has started in the partition, and not finished. */
+  boolean isRestoring(int partitionId);
 }

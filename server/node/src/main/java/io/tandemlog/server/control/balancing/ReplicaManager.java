@@ -156,7 +156,8 @@ public final class ReplicaManager {
               status,
               isPartition ? partitionMetrics.getInDoubtCount(status.groupId()) : 0,
               isPartition ? partitionMetrics.getPublishedCount(status.groupId()) : 0,
-              isPartition ? partitionMetrics.getClockMicros(status.groupId()) : 0));
+              isPartition ? partitionMetrics.getClockMicros(status.groupId()) : 0,
+              partitionMetrics.isRestoring(status.groupId())));
     }
     Map<String, Long> counts = new TreeMap<>();
     counters.addTo(counts);

@@ -205,6 +205,10 @@ final class HealthCheck {
     } else if (status.hasTooFewVoters(groupId)) {
       return Problem.ofUnavailable(
           "too few replicas to accept writes", describeRebuildStep(placement));
+    } else if (leader.isRestoring()) {
+      return Problem.ofUnavailable(
+          "an unfinished restore of a backup",
+          "wait for \"tandem backup restore\", or repeat it if it has ended");
     } else if (leavingId.isPresent() && !placement.isMoving()) {
       return Problem.ofDegraded(
           "a replica that must leave node " + leavingId.getAsInt(),

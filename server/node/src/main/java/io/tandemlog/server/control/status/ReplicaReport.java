@@ -18,6 +18,7 @@ import java.util.List;
  *
  * @param restartEntry the last entry that a restart from this halted replica would keep, or none
  * @param clockMicros a partition's clock at the replica's last applied entry
+ * @param isRestoring whether a restore of a backup has started in the partition, and not finished
  * @param lag on a leader, how many committed entries its slowest member lacks
  * @param laggingIds on a leader, the members that it does not count as caught up
  * @param isCaughtUp on a leader, also that every member is caught up and no change is uncommitted
@@ -37,13 +38,18 @@ public record ReplicaReport(
     int inDoubtCount,
     long publishedCount,
     VoterState voterState,
-    long clockMicros) {
+    long clockMicros,
+    boolean isRestoring) {
 
   /** In the order of their values on the wire. */
   private static final List<RebuildState> REBUILD_STATES = List.of(RebuildState.values());
 
   public static ReplicaReport fromStatus(
-      ReplicaStatus status, int inDoubtCount, long publishedCount, long clockMicros) {
+      ReplicaStatus status,
+      int inDoubtCount,
+      long publishedCount,
+      long clockMicros,
+      boolean isRestoring) {
     boolean isCaughtUp =
         status.isActiveLeader() ? status.isConfigurationCommitted() : status.isCaughtUp();
     IntList laggingIds = new IntArrayList();
@@ -67,7 +73,8 @@ public record ReplicaReport(
         inDoubtCount,
         publishedCount,
         status.voterState(),
-        Math.max(clockMicros, status.restartPoint().timestamp()));
+        Math.max(clockMicros, status.restartPoint().timestamp()),
+        isRestoring);
   }
 
   public boolean isHalted() {
@@ -101,7 +108,8 @@ public record ReplicaReport(
             RaftCodec.readLoss(input),
             Wire.readVarint(input),
             NodeIds.read(input)),
-        Wire.readVarint(input));
+        Wire.readVarint(input),
+        input.readBoolean());
   }
 
   void write(ByteBuf output) {
@@ -122,5 +130,6 @@ public record ReplicaReport(
         output.writeByte(RaftCodec.encodeLoss(voterState.diskLoss())), voterState.term());
     NodeIds.write(output, voterState.forkedMemberIds());
     Wire.writeVarint(output, clockMicros);
+    output.writeBoolean(isRestoring);
   }
 }

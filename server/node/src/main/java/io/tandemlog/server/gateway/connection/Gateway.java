@@ -27,6 +27,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -74,6 +75,7 @@ public final class Gateway {
   public void start(
       LoopContext context,
       UpstreamRequests upstream,
+      BackupCalls backupCalls,
       FollowMemory followMemory,
       KeyParser keyParser) {
     FollowService follows = new FollowService(context, upstream, outputMonitor, followMemory);
@@ -82,7 +84,7 @@ public final class Gateway {
         new GatewayServices(
             context,
             follows,
-            new RequestServices(context, upstream, new ExplainRequests(context)),
+            new RequestServices(context, upstream, new ExplainRequests(context), backupCalls),
             new CommitServices(
                 context,
                 upstream,

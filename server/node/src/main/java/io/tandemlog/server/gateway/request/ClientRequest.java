@@ -56,6 +56,15 @@ final class ClientRequest {
           }
 
           @Override
+          protected boolean tryHandleRefusal(ErrorDetail error) {
+            boolean isRestoring = error.equals(ErrorDetail.RESTORE_RUNNING);
+            if (isRestoring) {
+              fail(error);
+            }
+            return isRestoring;
+          }
+
+          @Override
           protected void onError(ErrorDetail error) {
             fail(error);
           }

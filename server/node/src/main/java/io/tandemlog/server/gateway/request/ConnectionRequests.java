@@ -237,6 +237,7 @@ public final class ConnectionRequests {
 
     switch (frameType) {
       case FrameType.STAT -> new StatRequest(request, services, body, access).start();
+      case FrameType.BACKUP -> BackupRelay.relayRequest(request, services, body, access);
       case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
       case FrameType.EXPLAIN -> {
         StreamName name = services.readStreamName(body, access, Right.READ);

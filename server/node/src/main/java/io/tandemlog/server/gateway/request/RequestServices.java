@@ -8,12 +8,16 @@ import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
+import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
 
 /** What the requests of one loop share, once the node belongs to a cluster. */
 public record RequestServices(
-    LoopContext context, UpstreamRequests upstream, ExplainRequests explains) {
+    LoopContext context,
+    UpstreamRequests upstream,
+    ExplainRequests explains,
+    BackupCalls backupCalls) {
   /** The timestamp of a snapshot of partitions whose clocks are still 0. */
   static final long MIN_TIMESTAMP = 1;
 

@@ -1,5 +1,7 @@
 package io.tandemlog.server.node.runtime;
 
+import io.tandemlog.archive.store.HttpUrlClient;
+import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.MovableEventLoop;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
@@ -13,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +111,11 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
   @Override
   public <T> void runComputation(Supplier<T> work, Consumer<T> completion) {
     workers.submitComputation(createTask(work, completion));
+  }
+
+  @Override
+  public <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion) {
+    workers.submitTransfer(createTask(() -> work.apply(new HttpUrlClient()), completion));
   }
 
   private <T> Runnable createTask(Supplier<T> work, Consumer<T> completion) {

@@ -33,6 +33,8 @@ final class Workers {
   private final ThreadPoolExecutor computationPool =
       createFixedPool("tandem-compute", COMPUTATION_THREAD_COUNT);
 
+  private final ThreadPoolExecutor transferPool =
+      createElasticPool(createBackgroundFactory("tandem-transfer"));
   private final Consumer<Throwable> failureHandler;
   private volatile boolean isAborted;
 
@@ -63,6 +65,10 @@ final class Workers {
     computationPool.execute(() -> runTask(task));
   }
 
+  void submitTransfer(Runnable task) {
+    transferPool.execute(() -> runTask(task));
+  }
+
   /** Skips all jobs that have not started. Does not block. */
   void abort() {
     isAborted = true;
@@ -71,6 +77,8 @@ final class Workers {
   /** Waits for the running jobs. It never interrupts one, which would close the files it uses. */
   void close() {
     abort();
+    // A transfer uses no file, and an object store must not delay the stop.
+    transferPool.shutdown();
     List.of(foregroundPool, backgroundPool, orderedPool, computationPool)
         .forEach(ThreadPoolExecutor::close);
   }

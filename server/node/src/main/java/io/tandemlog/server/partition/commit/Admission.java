@@ -349,6 +349,9 @@ final class Admission {
 
   /** In any other order, a final reason could be false or could hide that the key has committed. */
   private @Nullable AbortReason findAbortReason(Candidate candidate) {
+    if (overlay.state.getRestore().isBlocking()) {
+      return new AbortReason.Refusal(ErrorDetail.RESTORE_RUNNING);
+    }
     Attempt attempt = candidate.attempt;
     Attempt predecessor = candidate.predecessor;
     if (predecessor != null && predecessor.isAborted() && !survivesAbort(predecessor.abortReason)) {

@@ -281,6 +281,15 @@ public final class CommitDriver {
         .toArray();
   }
 
+  /**
+   * Returns whether the applied rows have the whole of every transaction that can commit at or
+   * below {@code timestamp}, under this or any later leader.
+   */
+  public boolean isDurableThrough(long timestamp) {
+    overlay.watermarks.updateLocalWatermark();
+    return overlay.watermarks.getLocalWatermark() >= timestamp;
+  }
+
   /** See {@link Overlay#getDurableTimestamp}. */
   public long getDurableTimestamp() {
     return overlay.getDurableTimestamp();

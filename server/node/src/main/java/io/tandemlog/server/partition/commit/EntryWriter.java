@@ -156,7 +156,7 @@ public final class EntryWriter {
   }
 
   /** Like {@link #addRow()}, for a row whose records are the readable bytes of {@code records}. */
-  ArrayWriter addRow(ByteBuf records) {
+  public ArrayWriter addRow(ByteBuf records) {
     int length = records.readableBytes();
     openEntry(length);
     hasRows = true;

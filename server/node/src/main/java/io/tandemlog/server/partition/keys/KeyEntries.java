@@ -7,6 +7,7 @@ import io.tandemlog.server.partition.index.Varints;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,14 @@ final class KeyEntries {
 
   /** Passes the scoped name of each entry of {@code entries} to {@code visitor}. */
   static void visitNames(ByteBuf entries, Consumer<byte[]> visitor) {
+    visitEntries(entries, (scopedName, _) -> visitor.accept(scopedName));
+  }
+
+  /** Passes the scoped name and the result of each of {@code entries} to {@code visitor}. */
+  static void visitEntries(ByteBuf entries, BiConsumer<byte[], KeyResult> visitor) {
     while (entries.isReadable()) {
-      ByteBuf entry = entries.readSlice(entries.getIntLE(entries.readerIndex()));
-      visitor.accept(Wire.readBytes(entry.skipBytes(Integer.BYTES)));
+      ByteBuf entry = entries.readSlice(entries.readIntLE() - Integer.BYTES);
+      visitor.accept(Wire.readBytes(entry), KeyResult.read(entry));
     }
   }
 

@@ -173,14 +173,23 @@ record KeyGeneration(
         filter);
   }
 
+  /** Returns the lowest key in the store of its pages, or of its single keys. */
+  byte[] getStartKey() {
+    return capacity == 0
+        ? StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE)
+        : getKey(PartitionKeys.KEY_PAGE_TABLE, id, 0, 0);
+  }
+
+  byte[] getEndKey() {
+    return capacity == 0
+        ? StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE + 1)
+        : getKey(PartitionKeys.KEY_PAGE_TABLE, id + 1, 0, 0);
+  }
+
   void delete(KeyValueStore.Batch batch) {
-    if (capacity == 0) {
-      batch.deleteRange(
-          StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE),
-          StoreKeys.getTableStart(partitionId, PartitionKeys.VERSION_1_KEY_TABLE + 1));
-      return;
-    }
-    for (int table : new int[] {PartitionKeys.KEY_PAGE_TABLE, PartitionKeys.KEY_HASH_TABLE}) {
+    batch.deleteRange(getStartKey(), getEndKey());
+    if (capacity > 0) {
+      int table = PartitionKeys.KEY_HASH_TABLE;
       batch.deleteRange(getKey(table, id, 0, 0), getKey(table, id + 1, 0, 0));
     }
   }

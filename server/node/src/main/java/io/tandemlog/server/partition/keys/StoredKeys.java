@@ -140,6 +140,10 @@ public final class StoredKeys {
     generations = changed;
   }
 
+  List<KeyGeneration> getGenerations() {
+    return generations;
+  }
+
   long getFilterBytes() {
     long blockCount = 0;
     for (KeyGeneration generation : generations) {

@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.PrepareHeader;
 import io.tandemlog.server.messages.operation.StreamWrite;
 import io.tandemlog.server.messages.operation.WriteConditions;
+import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.replication.api.SplitPoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -260,6 +261,12 @@ public final class EntryApplier {
         case Rows.SPLIT ->
             state.splitPoint = SplitPoint.read(Unpooled.wrappedBuffer(rows.copyRemaining()));
         case Rows.KEY -> applyKey(rows);
+        case Rows.RESTORE_STAGE -> state.restore.applyStage(input);
+        case Rows.RESTORE_STREAM -> state.restore.applyStream(input, streams.get(streamIndex++));
+        case Rows.RESTORE_RECORDS ->
+            payloadPosition +=
+                state.restore.applyRecords(rows, streams.get(streamIndex++), payloadPosition);
+        case Rows.RESTORE_KEY -> state.restore.applyKey(input);
         case Rows.MARK ->
             state.transactions.applyMark(
                 input.readVarint(), input.readVarints(), input.readVarints());
@@ -298,15 +305,29 @@ public final class EntryApplier {
     }
     long timestamp = input.readLong();
     input.setIndex(write.getLengthsIndex());
+    IndexChunk logged =
+        state.changeLogs.isEmpty() ? null : new IndexChunk(offset, write.getRecordCount());
     for (int i = 0; i < write.getRecordCount(); i++) {
       int length = input.readVarintAsInt();
       int recordChecksum = StreamWrite.readChecksum(input, write.hasChecksums());
       state.appendRecord(stream, position, length, recordChecksum, timestamp);
+      if (logged != null) {
+        logged.set(offset + i, position, length, recordChecksum, timestamp);
+      }
       position += length;
     }
     WriteConditions conditions = write.getConditions();
     if (conditions != null) {
       state.streams.setCursors(stream, conditions.cursors());
+    }
+    if (logged != null) {
+      ChangeLog.Publication publication =
+          new ChangeLog.Publication(
+              stream.getBytes(),
+              timestamp,
+              logged,
+              conditions == null ? List.of() : conditions.cursors());
+      state.changeLogs.forEach(log -> log.addPublication(publication));
     }
     if (stream.unappliedRecordCount > 0) {
       stream.unappliedRecordCount -= write.getRecordCount();
@@ -324,13 +345,16 @@ public final class EntryApplier {
     ArrayReader input = row.body;
     state.transactions.checkLive(input.readVarint());
     IdempotencyKey key = IdempotencyKey.read(input);
-    state.keys.add(
-        key.scopedName(),
+    KeyResult result =
         new KeyResult(
             input.readLong(),
             key.contentDigest(),
             input.readVarints(),
-            row.hasRemaining() ? input.readVarints() : null));
+            row.hasRemaining() ? input.readVarints() : null);
+    state.keys.add(key.scopedName(), result);
+    for (int i = 0; i < state.changeLogs.size(); i++) {
+      state.changeLogs.get(i).addKey(key.scopedName(), result);
+    }
   }
 
   private void applyClientRow(int type, ByteBuf body) {

@@ -53,6 +53,11 @@ public final class PartitionState {
   /** The rules that release 0.1.0 logged here. The controller reads them once. */
   final List<RetentionRule> legacyRetentionRules = new ArrayList<>();
 
+  final RestoreState restore = new RestoreState(this);
+
+  /** One for each backup that has a checkpoint of this replica, and no timestamp yet. */
+  final List<ChangeLog> changeLogs = new ArrayList<>();
+
   boolean hasUnstoredTrims;
 
   /** No change in the store or in the running checkpoint has a higher timestamp. Not stored. */
@@ -177,6 +182,22 @@ public final class PartitionState {
 
   public List<RetentionRule> getLegacyRetentionRules() {
     return List.copyOf(legacyRetentionRules);
+  }
+
+  public RestoreState getRestore() {
+    return restore;
+  }
+
+  public void attachChangeLog(ChangeLog log) {
+    changeLogs.add(log);
+  }
+
+  public void detachChangeLog(ChangeLog log) {
+    changeLogs.remove(log);
+  }
+
+  void announceTail(Stream stream) {
+    observer.onTailChanged(stream);
   }
 
   public KeyTable getKeys() {

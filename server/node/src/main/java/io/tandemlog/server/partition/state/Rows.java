@@ -34,6 +34,8 @@ public final class Rows {
   static final int TRIM = 2;
   static final int DELETE = 3;
   static final int EPOCH = 4;
+  static final int RESTORE_STREAM = 14;
+  static final int RESTORE_RECORDS = 15;
 
   /** The unused types up to this one are reserved for other changes of one stream. */
   static final int LAST_STREAM_TYPE = 15;
@@ -51,6 +53,8 @@ public final class Rows {
   static final int DEPENDENCY = 26;
   static final int TIMELINE = 27;
   static final int SPLIT = 28;
+  static final int RESTORE_STAGE = 40;
+  static final int RESTORE_KEY = 41;
 
   private Rows() {}
 
@@ -240,7 +244,7 @@ public final class Rows {
         .writeInt(stamp.checksum());
   }
 
-  private static int beginRow(ArrayWriter output, int type) {
+  static int beginRow(ArrayWriter output, int type) {
     return output.writeByte(type).beginSection();
   }
 

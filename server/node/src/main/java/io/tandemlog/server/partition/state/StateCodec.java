@@ -3,7 +3,9 @@ package io.tandemlog.server.partition.state;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.archive.schema.RestoreProgress;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.replication.api.SplitPoint;
@@ -17,7 +19,8 @@ import java.util.List;
  * the same bytes, so the encoding also serves snapshots and the comparison of replicas.
  */
 public final class StateCodec {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+  private static final int VERSION_WITHOUT_RESTORE = 4;
   private static final int VERSION_WITHOUT_TIMELINES = 3;
   private static final int ESTIMATED_TRANSACTION_BYTES = 128;
 
@@ -34,6 +37,7 @@ public final class StateCodec {
     Wire.writeVarints(output, state.recoveryRises);
     state.timelines.write(output);
     state.dependencies.write(output);
+    Wire.writeBytes(output, state.restore.getProgress().toByteArray());
     state.clients.write(output);
     state.transactions.write(output);
     if (state.splitPoint != null) {
@@ -66,7 +70,7 @@ public final class StateCodec {
   public static void restore(PartitionState state, byte[] encoded, KeyValueStore store) {
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
     int version = input.readByte();
-    if (version != FORMAT_VERSION && version != VERSION_WITHOUT_TIMELINES) {
+    if (version > FORMAT_VERSION || version < VERSION_WITHOUT_TIMELINES) {
       throw new IllegalStateException(
           "partition %d has format %d, expected %d"
               .formatted(state.partitionId, version, FORMAT_VERSION));
@@ -84,6 +88,9 @@ public final class StateCodec {
       state.timelines = Timelines.read(input);
       state.dependencies.read(input);
     }
+    if (version > VERSION_WITHOUT_RESTORE) {
+      state.restore.loadProgress(Protos.parse(RestoreProgress.parser(), Wire.readBytes(input), 0));
+    }
     restoreKeyTables(state, store, state.clock);
     // The results of a checkpoint of data format 4 may not fit into one write of the store.
     state.clients.read(input, () -> state.clients.getArchive().storeKeys(store, state.clock));
@@ -92,6 +99,9 @@ public final class StateCodec {
       // A child starts with a copy of the state of its sealed parent.
       SplitPoint point = SplitPoint.read(input);
       state.splitPoint = point.split().parentId() == state.partitionId ? point : null;
+      if (point.split().upperId() == state.partitionId) {
+        state.restore.clearTotals();
+      }
     }
     for (PayloadLocation location : PayloadLocation.load(store, state.partitionId)) {
       state.transactions.setPayloadPosition(location.ordinal(), location.position());

@@ -107,6 +107,8 @@ public final class StreamCache {
    */
   private boolean hasAllStreams;
 
+  private boolean hadStoredStreams;
+
   /**
    * The callback of an optional load may run while its stream is still not loaded.
    *
@@ -134,6 +136,12 @@ public final class StreamCache {
         !reader.containsAny(
             StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE),
             StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1));
+    hadStoredStreams = !hasAllStreams;
+  }
+
+  /** Returns whether any applied row has changed a stream. Replicas agree on that. */
+  boolean hasAnyStream() {
+    return hadStoredStreams || changes.getFirstNumber() > 0 || !changes.getStreams().isEmpty();
   }
 
   /**
@@ -374,6 +382,13 @@ public final class StreamCache {
     stream.firstOffset = firstOffset;
     stream.trimBoundary = boundary;
     cachedBytes += stream.getHeapBytes();
+    markDirty(stream);
+  }
+
+  /** Gives a cached stream without records the state of a stored {@code value}. */
+  void replaceValue(Stream stream, byte[] value) {
+    stream.isLoaded = false;
+    loadStream(stream, /* needsCursors= */ true, List.of(), value);
     markDirty(stream);
   }
 

@@ -88,6 +88,12 @@ public interface Replica {
   /** Requests a checkpoint of this group soon, because its state machine holds too much memory. */
   void requestCheckpoint();
 
+  /**
+   * Keeps the records that any later view of the store refers to, while the disk has room for them,
+   * until the result is run once.
+   */
+  Runnable pinStoredRecords();
+
   /** Returns the node ids of the group's other voters. */
   int[] getPeerVoters();
 

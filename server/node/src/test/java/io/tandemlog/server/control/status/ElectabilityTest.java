@@ -100,7 +100,8 @@ class ElectabilityTest {
         0,
         0,
         voter,
-        0);
+        0,
+        false);
   }
 
   private static VoterState createVoter(

@@ -44,7 +44,8 @@ class ReplicaReportTest {
             5,
             6,
             voter,
-            8);
+            8,
+            true);
     ByteBuf encoded = Unpooled.buffer();
 
     report.write(encoded);

@@ -2,9 +2,13 @@ package io.tandemlog.server.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.archive.schema.KeyEntry;
+import io.tandemlog.archive.schema.RecordRun;
+import io.tandemlog.archive.schema.RestoreStage;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.RecordStamp;
@@ -146,6 +150,27 @@ public final class PartitionLayoutSamples {
   private void addStreamRows() {
     addRow(row -> Rows.writeTrim(row, NAME, 1, new RecordStamp(95, 1, 36)));
     addRow(row -> Rows.writeEpoch(row, NAME));
+    ByteString bytes = ByteString.copyFromUtf8("abcd");
+    RecordRun run =
+        RecordRun.newBuilder()
+            .setStream(ByteString.copyFrom(NAME.getBytes()))
+            .setFirstOffset(47)
+            .addLengths(4)
+            .addTimestamps(48)
+            .setContent(bytes)
+            .build();
+    KeyEntry key =
+        KeyEntry.newBuilder()
+            .setScopedName(bytes)
+            .setTimestamp(49)
+            .setContentDigest(50)
+            .addOffsets(51)
+            .build();
+    addRow(row -> RestoreState.writeStreamRow(row, NAME, new byte[] {8, 52}));
+    addRow(row -> RestoreState.writeRecordsRow(row, run));
+    addRow(row -> RestoreState.writeKeyRow(row, key));
+    addRow(
+        row -> new RestoreState(null).writeStageRow(row, RestoreStage.RESTORE_STAGE_FINISHED, 53));
     addRow(row -> Rows.writeDelete(row, new StreamName(new byte[] {'b'}), RecordStamp.START));
   }
 

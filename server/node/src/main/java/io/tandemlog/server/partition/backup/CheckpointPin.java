@@ -1,0 +1,148 @@
+package io.tandemlog.server.partition.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.archive.schema.HistoryMark;
+import io.tandemlog.archive.schema.ObjectSummary;
+import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.HashRange;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.partition.state.ChangeLog;
+import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.partition.state.Timelines;
+import io.tandemlog.storage.KeyValueReader;
+import io.tandemlog.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One checkpoint of a replica with its records, and the changes since, kept for one attempt at a
+ * backup. Sealing it at a timestamp yields a {@link PartitionImage}, which needs the replica no
+ * more.
+ */
+final class CheckpointPin implements BackupSource.CheckpointObserver {
+  final long term;
+  long lastUseNanos;
+
+  private final LoopContext context;
+  private final BackupSource source;
+  private final PartitionMap partitions;
+  private final ChangeLog changes;
+  private KeyValueStore.@Nullable Snapshot view;
+  private Runnable unpinRecords = () -> {};
+  private @Nullable PartitionImage image;
+  private boolean isSealed;
+  private boolean isClosed;
+
+  /** The owner's, until it closes the pin, and one for each running export. */
+  private int referenceCount = 1;
+
+  CheckpointPin(LoopContext context, BackupSource source, Budget changeBudget) {
+    this.context = context;
+    this.source = source;
+    term = source.getReplica().getTerm();
+    partitions = context.cluster().getPartitions();
+    changes = new ChangeLog(changeBudget);
+    lastUseNanos = context.loop().getNanos();
+  }
+
+  @Override
+  public void onCaptured() {
+    if (!isClosed) {
+      source.getState().attachChangeLog(changes);
+    }
+  }
+
+  @Override
+  public void onWritten() {
+    if (!isClosed) {
+      // The pin precedes the view, so that no position in the view can be released.
+      unpinRecords = source.getReplica().pinStoredRecords();
+      view = context.store().openSnapshot();
+    }
+  }
+
+  boolean hasCheckpoint() {
+    return view != null;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean isOverflowed() {
+    return changes.isOverflowed();
+  }
+
+  /** Returns null until a worker has finished the seal. */
+  @Nullable PartitionImage findImage() {
+    return image;
+  }
+
+  /** The applied rows must have the whole of every transaction at or below {@code timestamp}. */
+  void sealAt(long timestamp) {
+    if (!isSealed) {
+      isSealed = true;
+      PartitionState state = source.getState();
+      state.detachChangeLog(changes);
+      KeyValueReader checkpoint = requireNonNull(view);
+      ObjectSummary summary =
+          ObjectSummary.newBuilder()
+              .setClusterId(context.cluster().getCluster().clusterId())
+              .setPartitionId(state.getPartitionId())
+              .setTimestamp(timestamp)
+              .setHistory(listHistory().getLast())
+              .build();
+      context
+          .loop()
+          .runBlocking(
+              Priority.MAINTENANCE,
+              () -> new PartitionImage(summary, partitions, checkpoint, changes),
+              built -> image = built);
+    }
+  }
+
+  /** Returns the last entry of each timeline that the replica knows, oldest first. */
+  List<HistoryMark> listHistory() {
+    Timelines timelines = source.getState().getTimelines();
+    HashRange range = partitions.getRange(source.getState().getPartitionId());
+    HistoryMark.Builder mark =
+        HistoryMark.newBuilder()
+            .setRecoveryNumber(timelines.epoch())
+            .setHashStart(range.start())
+            .setHashEnd(range.end());
+    List<HistoryMark> marks = new ArrayList<>();
+    for (Timelines.Ancestor ancestor : timelines.ancestors()) {
+      marks.add(mark.setTimelineId(ancestor.id()).setEntryIndex(ancestor.lastEntryIndex()).build());
+    }
+    marks.add(
+        mark.setTimelineId(timelines.id())
+            .setEntryIndex(source.getState().getLastEntryIndex())
+            .build());
+    return marks;
+  }
+
+  /** Keeps the view open until {@link #releaseReference}. The pin must not be closed. */
+  void addReference() {
+    referenceCount++;
+  }
+
+  void releaseReference() {
+    if (--referenceCount == 0) {
+      changes.releaseBudget();
+      unpinRecords.run();
+      if (view != null) {
+        view.close();
+      }
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    source.getState().detachChangeLog(changes);
+    releaseReference();
+  }
+}

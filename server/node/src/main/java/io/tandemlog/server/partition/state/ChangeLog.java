@@ -1,0 +1,83 @@
+package io.tandemlog.server.partition.state;
+
+import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.keys.KeyResult;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The publications and idempotency keys that a replica applies after one of its checkpoints. It has
+ * no trim or delete. Once it is detached from its state, any thread may read it.
+ */
+public final class ChangeLog {
+  /** The objects of one element, and its entry in an index by stream. */
+  private static final int ELEMENT_BYTES = 192;
+
+  private static final int RECORD_BYTES = 3 * Long.BYTES;
+
+  private final Budget budget;
+  private final List<Publication> publications = new ArrayList<>();
+  private final List<Key> keys = new ArrayList<>();
+  private long chargedBytes;
+  private boolean isOverflowed;
+
+  /** One stream's part of a transaction. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Publication(
+      byte[] stream, long timestamp, IndexChunk records, List<CursorChange> cursors) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Key(byte[] scopedName, KeyResult result) {}
+
+  public ChangeLog(Budget budget) {
+    this.budget = budget;
+  }
+
+  public List<Publication> getPublications() {
+    return publications;
+  }
+
+  public List<Key> getKeys() {
+    return keys;
+  }
+
+  /** Returns whether changes are missing, because the budget was exhausted. */
+  public boolean isOverflowed() {
+    return isOverflowed;
+  }
+
+  public void releaseBudget() {
+    budget.releaseBytes(chargedBytes);
+    chargedBytes = 0;
+  }
+
+  void addPublication(Publication publication) {
+    IndexChunk records = publication.records;
+    long bytes =
+        publication.stream.length
+            + RECORD_BYTES * (records.getEndOffset() - records.getFirstOffset());
+    for (CursorChange cursor : publication.cursors) {
+      bytes += ELEMENT_BYTES + cursor.name().length();
+    }
+    if (tryCharge(bytes)) {
+      publications.add(publication);
+    }
+  }
+
+  void addKey(byte[] scopedName, KeyResult result) {
+    if (tryCharge(scopedName.length + 2L * Long.BYTES * result.offsets().length)) {
+      keys.add(new Key(scopedName, result));
+    }
+  }
+
+  private boolean tryCharge(long bytes) {
+    isOverflowed |= ELEMENT_BYTES + bytes > budget.getFreeBytes();
+    if (!isOverflowed) {
+      budget.chargeBytes(ELEMENT_BYTES + bytes);
+      chargedBytes += ELEMENT_BYTES + bytes;
+    }
+    return !isOverflowed;
+  }
+}

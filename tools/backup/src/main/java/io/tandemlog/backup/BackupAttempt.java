@@ -1,0 +1,137 @@
+package io.tandemlog.backup;
+
+import io.tandemlog.archive.schema.BackupManifest;
+import io.tandemlog.archive.schema.BackupRequest;
+import io.tandemlog.archive.schema.BackupResponse;
+import io.tandemlog.archive.schema.ObjectReference;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** A backup at one timestamp. It fails if a node loses a pin, and its objects of records remain. */
+final class BackupAttempt {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
+  private final BackupContext context;
+  private final BackupResponse cluster;
+  private final Inventory inventory;
+  private final LongConsumer storedBytesListener;
+  private final List<PartitionExport> partitions = new ArrayList<>();
+
+  /** The manifest without its partitions. */
+  private BackupManifest header;
+
+  private long doneBytes;
+  private long totalBytes;
+  private boolean hasFailed;
+  private boolean hasEnded;
+
+  BackupAttempt(
+      BackupContext context,
+      BackupResponse cluster,
+      Inventory inventory,
+      LongConsumer storedBytesListener) {
+    this.context = context;
+    this.cluster = cluster;
+    this.inventory = inventory;
+    this.storedBytesListener = storedBytesListener;
+    header =
+        BackupManifest.newBuilder()
+            .setNumber(inventory.lastBackup.getNumber() + 1)
+            .setId(context.loop().getRandom().nextLong())
+            .setClusterId(cluster.getClusterId())
+            .build();
+  }
+
+  /** Each phase ends in every partition before the next one starts in any. */
+  CompletableFuture<BackupManifest> runPhases() {
+    cluster
+        .getPartitionIdsList()
+        .forEach(id -> partitions.add(new PartitionExport(context, this, id)));
+    scheduleRenewal();
+    int callCount = BackupContext.MAX_PARALLEL_CALLS;
+    int transferCount = context.getTransferCount(cluster);
+    return runPhase(callCount, PartitionExport::pinCheckpoint)
+        .thenCompose(
+            _ -> runPhase(callCount, each -> each.readClock().thenAccept(this::raiseTimestamp)))
+        .thenCompose(_ -> runPhase(callCount, each -> each.sealPin(inventory)))
+        .thenCompose(_ -> new ClusterRules(context).addRules(header))
+        .thenAccept(withRules -> header = withRules)
+        .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportStreams))
+        .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportRecordsAndKeys))
+        .thenCompose(_ -> writeManifest())
+        .whenComplete(
+            (_, _) -> {
+              hasEnded = true;
+              partitions.forEach(PartitionExport::releasePin);
+            });
+  }
+
+  BackupManifest getHeader() {
+    return header;
+  }
+
+  BackupRequest.Builder createRequest() {
+    return BackupRequest.newBuilder()
+        .setBackupId(header.getId())
+        .setTimestamp(header.getTimestamp());
+  }
+
+  /** Returns whether a partition has failed, so that the others should stop. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  void addProgress(long addedDoneBytes, long addedTotalBytes) {
+    doneBytes += addedDoneBytes;
+    totalBytes += addedTotalBytes;
+    context.progress().onProgress(doneBytes, totalBytes);
+  }
+
+  void onObjectStored(ObjectReference object) {
+    storedBytesListener.accept(object.getSize());
+    addProgress(object.getSummary().getRecordBytes(), 0);
+  }
+
+  private CompletableFuture<?> runPhase(
+      int parallelism, Function<PartitionExport, CompletableFuture<?>> step) {
+    return TaskPool.runForEach(
+        partitions,
+        parallelism,
+        partition ->
+            step.apply(partition).whenComplete((_, failure) -> hasFailed |= failure != null));
+  }
+
+  private void raiseTimestamp(long clock) {
+    header = header.toBuilder().setTimestamp(Math.max(header.getTimestamp(), clock)).build();
+  }
+
+  private CompletableFuture<BackupManifest> writeManifest() {
+    BackupManifest manifest =
+        header.toBuilder()
+            .addAllPartitions(partitions.stream().map(PartitionExport::getResult).toList())
+            .build();
+    return context.runBlocking(
+        () -> {
+          context.target().checkObjectsExist(manifest);
+          context.target().writeManifest(manifest);
+          return manifest;
+        });
+  }
+
+  private void scheduleRenewal() {
+    context
+        .loop()
+        .schedule(
+            RENEWAL_INTERVAL.toNanos(),
+            () -> {
+              if (!hasEnded) {
+                partitions.forEach(PartitionExport::renewPin);
+                scheduleRenewal();
+              }
+            });
+  }
+}

@@ -1,0 +1,128 @@
+package io.tandemlog.backup;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tandemlog.archive.schema.BackupRequest;
+import io.tandemlog.archive.schema.BackupResponse;
+import io.tandemlog.archive.store.UrlSigner;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.BackupRoute;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.transport.EventLoop;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What a backup or a restore runs on. Its logic runs on {@code loop}, where all the futures of this
+ * class complete.
+ *
+ * @param isRelayed whether objects pass through this process even if nodes could reach the store
+ * @param workers run the calls of the store
+ * @param objectBytes the size at which a node ends an object, unless it has too little memory
+ */
+public record BackupContext(
+    TandemClient client,
+    BackupTarget target,
+    boolean isRelayed,
+    EventLoop loop,
+    Executor workers,
+    int objectBytes,
+    ProgressListener progress) {
+  /** All relayed objects pass through one gateway, which must have memory for them. */
+  private static final int MAX_RELAYED_TRANSFERS = 8;
+
+  private static final int TRANSFERS_PER_NODE = 4;
+
+  private static final int MAX_ATTEMPT_COUNT = 30;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Well below a connection's limit of requests. */
+  static final int MAX_PARALLEL_CALLS = 256;
+
+  /** Returns null if objects pass through this process. */
+  @Nullable UrlSigner getSigner() {
+    return isRelayed ? null : target.store().getUrlSigner();
+  }
+
+  int getTransferCount(BackupResponse cluster) {
+    return getSigner() == null
+        ? MAX_RELAYED_TRANSFERS
+        : Math.min(TRANSFERS_PER_NODE * cluster.getNodeCount(), MAX_PARALLEL_CALLS);
+  }
+
+  /**
+   * Runs {@code attempt} with the cluster's description, and again with a new one after a lost pin
+   * or a split.
+   *
+   * @param notice starts the message about each repeat
+   */
+  <T> CompletableFuture<T> runAttempts(
+      String notice, Function<BackupResponse, CompletableFuture<T>> attempt) {
+    return runAttempts(notice, attempt, MAX_ATTEMPT_COUNT);
+  }
+
+  private <T> CompletableFuture<T> runAttempts(
+      String notice, Function<BackupResponse, CompletableFuture<T>> attempt, int remainingCount) {
+    return callNode(0, BackupRoute.GATEWAY, BackupRequest.newBuilder().setDescribeCluster(true))
+        .thenCompose(attempt)
+        .exceptionallyCompose(
+            failure -> {
+              if (remainingCount > 1
+                  && failure.getCause() instanceof TandemException error
+                  && error.getCode() == ErrorCode.EXPIRED) {
+                progress.onNotice(notice + " after " + error.getMessage());
+                return sleepFor(RETRY_DELAY)
+                    .thenCompose(_ -> runAttempts(notice, attempt, remainingCount - 1));
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  CompletableFuture<BackupResponse> callNode(
+      int partitionId, int nodeId, BackupRequest.Builder request) {
+    return returnToLoop(
+        client
+            .sendBackupRequest(new BackupRoute(partitionId, nodeId), request.build().toByteArray())
+            .thenApply(BackupContext::parseResponse));
+  }
+
+  CompletableFuture<JsonNode> runCommand(String command, JsonNode arguments) {
+    return returnToLoop(
+        client.admin(command, arguments.toString()).thenApply(JsonMapper.shared()::readTree));
+  }
+
+  <T> CompletableFuture<T> runBlocking(Supplier<T> work) {
+    return returnToLoop(CompletableFuture.supplyAsync(work, workers));
+  }
+
+  private CompletableFuture<?> sleepFor(Duration delay) {
+    CompletableFuture<Duration> elapsed = new CompletableFuture<>();
+    loop.schedule(delay.toNanos(), () -> elapsed.complete(delay));
+    return elapsed;
+  }
+
+  /** Starts an operation on the loop. May be called on any thread. */
+  <T> CompletableFuture<T> startOnLoop(Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation)
+        .thenComposeAsync(Supplier::get, loop::execute);
+  }
+
+  private <T> CompletableFuture<T> returnToLoop(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((_, _) -> {}, loop::execute);
+  }
+
+  private static BackupResponse parseResponse(byte[] bytes) {
+    try {
+      return BackupResponse.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

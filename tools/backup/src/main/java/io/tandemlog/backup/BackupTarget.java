@@ -1,0 +1,186 @@
+package io.tandemlog.backup;
+
+import com.google.protobuf.ByteString;
+import io.tandemlog.archive.format.ArchiveFormat;
+import io.tandemlog.archive.format.DamagedObjectException;
+import io.tandemlog.archive.format.RecordCounter;
+import io.tandemlog.archive.schema.BackupManifest;
+import io.tandemlog.archive.schema.Block;
+import io.tandemlog.archive.schema.ObjectKind;
+import io.tandemlog.archive.schema.ObjectReference;
+import io.tandemlog.archive.schema.ObjectSummary;
+import io.tandemlog.archive.schema.PartitionBackup;
+import io.tandemlog.archive.schema.RecordTotals;
+import io.tandemlog.archive.store.ObjectStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The backups of one cluster in an object store. All instance methods block. */
+public record BackupTarget(ObjectStore store) {
+  private static final String MANIFESTS = "manifests";
+  private static final String OBJECTS = "objects";
+
+  /** A name has the backup's number, timestamp and id, so the names of a directory sort by age. */
+  private static final Pattern NAME =
+      Pattern.compile(".*/(\\d{8})-\\d{18}-\\p{XDigit}{16}(-[a-z]+-\\d{8})?");
+
+  /** Returns the number of each complete backup, oldest first. */
+  public List<Integer> listBackups() {
+    return listNames(MANIFESTS).keySet().stream().map(BackupTarget::getNumber).distinct().toList();
+  }
+
+  public int findLatestBackup() {
+    List<Integer> numbers = listBackups();
+    if (!numbers.isEmpty()) {
+      return numbers.getLast();
+    }
+    throw new BackupException(
+        listObjects().isEmpty()
+            ? store + " has no backup"
+            : "the only backup in "
+                + store
+                + " is incomplete; \"tandem backup create\" resumes it");
+  }
+
+  /** Concurrent commands can give two backups one number. The later one then counts. */
+  public BackupManifest readManifest(int number) {
+    for (Map.Entry<String, Long> object : listNames(MANIFESTS).reversed().entrySet()) {
+      if (getNumber(object.getKey()) == number) {
+        return readManifest(object.getKey(), object.getValue());
+      }
+    }
+    throw new BackupException(store + " has no backup " + number + "; see \"tandem backup list\"");
+  }
+
+  private BackupManifest readManifest(String name, long size) {
+    List<Block> blocks = readBlocks(ArchiveFormat.readReference(store, name, size));
+    if (blocks.size() != 1 || !getManifestName(blocks.getFirst().getManifest()).equals(name)) {
+      throw new DamagedObjectException(name, "has the content of another object");
+    }
+    return blocks.getFirst().getManifest();
+  }
+
+  /** Returns whether a backup after the one with {@code number} has stored objects. */
+  public boolean hasObjectsAfter(int number) {
+    return listObjects().keySet().stream().anyMatch(name -> getNumber(name) > number);
+  }
+
+  /**
+   * Deletes all but the last {@code keptCount} backups, and returns the freed bytes. A running or
+   * interrupted backup keeps its objects, and builds only on those and on the last backup.
+   */
+  public long pruneBackups(int keptCount) {
+    List<Integer> keptNumbers = listBackups().reversed().stream().limit(keptCount).toList();
+    int lastNumber = keptNumbers.isEmpty() ? 0 : keptNumbers.getFirst();
+    Map<String, Long> garbage = new LinkedHashMap<>(listNames(MANIFESTS));
+    garbage.putAll(listObjects());
+    garbage.keySet().removeIf(name -> getNumber(name) > lastNumber);
+    for (int number : keptNumbers) {
+      BackupManifest manifest = readManifest(number);
+      garbage.remove(getManifestName(manifest));
+      listReferences(manifest).forEach(object -> garbage.remove(object.getName()));
+    }
+    // The manifests go first, so an interruption leaves no backup with missing objects.
+    garbage.keySet().forEach(store::deleteObject);
+    return garbage.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  public static long sumObjectBytes(BackupManifest manifest) {
+    return listReferences(manifest).mapToLong(ObjectReference::getSize).sum();
+  }
+
+  public static RecordTotals sumRecords(BackupManifest manifest) {
+    return RecordCounter.sumTotals(
+        manifest.getPartitionsList().stream().map(PartitionBackup::getTotals));
+  }
+
+  /** Returns the size of each object other than the manifests. */
+  SortedMap<String, Long> listObjects() {
+    return listNames(OBJECTS);
+  }
+
+  /** Throws unless each object of the backup exists with its size. */
+  void checkObjectsExist(BackupManifest manifest) {
+    Map<String, Long> sizes = listObjects();
+    listReferences(manifest).forEach(object -> checkSize(object, sizes));
+  }
+
+  static void checkSize(ObjectReference object, Map<String, Long> sizes) {
+    Long size = sizes.get(object.getName());
+    if (size == null || size != object.getSize()) {
+      throw new DamagedObjectException(
+          object.getName(),
+          size == null ? "is missing" : "has " + size + " bytes, expected " + object.getSize());
+    }
+  }
+
+  ByteString readContent(ObjectReference object) {
+    return ArchiveFormat.readBytes(store, object.getName(), 0, object.getSize());
+  }
+
+  List<Block> readBlocks(ObjectReference object) {
+    return ArchiveFormat.decodeObject(object, readContent(object));
+  }
+
+  void writeManifest(BackupManifest manifest) {
+    ObjectSummary summary =
+        ObjectSummary.newBuilder()
+            .setClusterId(manifest.getClusterId())
+            .setTimestamp(manifest.getTimestamp())
+            .build();
+    Block block = Block.newBuilder().setManifest(manifest).build();
+    store.putObject(
+        getManifestName(manifest), ArchiveFormat.encodeObject(summary, List.of(block)).content());
+  }
+
+  static String getObjectName(BackupManifest backup, int partitionId, ObjectKind kind, int index) {
+    String kindName = kind.name().substring("OBJECT_KIND_".length()).toLowerCase(Locale.ROOT);
+    return String.format(
+        Locale.ROOT,
+        "%s/%d/%s-%s-%08d",
+        OBJECTS,
+        partitionId,
+        getBaseName(backup),
+        kindName,
+        index);
+  }
+
+  static int getNumber(String name) {
+    return Integer.parseInt(NAME.matcher(name).replaceFirst("$1"));
+  }
+
+  /** In the order of a restore: a stream's state, and then its records by offset. */
+  static List<ObjectReference> listReferences(PartitionBackup partition) {
+    return Stream.of(
+            partition.getStreamObjectsList(),
+            partition.getRecordObjectsList(),
+            partition.getKeyObjectsList())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static Stream<ObjectReference> listReferences(BackupManifest manifest) {
+    return manifest.getPartitionsList().stream().flatMap(each -> listReferences(each).stream());
+  }
+
+  /** Leaves out the files that no backup has written. */
+  private SortedMap<String, Long> listNames(String directory) {
+    SortedMap<String, Long> sizes = store.listObjects(directory);
+    sizes.keySet().removeIf(NAME.asMatchPredicate().negate());
+    return sizes;
+  }
+
+  private static String getManifestName(BackupManifest backup) {
+    return MANIFESTS + "/" + getBaseName(backup);
+  }
+
+  private static String getBaseName(BackupManifest backup) {
+    return String.format(
+        Locale.ROOT, "%08d-%018d-%016x", backup.getNumber(), backup.getTimestamp(), backup.getId());
+  }
+}

@@ -1,0 +1,5 @@
+/** The {@code backup} commands. */
+@NullMarked
+package io.tandemlog.cli.backup;
+
+import org.jspecify.annotations.NullMarked;
