@@ -115,7 +115,7 @@ class ReadConsistencyTest {
   @Test
   void snapshotOfABusyStreamWaitsForItsTransactionsOnlyOnce() {
     for (int count = 1; count <= 1000; count++) {
-      Transaction step = appendToAll("step", inbox).ordered(false).build();
+      Transaction step = appendToAll("step", inbox).build();
       cluster
           .getScheduler()
           .schedule(
@@ -125,11 +125,12 @@ class ReadConsistencyTest {
               });
     }
 
-    int statCount = 0;
-    for (long offset = 0; offset < 1000; statCount++) {
-      offset = cluster.waitFor(reader.stat(List.of(inbox, outbox))).getFirst().nextOffset();
+    int readCount = 0;
+    for (long offset = 0; offset < 1000; readCount++) {
+      var read = writer.read(List.of(inbox), Position.tail(), 0, records::add);
+      offset = cluster.waitFor(read).states().get(inbox).nextOffset();
     }
-    assertThat(scenario.getCount("read.waited_for_transaction")).isBetween(10L, (long) statCount);
+    assertThat(scenario.getCount("read.waited_for_transaction")).isBetween(10L, (long) readCount);
   }
 
   @Test
