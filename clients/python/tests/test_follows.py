@@ -53,6 +53,15 @@ async def test_reopens_after_a_retryable_end(cluster, client):
     assert await take_offsets(follow, 2) == [0, 1]
 
 
+async def test_reopens_at_once_when_its_position_must_be_checked(cluster, client, caplog):
+    follow = client.follow("a")
+    await follow.wait_opened()
+    cluster.gateway.end_follow(cluster.gateway.find_follow("a"), ErrorCode.UNAVAILABLE)
+    cluster.append_records("a", 1)
+    assert await take_offsets(follow, 1) == [0]
+    assert "follows are refused" not in caplog.text
+
+
 async def test_reopens_many_refused_follows_with_one_warning(cluster, client, caplog):
     follows = {f"stream-{index}": client.follow(f"stream-{index}") for index in range(200)}
     for follow in follows.values():

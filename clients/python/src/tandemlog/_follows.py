@@ -134,6 +134,7 @@ class FollowTable:
                 del self._subscriptions_by_id[follow_id]
                 self._free_ids.append(follow_id)
         elif frame_type == wire.FOLLOW_OPENED:
+            subscription.is_open_answered = True
             self._on_opened(subscription, reader)
             self._on_open_answered()
         elif frame_type == wire.FOLLOW_CAUGHT_UP:
@@ -192,6 +193,7 @@ class FollowTable:
             return
         follow_id = self._free_ids.pop() if self._free_ids else len(self._subscriptions_by_id)
         subscription.follow_id = follow_id
+        subscription.is_open_answered = False
         self._subscriptions_by_id[follow_id] = subscription
         self._gateway.send_frame(wire.FOLLOW_OPEN, subscription.encode_open(self._byte_window))
 
@@ -265,6 +267,10 @@ class FollowTable:
 
     def _on_ended(self, subscription: Subscription, error: TandemError) -> None:
         self._unsubscribe(subscription)
+        if error.code == ErrorCode.UNAVAILABLE and subscription.is_open_answered:
+            # Nothing was refused: its position must be checked again, as after a split.
+            self.queue_to_open(subscription)
+            return
         if error.is_retryable:
             self._refused.append(subscription)
             self._is_refused_since_probe = True

@@ -44,6 +44,7 @@ class Subscription:
         "is_closed",
         "is_continued_read",
         "is_in_ready_queue",
+        "is_open_answered",
         "is_prefetch",
         "is_rewound",
         "is_starting",
@@ -69,6 +70,8 @@ class Subscription:
         # No credit is granted for this offset or a later one.
         self.end_offset = end_offset
         self.follow_id = NO_ID
+        # Whether its latest FOLLOW_OPEN has had FOLLOW_OPENED.
+        self.is_open_answered = False
         # That of the latest FOLLOW_OPENED.
         self.opened_history: History | None = None
         # The stamp of the record before `next_offset`.

@@ -43,6 +43,10 @@ final class FollowTable {
   private final List<@Nullable BufferedFollow> followsById = new ArrayList<>();
 
   private final BitSet usedIds = new BitSet();
+
+  /** Of the ids in use, those that have had FOLLOW_OPENED. */
+  private final BitSet openedIds = new BitSet();
+
   private final ArrayDeque<BufferedFollow> openQueue = new ArrayDeque<>();
 
   /** The follows with a retryable error. A timer reopens a few, and each success some more. */
@@ -137,6 +141,7 @@ final class FollowTable {
       }
       case FrameType.FOLLOW_OPENED -> {
         follow.onOpened(Wire.readVarint(body), body);
+        openedIds.set(id);
         context.statistics.increment(Counter.FOLLOW_OPENS);
         onOpenAnswered();
       }
@@ -192,7 +197,11 @@ final class FollowTable {
   }
 
   private void onEnded(BufferedFollow follow, ErrorDetail error) {
-    if (error.code().isRetryable()) {
+    if (error.code() == ErrorCode.UNAVAILABLE && openedIds.get(follow.id)) {
+      // Nothing was refused: its position must be checked again, as after a split.
+      unsubscribe(follow);
+      queueToOpen(follow);
+    } else if (error.code().isRetryable()) {
       unsubscribe(follow);
       follow.isQueuedToOpen = true;
       refusedFollows.add(follow);
@@ -297,6 +306,7 @@ final class FollowTable {
 
   private void subscribe(BufferedFollow follow, int id) {
     usedIds.set(id);
+    openedIds.clear(id);
     if (id == followsById.size()) {
       followsById.add(follow);
     } else {

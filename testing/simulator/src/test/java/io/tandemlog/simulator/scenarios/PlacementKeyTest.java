@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -151,6 +153,30 @@ class PlacementKeyTest {
         "the client's return", () -> firstLeader.getAddress().equals(client.getGatewayAddress()));
     assertThat(findLeader()).isEqualTo(firstLeader);
     events.awaitTexts(scenario, texts);
+  }
+
+  @Test
+  void keyStaysTogetherThroughASplitAndItsFollowsReopenAtOnce() {
+    TandemClient client = connectClient(KEY, findLeader()).client();
+    String[] streams = IntStream.range(0, 500).mapToObj(i -> i + "{team}").toArray(String[]::new);
+    List<FollowEvents> follows =
+        Arrays.stream(streams)
+            .map(stream -> FollowEvents.followStream(client, stream, Position.earliest()))
+            .toList();
+    Transaction.Builder first = appendToAll("a", streams).idempotencyKey("first");
+    scenario.commit(client, first);
+
+    int parentId = scenario.cluster.getPartitionId(KEY);
+    var _ = client.admin("split", "{\"partition\":" + parentId + "}");
+    scenario.cluster.waitUntil(
+        "the split", () -> scenario.getCount("follow.reopened_after_split") > 0);
+    scenario.commit(client, appendToAll("b", streams));
+    scenario.runFor(20 * MILLISECOND);
+    assertThat(follows).allMatch(follow -> follow.texts.equals(List.of("a", "b")));
+
+    assertThat(scenario.commit(client, first).isDuplicate()).isTrue();
+    scenario.runFor(10 * SECOND);
+    assertThat(scenario.findGateway(client)).isEqualTo(findLeader());
   }
 
   @Test
