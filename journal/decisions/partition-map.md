@@ -28,12 +28,11 @@ ranges would have travelled in every delta. With the placements, a delta carries
 A leader hashes a written stream's name again only if the stream has never had a record. Any other stream has passed the check before, so an ordinary
 exchange pays one comparison. Reads, subscriptions, trims and deletes are always checked. The refusal is retryable, because after a split it can come from a stale route.
 
-## What still assumes a fixed map
+## What still depends on the range of ids
 
 - The cleaner, the log repair and the store's salvage visit every id below the highest one, and not only the map's. A lagging replica of a retired id
   still has records, which a cleaner that followed the map would free. They should list the store's groups instead.
-- The continuity file has one slot per id, and is sized at the start.
-- A metadata delta cannot add a partition yet.
+- The continuity file has one slot per id, retired ones included.
 
 ## A mistake
 

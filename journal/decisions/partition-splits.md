@@ -1,6 +1,6 @@
 # A split drains its partition, and creates two new ids
 
-This is a checked design and a plan. The product has only the [partition map](partition-map.md), and cannot split yet.
+The steps are in [cluster.md](../../docs/internals/cluster.md#splits). This records the rules, where the code departs from its model, and what is missing.
 
 ## Problem and options
 
@@ -17,7 +17,7 @@ The price is a copy of the partition's index, a pause of its writes, and no spli
 
 ## Rules
 
-The names in brackets are the mutations in `testing/model` that remove the rule.
+These are the rules of the model. The names in brackets are the mutations in `testing/model` that remove the rule. The code replaces rules 7 to 12 [in part](#where-the-code-departs-from-the-model).
 
 ### Transactions
 
@@ -75,7 +75,7 @@ Two expectations were wrong.
 - In the design without a drain, a watermark for one half that reached a deposed parent made it forget a commit too early. That mutation caused no violation in 700 seeds here, and was removed:
   a parent that has split has only settled transactions. The three mutations about a sibling's rows, and those about the timestamps of conditions, are covered by rule 1 for the same reason.
 
-## What was checked
+## What the models checked
 
 `split_model.py` has the commit protocol with conditions, keys, reads, trims, deletes, follows, backups, deposed leaders, stale maps and recoveries with data loss.
 `replica_model.py` has three or five replicas with elections, proof, restarts, reboots and old disks.
@@ -86,29 +86,38 @@ Faults in the commit protocol's own model have needed 35,000 seeds, so this is a
 
 The two models do not run together. Neither has the controller, moves, the store's keys, timelines, dependencies, retention or archived clients. The replica model delays no message.
 
-## Plan
+## Where the code departs from the model
 
-Each step can land alone, and the simulator splits from step 5 on.
+| Model or first plan | Code | Reason |
+|---|---|---|
+| One log record replaces the parent. Notices and empty children serve replicas that lag (rules 10 to 12). | The sealed parent keeps electing and replicating until the controller retires it. Each child exists from its own first checkpoint on, and the parent stays until both do. | A replica that lags gets `SPLIT` as any entry. There is no new record type, and no second way to commit. A crash leaves the parent or a whole child. |
+| Pause the cleaner, copy the tables, and copy the changes at `SPLIT`. | The store mirrors each write of the parent's tables to the children's. | The pause does not grow with the changes, and a split that waits for an hour does not stop the cleaner. A cleaner run that overlaps the end of a mirror releases nothing, and repeats. |
+| The `PREPARE` names the assumed coordinator (rule 7). | A last voter votes at once when its peer retires, when the `PREPARE` is repeated without the flag, or when an undecided coordinator asks. | No message changes. |
+| Each child gets its own keys (rule 3). | Both get all keys. | A key page is not ordered by stream. The copies expire with the key window. |
+| A recovery reinstates a retired parent (rule 9). | Only while the split is pending. | See [below](#what-is-missing). |
+| The controller starts no split during a backup (rule 8). | It has no such state. A job can see from the map that a split is pending or has begun. | |
 
-1. **Changing maps** (`control.metadata`, `control.routing`). Store an *intent* in the parent's placement: the boundary and both child ids. A second edit replaces the parent's placement by the children's, and
-   records the retired id with its range and children. `ClusterMetadata.applyDelta` must then add and remove placements. A node's `PartitionMap` changes at that edit or, if that is earlier, when it has the intent
-   and sees a leader claim a child. So the pause never waits for the controller. `LoopView` calls a new `onPartitionsChanged`, and resets the routes that it received for ids that it did not know.
-2. **Rules 5 to 7** (`partition.commit`). Drop unknown sources at the start of `CommitDriver.onVote`. Rebuild `PeerVotes`, and the peer that `RecentAttempts` caches, in `InDoubtResolver`. Put the coordinator's id into the
-   `PREPARE` message beside the token version, outside the logged bytes, and make `Attempt.isLastVoter` a field that can only be cleared. A child's recovery number stands for its ancestors in
-   `Overlay.isAnyRecoveredSince`, because `KeyResult.peerIds` names retired ids.
-3. **Gateways.** On `onPartitionsChanged`, `ConnectionCommits` answers `RESEND`, replaces the id in `touchedPartitions`, and announces an awaited parent as available. `PartitionSubscriptions` and
-   `UpstreamRequests` route again by name, and listings and retention rounds start again. `FetchBudgets` and `FullPartitions` drop the retired id.
-4. **The drain** (a new `partition.split`). Add a refusal to `Admission.findRefusal`. While draining, `InDoubtResolver.queryDurability` asks at once, and `Forgetter` logs results without its 200 ms to 1.5 s of delay.
-   Start only when every voter is caught up, has proof and has staged its tables, and the timeline is verified. Rule 12 copies all records, so it should stay rare.
-5. **Installation** (a new `replication.split`). Each replica copies its stream, chunk, key and client tables by hash into the children's `StagedTables`, while its cleaner and its record repair pause, since both rewrite positions.
-   At `SPLIT` it checkpoints, copies the keys written since, flushes, and appends one new `RecordType` with both `SnapshotHeader`s, which replay treats as two `SNAPSHOT` records and a `REMOVAL`. The notice lives in the removed group's checkpoint.
-   - `StagedTables.installPage` copies every key once more, which must not happen during the pause. Stage directly under the children's ids instead, and delete tables without a checkpoint at the start.
-   - `MessageTargets.getLoopIndex` can put a child on another loop than its parent, so pass only immutable state.
-   - `Continuity` needs slots for the children when the intent arrives, without counting as a reboot. `onGroupCreated` must not decide their proof.
-   - `ReplicaManager.reconcileReplicas` must not create a child while a local ancestor covers its range. A replica that creates empty children keeps the parent's tables until both have a snapshot, because they may be the last copy.
-   - The children inherit the entry hash, age marks, `Timelines` and `Dependencies`. Rebuild their retention indexes and key filters.
-6. **Timelines and recovery** (only reasoned). Check a dependency on a retired id against each descendant, whose indexes continue the parent's. A restored parent reports a conflict for a dependency on a child.
-   `GroupRecovery` applies rule 9 only if no descendant has a replica.
-7. **The controller** (`control.placement`). Halve the widest ranges until there are 4 partitions per node, and add `tandem partition split`. A partition never splits and moves at once. A child
-   moves only when no voter still has the parent. A repair cancels an intent only through an entry in the parent's log, because `SPLIT` may be committed already. `status` says why a drain fails.
-8. **Tests.** Port each scripted schedule to `SimulatedCluster`, and crash a node at each write of step 5.
+The gateway ends the follows of a retired id retryably, and the client opens them again at their positions. That reuses the check of a position, in every client.
+
+## What the simulator found
+
+Half of all seeds split, under every other fault, about three times each. For these runs all did.
+
+| Seeds | Failures | Cause |
+|---|---|---|
+| 1 to 100 | 1 | The controller waited for the children on a dead node that was being removed, and the removal waited for the split. |
+| 101 to 700 | 3 | Two nodes crashed: they looked up the placement of a group that was not in their map. Once the simulated operator did not see a child that needed a recovery. |
+| 701 to 1,600 | 1 | A stale list of ids in the simulator. |
+| 2,001 to 5,000 | 3 | With five replicas and two reboots, only the children could elect. A running voter never got `SPLIT`, and the controller waited for it. It now stops waiting after 10 s. |
+| 5,001 to 8,000 | 0 | |
+
+No seed lost an acknowledged write or gave a wrong answer because of a split.
+
+## What is missing
+
+- **A replica of a retired parent is of no use to `partition recover`.** That matters if a node was lost or restored to an old disk during a split, and both other replicas
+  are destroyed before it has got its snapshots. The children are then reported as unrecoverable. The node keeps the parent's data. A remedy would log `SPLIT` in that replica by force, and abort its live transactions.
+- A recovery of the controller from metadata that lacks a split could use the children's ids again. That needs every node that knew of the split to be lost.
+- A node stops if it cannot extend its continuity file for new ids.
+- Nothing splits a partition because of its load, and nothing merges two.
+- The models still have the notices. The sealed parent is checked only by the simulator.
