@@ -11,12 +11,16 @@ import io.tandemlog.server.kernel.PartitionMap;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -67,10 +71,10 @@ public final class Continuity {
   private static final int SLOT_LENGTH = 9;
 
   private final IntFunction<ByteBuffer> memoryMapper;
-  private volatile LongBuffer memory;
+  private final AtomicReference<LongBuffer> memory;
 
   /** The slots that {@link #memory} has. The ids of splits add more. */
-  private volatile int slotCount;
+  private final AtomicInteger slotCount;
 
   private final AtomicReferenceArray<ReplicaProof> claims =
       new AtomicReferenceArray<>(PartitionMap.MAX_ID_LIMIT + 1);
@@ -97,13 +101,13 @@ public final class Continuity {
    * Begins the start {@code startId}, which the caller then stores on the disk.
    *
    * @param memoryMapper extends {@code bytes} to a byte count. Both views must show the same
-   *     memory.
+   *     memory. It must be thread-safe.
    */
   public Continuity(
       ByteBuffer bytes, IntFunction<ByteBuffer> memoryMapper, DiskState disk, long startId) {
     this.memoryMapper = memoryMapper;
-    memory = bytes.asLongBuffer();
-    slotCount = (memory.capacity() - HEADER_LENGTH) / SLOT_LENGTH;
+    memory = new AtomicReference<>(bytes.asLongBuffer());
+    slotCount = new AtomicInteger((memory.get().capacity() - HEADER_LENGTH) / SLOT_LENGTH);
     lastStartId = new AtomicLong(startId);
     boolean isDiskOld =
         IntStream.range(SYNCED_POSITIONS, HEADER_LENGTH)
@@ -112,9 +116,9 @@ public final class Continuity {
     if (isDiskOld
         || (disk.startId() != loadValue(START_ID) && disk.startId() != loadValue(NEXT_START_ID))) {
       withdrawAllProofs();
-      IntStream.range(0, slotCount).forEach(this::forgetEntries);
+      IntStream.range(0, slotCount.get()).forEach(this::forgetEntries);
     }
-    for (int slot = 0; slot < slotCount; slot++) {
+    for (int slot = 0; slot < slotCount.get(); slot++) {
       claims.set(slot, new ReplicaProof(startId, loadEntryId(slot, PROOF)));
     }
     storeValue(START_ID, disk.startId());
@@ -161,7 +165,7 @@ public final class Continuity {
   /** Ends the proof of every replica, because any of them may have lost a vote or an entry. */
   public void withdrawAllProofs() {
     storeValue(IS_UNBROKEN, 0);
-    for (int slot = 0; slot < slotCount; slot++) {
+    for (int slot = 0; slot < slotCount.get(); slot++) {
       setReplicaProof(slot, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
     }
     withdrawalListeners.forEach(Runnable::run);
@@ -174,7 +178,7 @@ public final class Continuity {
 
   /** Returns whether any replica, open or not, has proof. */
   public boolean hasAnyProof() {
-    return IntStream.range(0, slotCount).anyMatch(slot -> claims.get(slot).hasProof());
+    return IntStream.range(0, slotCount.get()).anyMatch(slot -> claims.get(slot).hasProof());
   }
 
   /** Adds a listener that runs, on any thread, after {@link #withdrawAllProofs}. */
@@ -300,30 +304,32 @@ public final class Continuity {
   }
 
   private long loadValue(int index) {
-    return memory.get(index);
+    return memory.get().get(index);
   }
 
   private void storeValue(int index, long value) {
-    memory.put(index, value);
+    memory.get().put(index, value);
     VarHandle.storeStoreFence();
   }
 
   private int getSlot(int groupId) {
     int slot = groupId == MessageTargets.CONTROLLER_GROUP ? 0 : groupId + 1;
-    if (slot >= slotCount) {
+    if (slot >= slotCount.get()) {
       addSlots(groupId + 1);
     }
     return slot;
   }
 
-  private synchronized void addSlots(int partitionIdLimit) {
-    if (partitionIdLimit >= slotCount) {
-      memory = memoryMapper.apply(getByteCount(partitionIdLimit)).asLongBuffer();
-      for (int slot = slotCount; slot <= partitionIdLimit; slot++) {
-        claims.set(slot, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
-      }
-      slotCount = partitionIdLimit + 1;
+  /** Several loops can call this at once. {@code slotCount} rises last. */
+  private void addSlots(int partitionIdLimit) {
+    memory.accumulateAndGet(
+        memoryMapper.apply(getByteCount(partitionIdLimit)).asLongBuffer(),
+        BinaryOperator.maxBy(Comparator.comparingInt(LongBuffer::capacity)));
+    for (int slot = slotCount.get(); slot <= partitionIdLimit; slot++) {
+      claims.compareAndSet(
+          slot, null, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
     }
+    slotCount.accumulateAndGet(partitionIdLimit + 1, Math::max);
   }
 
   private static int getIndex(int slot, int field) {
