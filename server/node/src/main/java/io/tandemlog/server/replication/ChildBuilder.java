@@ -94,10 +94,16 @@ final class ChildBuilder {
   private void copyPages(byte[] startKey) {
     host.loop.runInStoreOrder(
         () -> Optional.ofNullable(mirror.copyPage(store, startKey)),
-        nextKey -> nextKey.ifPresentOrElse(this::copyPages, this::flushCopy));
+        nextKey ->
+            nextKey.ifPresentOrElse(
+                this::copyPages,
+                () -> host.checkpointer.checkpointGroup(parent.group, this::flushCopy)));
   }
 
-  /** The flush of the installation, for which writes wait, then has little to do. */
+  /**
+   * The checkpoint and the flush of the installation, for which writes wait, then have little to
+   * do.
+   */
   private void flushCopy() {
     HostServices.runMaintenance(
         host.loop,
