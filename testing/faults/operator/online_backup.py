@@ -55,9 +55,13 @@ def read_records(servers: Servers, nodes: list[int], max_timestamp: float) -> li
     ]
 
 
-def is_restoring(servers: Servers, stream: str) -> bool:
-    _, lines = servers.call_http(NEW_NODES[0], "GET", f"/v1/stat?stream={stream}")
-    return "a backup is being restored" in str(lines)
+def is_restoring(servers: Servers) -> bool:
+    return "an unfinished restore of a backup" in str(servers.get_status(NEW_NODES[0]))
+
+
+def refuses_reads(servers: Servers, stream: str) -> bool:
+    result = servers.run_command(NEW_NODES, "read", stream, "--timeout", "1")
+    return "a backup is being restored" in result.stderr and not result.stdout
 
 
 def check_backup() -> tuple[bool, str]:
@@ -82,13 +86,15 @@ def check_backup() -> tuple[bool, str]:
 
     servers.form_cluster(NEW_NODES, "--partitions", "10")
     command = start_command(servers, NEW_NODES, "restore", target)
-    wait_until(lambda: command.poll() is not None or is_restoring(servers, BULK_STREAMS[0]), 60)
+    wait_until(lambda: command.poll() is not None or is_restoring(servers), 60)
     assert command.poll() is None, f"the restore has ended too early: {command.communicate()}"
-    time.sleep(1)
+    time.sleep(0.3)
     command.kill()
-    checks = {"serves half a restore": not all(is_restoring(servers, name) for name in STREAMS)}
-    status = servers.run_command(NEW_NODES, "status").stdout
-    checks["status hides the restore"] = "an unfinished restore of a backup" not in status
+    time.sleep(2)
+    checks = {
+        "serves half a restore": not all(refuses_reads(servers, name) for name in BULK_STREAMS),
+        "status hides the restore": not is_restoring(servers),
+    }
     for name in ("verify", "restore"):
         result = servers.show_command(NEW_NODES, "backup", name, target, timeout=200)
         checks[f"{name} failed"] = result.returncode != 0

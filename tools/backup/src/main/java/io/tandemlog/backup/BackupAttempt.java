@@ -43,6 +43,7 @@ final class BackupAttempt {
             .setNumber(inventory.lastBackup.getNumber() + 1)
             .setId(context.loop().getRandom().nextLong())
             .setClusterId(cluster.getClusterId())
+            .setKeyWindowMillis(cluster.getKeyWindowMillis())
             .build();
   }
 

@@ -85,6 +85,7 @@ public final class BackupRestore {
     checkAvailable();
     return rules
         .checkNoOtherRules(manifest)
+        .thenCompose(_ -> rules.raiseKeyWindow(manifest))
         .thenCompose(_ -> setStage(RestoreStage.RESTORE_STAGE_RUNNING))
         .thenCompose(_ -> cancelUnlessAllStarted())
         .thenCompose(

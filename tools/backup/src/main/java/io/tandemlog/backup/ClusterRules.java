@@ -8,9 +8,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Copies the cluster's retention rules to a manifest and back, through its ordinary commands. */
+/**
+ * Copies the cluster's retention rules and key window to a manifest and back, through its ordinary
+ * commands.
+ */
 record ClusterRules(BackupContext context) {
   private static final String RETENTION = "retention";
+  private static final String WINDOWS = "windows";
+  private static final String KEY_WINDOW = "key_window_ms";
 
   CompletableFuture<BackupManifest> addRules(BackupManifest manifest) {
     return listRules()
@@ -36,6 +41,19 @@ record ClusterRules(BackupContext context) {
                 }
               }
             });
+  }
+
+  /** A shorter window would forget restored keys that the old cluster still recognized. */
+  CompletableFuture<?> raiseKeyWindow(BackupManifest manifest) {
+    ObjectNode arguments = JsonMapper.shared().createObjectNode();
+    return context
+        .runCommand(WINDOWS, arguments)
+        .thenCompose(
+            windows ->
+                windows.path(KEY_WINDOW).asLong() >= manifest.getKeyWindowMillis()
+                    ? CompletableFuture.completedFuture(windows)
+                    : context.runCommand(
+                        WINDOWS, arguments.put(KEY_WINDOW, manifest.getKeyWindowMillis())));
   }
 
   /** Longer prefixes go first, or a shorter one could trim streams that another rule keeps. */

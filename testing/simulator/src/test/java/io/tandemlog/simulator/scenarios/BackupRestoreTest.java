@@ -230,6 +230,16 @@ class BackupRestoreTest extends BackupFixture {
   }
 
   @Test
+  void keysOutliveAShorterWindowOfTheNewCluster() {
+    cluster.waitFor(
+        newClient.admin("windows", "{\"key_window_ms\":5000,\"retry_window_ms\":2000}"));
+    steps.runToEnd(startRestore());
+    restored.runFor(100 * SECOND);
+
+    assertThat(restored.commit(newClient, createRound(0)).isDuplicate()).isTrue();
+  }
+
+  @Test
   void positionsAndTokensOfTheOldClusterAreRefused() {
     cluster.waitFor(
         client.admin(

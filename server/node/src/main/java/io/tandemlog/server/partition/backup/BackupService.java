@@ -121,7 +121,8 @@ public final class BackupService {
     return BackupResponse.newBuilder()
         .setClusterId(cluster.getCluster().clusterId())
         .addAllPartitionIds(cluster.getPartitions().getIds())
-        .setNodeCount(cluster.getNodeCount());
+        .setNodeCount(cluster.getNodeCount())
+        .setKeyWindowMillis(cluster.getWindowPolicy().target().getKeyWindow().toMillis());
   }
 
   private void callLeader(CallResponder responder, int partitionId, Consumer<LeaderCall> handler) {
