@@ -109,7 +109,9 @@ class BackupCreationTest extends BackupFixture {
 
   @Test
   void objectsOfALostHistoryAreNotReused() {
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
     List<MemoryStorage> disks = copyDisks();
+    cluster.getNodes().forEach(SimulatedNode::start);
     appendRounds(2);
     createBackup();
     revertDisks(disks);

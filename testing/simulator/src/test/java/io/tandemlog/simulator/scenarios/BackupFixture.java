@@ -60,11 +60,7 @@ class BackupFixture {
   }
 
   List<MemoryStorage> copyDisks() {
-    cluster.getNodes().forEach(SimulatedNode::powerOff);
-    List<MemoryStorage> disks =
-        cluster.getNodes().stream().map(node -> node.getDisk().getStorage().copy()).toList();
-    cluster.getNodes().forEach(SimulatedNode::start);
-    return disks;
+    return cluster.getNodes().stream().map(node -> node.getDisk().getStorage().copy()).toList();
   }
 
   void revertDisks(List<MemoryStorage> disks) {

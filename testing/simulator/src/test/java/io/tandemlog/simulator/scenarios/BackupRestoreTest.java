@@ -85,18 +85,21 @@ class BackupRestoreTest extends BackupFixture {
   }
 
   @Test
-  void restoreWaitsForTheHashRuleOfAnUpgradedCluster() {
-    scenario.commit(client, appendToAll("keyed", "{key}/a"));
-    var restore = startRestore();
-    steps.runUntil((_, request) -> request.hasSetRestoreStage());
-    restored.cluster.replaceHashRule(HashRule.PLACEMENT_KEY, HashRule.UNDECIDED);
+  void backupWaitsForTheHashRuleOfAnUpgradedCluster() {
+    cluster.replaceHashRule(HashRule.PLACEMENT_KEY, HashRule.WHOLE_NAME);
+    scenario.runFor(SECOND);
+    List<Transaction.Builder> transactions =
+        STREAMS.stream()
+            .map(name -> appendToAll("", "{key}/" + name).idempotencyKey("key"))
+            .toList();
+    transactions.forEach(transaction -> scenario.commit(client, transaction));
+    cluster.replaceHashRule(HashRule.WHOLE_NAME, HashRule.UNDECIDED);
     cluster.waitUntil(
         "the undecided rule", () -> listHashRules().equals(List.of(HashRule.UNDECIDED)));
-    steps.runToEnd(restore);
-    restored.runFor(SECOND);
+    steps.runToEnd(startRestore());
 
-    assertThat(listHashRules()).containsExactly(HashRule.PLACEMENT_KEY);
-    assertThat(restored.readTexts("{key}/a")).containsExactly("keyed");
+    assertThat(transactions)
+        .allMatch(transaction -> restored.commit(newClient, transaction).isDuplicate());
   }
 
   @Test
@@ -275,7 +278,7 @@ class BackupRestoreTest extends BackupFixture {
   }
 
   private List<HashRule> listHashRules() {
-    return restored.cluster.getNodes().stream()
+    return cluster.getNodes().stream()
         .map(node -> node.getNode().getClusterView(0).getPartitions().getHashRule())
         .distinct()
         .toList();

@@ -57,6 +57,8 @@ class BackupSplitTest extends BackupFixture {
   @Test
   void objectsOfAnotherRangeWithTheSameIdAreNotReused() {
     appendToPartition(1, 100);
+    scenario.runFor(SECOND);
+    // Without a reboot, the children continue the timeline that the copies have.
     List<MemoryStorage> disks = copyDisks();
     splitPartition(scenario, 0);
     createBackup();

@@ -46,9 +46,6 @@ final class BackupImporter {
   /** The result shows whether the partition has entered {@code stage}. */
   void setStage(LeaderCall call, long backupId, long timestamp, RestoreStage stage) {
     RestoreState restore = call.getState().getRestore();
-    if (call.refuseIfUnroutable()) {
-      return;
-    }
     if (timestamp > ClusterTime.MAX_MICROS) {
       call.responder()
           .sendError(
