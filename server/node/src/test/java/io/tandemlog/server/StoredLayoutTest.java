@@ -41,7 +41,8 @@ class StoredLayoutTest {
 
   @Test
   void layoutsAreThoseOfTheFormatVersion() throws IOException {
-    addSchemas();
+    addSchemas(Path.of("src/main/protobuf/stored"));
+    addSchemas(Path.of("../archive/src/main/protobuf/stored"));
     addLogFiles();
     addNodeValues();
     ReplicationLayoutSamples.addSamples(samples);
@@ -58,8 +59,8 @@ class StoredLayoutTest {
   }
 
   /** Omits the comments and the names of fields, which are not stored. */
-  private void addSchemas() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("src/main/protobuf/stored"))) {
+  private void addSchemas(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
         String schema =
             Files.readString(file)
