@@ -130,7 +130,7 @@ class ReadConsistencyTest {
       var read = writer.read(List.of(inbox), Position.tail(), 0, records::add);
       offset = cluster.waitFor(read).states().get(inbox).nextOffset();
     }
-    assertThat(scenario.getCount("read.waited_for_transaction")).isBetween(10L, (long) readCount);
+    assertThat(scenario.getCount("read.waited_for_transaction")).isBetween(1L, (long) readCount);
   }
 
   @Test

@@ -38,6 +38,9 @@ final class StatRequest {
   /** Bounds the heap that one request takes at its gateway and at the leaders. */
   private static final int MAX_OUTSTANDING_STREAMS = 4096;
 
+  /** The first phase holds only names, so a client's whole page takes one round trip. */
+  private static final int MAX_FIRST_PHASE_STREAMS = 10_000;
+
   /** The most streams in one request of the first phase. */
   private static final int MAX_BATCH_SIZE = 128;
 
@@ -127,27 +130,32 @@ final class StatRequest {
         });
   }
 
-  /** Runs the first phase for the streams from {@code startIndex} on, in batches by partition. */
+  /** Runs the first phase for the next streams from {@code startIndex}, in batches by partition. */
   private void continueFirstPhase(int startIndex) {
-    int endIndex = Math.min(encodedStates.length, startIndex + MAX_OUTSTANDING_STREAMS);
+    int indexLimit = Math.min(encodedStates.length, startIndex + MAX_FIRST_PHASE_STREAMS);
+    Map<Integer, List<StreamName>> namesByPartition = new LinkedHashMap<>();
+    int index = startIndex;
+    for (int lastSize = 0; index < indexLimit && lastSize < MAX_OUTSTANDING_STREAMS; index++) {
+      StreamName name = names.getName(index);
+      List<StreamName> partitionNames =
+          namesByPartition.computeIfAbsent(services.getPartition(name), _ -> new ArrayList<>());
+      partitionNames.add(name);
+      lastSize = partitionNames.size();
+    }
+
+    int endIndex = index;
     Runnable next =
         endIndex < encodedStates.length
             ? () -> continueFirstPhase(endIndex)
             : this::finishFirstPhase;
     remainingCount = endIndex - startIndex;
-    Map<Integer, List<StreamName>> batchesByPartition = new LinkedHashMap<>();
-    for (int index = startIndex; index < endIndex; index++) {
-      StreamName name = names.getName(index);
-      int partitionId = services.getPartition(name);
-      List<StreamName> batch =
-          batchesByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>());
-      batch.add(name);
-      if (batch.size() == MAX_BATCH_SIZE) {
-        batchesByPartition.remove(partitionId);
-        sendBatch(partitionId, batch, next);
-      }
-    }
-    batchesByPartition.forEach((partitionId, batch) -> sendBatch(partitionId, batch, next));
+    namesByPartition.forEach(
+        (partitionId, partitionNames) -> {
+          for (int start = 0; start < partitionNames.size(); start += MAX_BATCH_SIZE) {
+            int end = Math.min(partitionNames.size(), start + MAX_BATCH_SIZE);
+            sendBatch(partitionId, partitionNames.subList(start, end), next);
+          }
+        });
   }
 
   private void sendBatch(int partitionId, List<StreamName> batch, Runnable next) {
