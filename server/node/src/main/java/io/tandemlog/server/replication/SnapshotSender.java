@@ -185,7 +185,8 @@ final class SnapshotSender {
             transferId,
             sentCount,
             member.isNeededForQuorum(follower),
-            requireNonNull(export).getHeader(),
+            requireNonNull(export).getLogBytes(),
+            export.getHeader(),
             fragment)
         .send(host.messenger, follower.getMemberId(), groupId);
   }
