@@ -143,13 +143,9 @@ public interface SharedLog {
 
   /**
    * Returns 0 while the free space above the reserve is at least the reserve's size and an eighth
-   * of the log's. From there the value rises to 1, at which the disk {@link #isNearlyFull}. It
-   * counts the bytes of {@link #addExpectedBytes} as used.
+   * of the log's. From there the value rises to 1, at which the disk {@link #isNearlyFull}.
    */
   double getSpacePressure();
-
-  /** Announces {@code byteCount} bytes that will be appended, or withdraws them if negative. */
-  void addExpectedBytes(long byteCount);
 
   /** Returns whether free disk space is below the reserve, so that new payloads must be refused. */
   boolean isNearlyFull();

@@ -20,7 +20,6 @@ import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.store.MirroringStore;
 import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.server.replication.store.StagedTables;
-import io.tandemlog.server.replication.transfer.ImportSpace;
 import io.tandemlog.server.replication.transfer.TransferBudget;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.ForkArchive;
@@ -54,8 +53,6 @@ public final class ReplicationNode {
 
   /** The received parts of snapshots that are not imported yet. */
   final Budget importBudget;
-
-  final ImportSpace importSpace;
 
   /** The groups whose open replica started from a checkpoint or a snapshot with entries. */
   final Set<Integer> populatedGroupIds = ConcurrentHashMap.newKeySet();
@@ -94,7 +91,6 @@ public final class ReplicationNode {
     this.settings = settings;
     this.transferBudget = new TransferBudget(settings.getTransferBytes(), settings.chunkBytes());
     this.importBudget = Budget.createSharedRoot(settings.getTransferBytes(), 0);
-    this.importSpace = new ImportSpace(log);
     this.log = log;
     this.store = new MirroringStore(store);
     this.lostReplicas = new LostReplicas(settings);
@@ -284,7 +280,6 @@ public final class ReplicationNode {
   /** Lets commands use another part of the disk reserve. Thread-safe. */
   public void onLogCleaned() {
     cleanedPosition = log.getEndPosition();
-    importSpace.onLogCleaned();
   }
 
   /**

@@ -33,7 +33,6 @@ final class SnapshotExport {
 
   private StateMachine.@Nullable SnapshotExporter exporter;
   private @Nullable SnapshotHeader header;
-  private long logBytes;
   private volatile boolean isCancelled;
 
   /** Why a part cannot be sent. */
@@ -91,11 +90,6 @@ final class SnapshotExport {
     return requireNonNull(header);
   }
 
-  /** Returns about the size of the snapshot's log data, once a part has been laid out. */
-  long getLogBytes() {
-    return logBytes;
-  }
-
   /** Skips the reads that have not started. */
   void cancelReads() {
     isCancelled = true;
@@ -111,7 +105,6 @@ final class SnapshotExport {
     if (exporter == null) {
       header = SnapshotHeader.ofCheckpoint(ReplicationTables.readCheckpoint(view, groupId));
       exporter = factory.openExporter(groupId, view, host.log);
-      logBytes = exporter.estimateLogBytes();
     }
     return exporter;
   }

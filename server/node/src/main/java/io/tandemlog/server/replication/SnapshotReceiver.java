@@ -10,7 +10,6 @@ import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.RaftCodec;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.store.StagedTables;
-import io.tandemlog.server.replication.transfer.ImportSpace;
 import io.tandemlog.server.replication.wire.SnapshotChunk;
 import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.KeyValueStore;
@@ -25,7 +24,6 @@ import java.util.List;
  */
 final class SnapshotReceiver {
   private static final long TICK_NANOS = 1_000_000_000;
-  private static final long SPACE_POLL_NANOS = 50_000_000;
 
   /**
    * A stall for this long ends the import, whose pin keeps the cleaner from freeing any later log.
@@ -41,10 +39,8 @@ final class SnapshotReceiver {
   private final int groupId;
   private final int leaderId;
   private final StateMachine.SnapshotImporter importer;
-
-  // Set once the space is granted. An earlier pin would hide garbage from the cleaner.
-  private long startPosition;
-  private Runnable unpin = () -> {};
+  private final long startPosition;
+  private final Runnable unpin;
 
   /** If the old replica's log changes, a leader sends it entries instead of this snapshot. */
   private final EntryId oldLastEntry;
@@ -56,7 +52,6 @@ final class SnapshotReceiver {
   private final ArrayDeque<Part> parts = new ArrayDeque<>();
 
   private final Budget budget;
-  private final ImportSpace.Reservation space;
 
   /** The charge for {@link #fragments}, whose final size is unknown. */
   private long estimatedPartBytes;
@@ -84,13 +79,10 @@ final class SnapshotReceiver {
     this.latestChunk = firstChunk;
     this.budget = host.node.importBudget.createChild(0);
     this.importer = host.factories.apply(groupId).openImporter(groupId);
+    this.startPosition = host.log.getEndPosition();
+    this.unpin = host.importPins.pinPosition(startPosition);
     this.oldLastEntry = group.state.raftLog.getLastEntry();
     host.loop.schedule(TICK_NANOS, this::onTick);
-    this.space = host.node.importSpace.requestBytes(firstChunk.logBytes());
-    if (!tryStartImport()) {
-      host.counters.increment("replication.import_waited_for_space");
-      host.loop.schedule(SPACE_POLL_NANOS, this::pollSpace);
-    }
   }
 
   long getTransferId() {
@@ -164,29 +156,7 @@ final class SnapshotReceiver {
   void close() {
     isClosed = true;
     unpin.run();
-    space.close();
     budget.releaseBytes(budget.getUsedBytes());
-  }
-
-  /** Only an import beside an old replica needs more space than the node will keep. */
-  private boolean tryStartImport() {
-    space.tryGrant(latestChunk.isNeededForQuorum() || oldLastEntry.index() == 0);
-    if (space.isGranted()) {
-      startPosition = host.log.getEndPosition();
-      unpin = host.importPins.pinPosition(startPosition);
-    }
-    return space.isGranted();
-  }
-
-  private void pollSpace() {
-    if (isClosed) {
-      return;
-    }
-    if (tryStartImport()) {
-      sendProgress(/* resendSequence= */ 0);
-    } else {
-      host.loop.schedule(SPACE_POLL_NANOS, this::pollSpace);
-    }
   }
 
   private boolean isObsolete() {
@@ -236,7 +206,6 @@ final class SnapshotReceiver {
       if (position == SharedLog.BUFFER_FULL) {
         break;
       }
-      space.onBytesWritten(data.readableBytes());
       hasLoggedData |= data.isReadable();
       logged.add(new LoggedPart(part, position + header.readableBytes()));
     }
@@ -347,9 +316,9 @@ final class SnapshotReceiver {
     }
   }
 
-  /** A started part is always completed. An import that waits for space takes no memory. */
+  /** A started part is always completed. */
   private boolean canAcceptChunk() {
-    return !fragments.isEmpty() || (space.isGranted() && budget.getFreeBytes() > 0);
+    return !fragments.isEmpty() || budget.getFreeBytes() > 0;
   }
 
   private void sendProgress() {

@@ -185,8 +185,7 @@ final class SnapshotSender {
             transferId,
             sentCount,
             member.isNeededForQuorum(follower),
-            requireNonNull(export).getLogBytes(),
-            export.getHeader(),
+            requireNonNull(export).getHeader(),
             fragment)
         .send(host.messenger, follower.getMemberId(), groupId);
   }

@@ -14,7 +14,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,6 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   private final Runnable syncRequestListener;
   private final List<Runnable> syncListeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isSyncRequested = new AtomicBoolean();
-  private final AtomicLong expectedBytes = new AtomicLong();
   private final Object writeLock = new Object();
   private final Object syncLock = new Object();
   private final Object releaseLock = new Object();
@@ -447,13 +445,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   @Override
   public double getSpacePressure() {
     long targetBytes = Math.max(settings.reserveBytes(), files.getAllocatedBytes() / 8);
-    long spareBytes = Math.max(0, getHeadroomBytes() - expectedBytes.get());
-    return Math.max(0, 1 - (double) spareBytes / Math.max(1, targetBytes));
-  }
-
-  @Override
-  public void addExpectedBytes(long byteCount) {
-    expectedBytes.addAndGet(byteCount);
+    return Math.max(0, 1 - (double) getHeadroomBytes() / Math.max(1, targetBytes));
   }
 
   @Override

@@ -127,35 +127,6 @@ class LogCleanerTest {
   }
 
   @Test
-  void snapshotsWaitForTheCleanerInsteadOfUsingTheReserve() {
-    startCluster(3, 3, 12);
-    appendRecords(STREAMS, QUOTA_RECORD_COUNT * 65 / 100);
-    SimulatedNode node = cluster.getNode(2);
-    node.kill();
-    for (int round = 0; round < 2; round++) {
-      appendRecords(STREAMS, STREAMS.size());
-      appendAndTrim("temporary", QUOTA_RECORD_COUNT / 2);
-    }
-    long startCount = scenario.getCount("replication.snapshot_installed");
-
-    node.start();
-    cluster.waitUntil("the start", node::isServing);
-    cluster
-        .getScheduler()
-        .runUntil(
-            () ->
-                isNearlyFull(node)
-                    || scenario.getCount("replication.snapshot_installed") >= startCount + 12,
-            120 * SECOND);
-
-    assertThat(isNearlyFull(node)).isFalse();
-    assertThat(scenario.getCount("replication.snapshot_installed"))
-        .isGreaterThanOrEqualTo(startCount + 12);
-    assertThat(scenario.getCount("replication.import_waited_for_space")).isPositive();
-    assertRecordsOnEveryNode();
-  }
-
-  @Test
   void replicasWithLostTablesAreRebuiltOnADiskThatIsOverHalfFull() {
     startCluster(3, 3, 12);
     appendAndTrim("temporary", 100);

@@ -7,7 +7,6 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.index.FirstOffsetReader;
 import io.tandemlog.server.partition.index.IndexChunk;
-import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecordBatch;
@@ -29,9 +28,6 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
 
   /** {@code ordinal payload:bytes} of an unpublished transaction. */
   static final int PAYLOAD_ITEM = 3;
-
-  /** A record's timestamp and its usual length field. */
-  private static final int RECORD_HEADER_BYTES = Long.BYTES + 2;
 
   private final int partitionId;
   private final KeyValueReader store;
@@ -84,26 +80,6 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
       part.addValue(stateKey, state);
     }
     return false;
-  }
-
-  @Override
-  public long estimateLogBytes() {
-    long[] totalBytes = {0};
-    IndexWalk walk =
-        new IndexWalk(
-            store,
-            partitionId,
-            (name, chunk, liveOffset) -> {
-              totalBytes[0] += liveOffset < chunk.getEndOffset() ? name.getBytes().length : 0;
-              for (long offset = liveOffset; offset < chunk.getEndOffset(); offset++) {
-                totalBytes[0] += chunk.getLength(offset) + RECORD_HEADER_BYTES;
-              }
-              return true;
-            });
-    for (boolean hasMore = true; hasMore; ) {
-      hasMore = walk.visitPage();
-    }
-    return totalBytes[0];
   }
 
   private void continueScan(ExportScan scan, SnapshotPart part) {

@@ -85,11 +85,6 @@ public interface StateMachine {
   interface SnapshotExporter {
     /** Adds to {@code part} until it is full. Returns false after the last part. */
     boolean exportPart(SnapshotPart part);
-
-    /** Returns about the size of all parts' log data. Blocks. */
-    default long estimateLogBytes() {
-      return 0;
-    }
   }
 
   /** Consumes the log data of a snapshot's parts in order. */

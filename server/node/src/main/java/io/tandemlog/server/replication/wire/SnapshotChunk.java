@@ -18,14 +18,12 @@ import io.tandemlog.server.replication.state.SnapshotHeader;
  * @param transferId a random number that tells this transfer from earlier ones
  * @param sequence counts the transfer's chunks from 0
  * @param isNeededForQuorum false if a majority without the receiver keeps up with the leader
- * @param logBytes about what the whole snapshot adds to the receiver's log
  */
 public record SnapshotChunk(
     long term,
     long transferId,
     int sequence,
     boolean isNeededForQuorum,
-    long logBytes,
     SnapshotHeader header,
     Fragment fragment) {
   public static final MessageType<SnapshotChunk> TYPE =
@@ -44,7 +42,6 @@ public record SnapshotChunk(
         input.readLong(),
         input.readInt(),
         input.readBoolean(),
-        Wire.readVarint(input),
         SnapshotHeader.read(input),
         new Fragment(input.readBoolean(), input.readBoolean(), readData(input)));
   }
@@ -66,7 +63,6 @@ public record SnapshotChunk(
 
   private void write(ByteBuf output) {
     output.writeLong(term).writeLong(transferId).writeInt(sequence).writeBoolean(isNeededForQuorum);
-    Wire.writeVarint(output, logBytes);
     header.write(output);
     output.writeBoolean(fragment.endsPart).writeBoolean(fragment.endsSnapshot);
     Wire.writeVarint(
