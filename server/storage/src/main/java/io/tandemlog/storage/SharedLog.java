@@ -145,7 +145,12 @@ public interface SharedLog {
    * Returns 0 while the free space above the reserve is at least the reserve's size and an eighth
    * of the log's. From there the value rises to 1, at which the disk {@link #isNearlyFull}.
    */
-  double getSpacePressure();
+  default double getSpacePressure() {
+    return predictSpacePressure(0);
+  }
+
+  /** Returns what {@link #getSpacePressure} would be after {@code byteCount} more bytes. */
+  double predictSpacePressure(long byteCount);
 
   /** Returns whether free disk space is below the reserve, so that new payloads must be refused. */
   boolean isNearlyFull();

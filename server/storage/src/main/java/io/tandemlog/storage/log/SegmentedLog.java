@@ -443,9 +443,10 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   }
 
   @Override
-  public double getSpacePressure() {
+  public double predictSpacePressure(long byteCount) {
     long targetBytes = Math.max(settings.reserveBytes(), files.getAllocatedBytes() / 8);
-    return Math.max(0, 1 - (double) getHeadroomBytes() / Math.max(1, targetBytes));
+    return Math.max(
+        0, 1 - (double) Math.max(0, getHeadroomBytes() - byteCount) / Math.max(1, targetBytes));
   }
 
   @Override

@@ -86,6 +86,21 @@ class LogCleanerTest {
   }
 
   @Test
+  void recordsThatAreKeptForReadsAreFreedBeforeSpaceIsShort() {
+    startCluster(1, 1, 1);
+    SharedLog log = cluster.getNode(0).getDisk().getStorage().getLog();
+
+    // At 400 KB/s, the records of 30 s would exceed the quota.
+    for (int second = 0; second < 45; second++) {
+      appendRecords(List.of("temporary"), 80);
+      assertThat(log.getSpacePressure()).isZero();
+      assertRecords();
+      trimStream("temporary");
+      scenario.runFor(SECOND);
+    }
+  }
+
+  @Test
   void addedNodeFreesTheDisksOfAFullCluster() {
     startCluster(3, 3, 12);
     for (int round = 0; round < 10; round++) {

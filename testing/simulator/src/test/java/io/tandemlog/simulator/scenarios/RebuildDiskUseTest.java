@@ -90,7 +90,7 @@ class RebuildDiskUseTest {
   @Test
   void transferThatIsFasterThanTheWritesStaysAheadOfRetention() {
     // One of the two loops sends 500 KB/s, and the writes are 300 KB/s.
-    startCluster(1, 1_000_000, 10 << 20);
+    startCluster(1, 1_000_000, 11 << 20);
     writeRecords(() -> true, 30 * SECOND, false);
 
     replaceDisk();

@@ -31,6 +31,9 @@ public final class Cleaner {
   /** Writes during a pause must leave most of the headroom to those during the next run. */
   private static final int HEADROOM_BYTES_PER_PAUSE_BYTE = 4;
 
+  /** A pause, the wait for a check and a run's scans can take this many intervals together. */
+  private static final int LOOKAHEAD_INTERVAL_COUNT = 5;
+
   private static final int STREAMS_PER_PAGE = 16_384;
 
   private final LoopContext context;
@@ -50,6 +53,12 @@ public final class Cleaner {
   private long pauseEndNanos;
 
   private long pauseEndPosition;
+
+  /** What the log will take during the lookahead, at the rate of the last sample. */
+  private long expectedBytes;
+
+  private long samplePosition;
+  private long sampleNanos;
 
   /**
    * The damaged records that the last run has met. Runs repeat until they are repaired or trimmed.
@@ -105,6 +114,8 @@ public final class Cleaner {
 
   /** Starts on loop 0. */
   public void start() {
+    samplePosition = context.log().getEndPosition();
+    sampleNanos = context.loop().getNanos();
     context.messenger().register(GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
     // The process may have stopped between a trim and its cleaning. Without a trim, a run would
     // release the entries from which a replica can be rebuilt after damage to the store.
@@ -182,7 +193,19 @@ public final class Cleaner {
     context.loop().schedule(intervalNanos, this::runIfDue);
   }
 
+  private void sampleWriteRate() {
+    long elapsedNanos = context.loop().getNanos() - sampleNanos;
+    long lookaheadNanos = LOOKAHEAD_INTERVAL_COUNT * intervalNanos;
+    if (elapsedNanos >= lookaheadNanos) {
+      long byteCount = context.log().getEndPosition() - samplePosition;
+      expectedBytes = (long) ((double) byteCount * lookaheadNanos / elapsedNanos);
+      samplePosition += byteCount;
+      sampleNanos += elapsedNanos;
+    }
+  }
+
   private void runIfDue() {
+    sampleWriteRate();
     SharedLog log = context.log();
     if (context.loop().getNanos() - pauseEndNanos < 0 && log.getEndPosition() < pauseEndPosition) {
       context.loop().schedule(intervalNanos, this::runIfDue);
@@ -214,6 +237,7 @@ public final class Cleaner {
             context,
             logOwner,
             recentTrims,
+            context.log().predictSpacePressure(expectedBytes) > 0,
             releaser,
             scannedPosition,
             stepBytes,

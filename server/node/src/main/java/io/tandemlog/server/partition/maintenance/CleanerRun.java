@@ -64,6 +64,7 @@ final class CleanerRun {
       LoopContext context,
       Cleaner.LogOwner logOwner,
       RecentTrims recentTrims,
+      boolean isShortOfSpace,
       LogReleaser releaser,
       long endPosition,
       long stepBytes,
@@ -82,7 +83,8 @@ final class CleanerRun {
     LogUsage usage =
         new LogUsage(releaser.listReferencedRanges(endPosition), log.getSegmentBytes());
     usage.pinRange(endPosition, Long.MAX_VALUE);
-    usageScan = new UsageScan(context, usage, recentTrims, reader, previousDamagePositions);
+    usageScan =
+        new UsageScan(context, usage, recentTrims, isShortOfSpace, reader, previousDamagePositions);
   }
 
   void start() {

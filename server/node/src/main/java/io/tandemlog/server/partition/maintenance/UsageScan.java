@@ -45,6 +45,7 @@ final class UsageScan implements IndexScan.Visitor {
       LoopContext context,
       LogUsage usage,
       RecentTrims recentTrims,
+      boolean isShortOfSpace,
       CleanerReader reader,
       Long2LongMap previousDamagePositions) {
     this.context = context;
@@ -52,7 +53,7 @@ final class UsageScan implements IndexScan.Visitor {
     this.recentTrims = recentTrims;
     this.reader = reader;
     this.previousDamagePositions = previousDamagePositions;
-    isShortOfSpace = context.log().getSpacePressure() > 0;
+    this.isShortOfSpace = isShortOfSpace;
   }
 
   /** Called before the first partition. */

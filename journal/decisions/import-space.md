@@ -1,0 +1,22 @@
+# Reserving a snapshot's space: tried and reverted
+
+## Problem
+
+A node that returns to disks that are 75% full imports up to eight snapshots at once, beside its old replicas. It runs into its reserve, and the cluster refuses commits until the cleaner has caught up.
+`storage/snapshot_fills_disk.py` once found half of the snapshots still missing after 60 s.
+
+## What was built
+
+The commit "Reserve a snapshot's space before its import starts" sends each snapshot's size with its chunks. An import waits until that fits above the reserve, and waiting imports raise the cleaner's pressure.
+One starts anyway once the cleaner has twice freed all that it can.
+
+| Observation in the simulator | Cause |
+|---|---|
+| On a wiped node with a small disk, one of four slow transfers started again four times and did not finish in 40 s | The sender's export is open while the receiver waits, and uses up its budget of pinned log. Imports without an old replica were then exempted. |
+| The cleaner stalled with seven of twelve replicas replaced | A waiting import pinned the log from its start. The pin was then moved to the grant. |
+| The disk was still nearly full in 7 of 40 samples | Each replaced replica is a twelfth of every segment, so the first ones free nothing that is worth copying, and the next import starts anyway. The copies also need space before they free any. |
+
+So it added waits and did not remove the refusals, and the next commit reverts it. A design that could work discards all outdated replicas at once when space is short, which frees whole segments without copies.
+It gives up copies of permanent records that a second failure might need, and was not built.
+
+With the [faster cleaner](cleaner-throughput.md) alone, the case passed four times of four, at a load of 50 to 100 on the machine's 32 cores. The rebuild took 19 s in one run, and 34 to 38 s in two others. One ended inside the reserve, so the case stays open.
