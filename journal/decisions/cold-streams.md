@@ -1,4 +1,4 @@
-# Followers take a cold stream's state from the leader
+# A cold stream's state from the leader: tried and reverted
 
 ## Problem
 
@@ -10,14 +10,33 @@ With 10 million streams, nodes of 2 GB and uniform traffic, three nodes carried 
 |---|---|
 | A follower applies the row blindly, and its checkpoint merges the result into the stored value | The lookup only moves to the checkpoint, unless the store gets a merge operator, which RocksDB's Java binding cannot define. A read at a follower would also need both parts. |
 | The leader encodes the stream's fields into the row | A second encoder, which silently loses any field that is added to only one of the two. |
-| The leader repeats the bytes that it has loaded (chosen) | About 35 bytes in the row of a cold stream, and nothing for a warm one. |
+| The leader repeats the bytes that it has loaded (built in d39f8b79) | About 35 bytes in the row of a cold stream, and nothing for a warm one. |
 
 The value is that of the leader's applied state, and a trim may be logged between that and the row. A follower that has applied the trim has the stream in memory, unless a checkpoint has stored it and
 the cache has evicted it. So the row names the leader's applied clock, and a follower ignores the value if it has started a checkpoint at or after that clock. An entry's index would do as well, but
 not across a partition's split.
 
-The first version also told the followers when a stream had no value. That made creating 10 million streams 1.6 times as fast, but two of 400 seeds failed. They delete a stream from
-the leader's store, and expect the followers to halt at its next offset; instead, all replicas overwrote its first record. So followers check a new stream themselves.
-**The cost that remains:** a value that is wrong in the leader's store, although its checksums are right, now reaches the followers instead of halting them.
+## Measured
 
-A follower still looks up a new stream, and others for a trim, for a value of over 128 bytes, when the leader's cache had the stream, and between its start and its first checkpoint.
+Three nodes of 2 GB on 10 cores, 10 million streams and 6,000 exchanges in flight. Each figure is one window of 10 to 30 s.
+
+| | 0.2.0 | With the leader's value |
+|---|---|---|
+| Exchanges per second | 34,100; 31,400 | 58,300; 44,300; 53,600; 49,600 |
+| Lookups, cores | 5.1 to 5.2 | 2.2 to 3.4 |
+| p99 at 20,000/s, ms | 168 | 158; 69 |
+
+That is 1.6 times, and the goal was twice. The remaining lookups cost about 30 µs each. A profile shows mostly cache misses in the filters and indexes of RocksDB's sorted runs, and 8% in decompression.
+Compaction and flushes took another 19% of the CPU, and checkpoints 9%.
+
+## Why it was reverted
+
+A follower's own lookup is also the only check that the replicas' stores agree: a row with another offset halts the replica. The simulator deletes a stream from one node's store to test that.
+
+| Version | Failure |
+|---|---|
+| The row also says that a stream has no value | If the leader's store had lost the stream, all replicas overwrote its first record. Two of 400 seeds failed. |
+| Followers look up new streams themselves | If a follower's store had lost the stream, it took the leader's value, and went on without the earlier records. Once it led, reads of them were retried for ever. One seed of some thousands failed. |
+
+Checking the value in the next checkpoint would keep the guard, but puts the same lookups on the one store thread. That was not built. Cheaper lookups would help every replica and cost no check, so they come first:
+fewer sorted runs, or a separate column family for the streams' values.

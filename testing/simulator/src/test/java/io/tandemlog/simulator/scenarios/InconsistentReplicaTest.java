@@ -351,10 +351,7 @@ class InconsistentReplicaTest {
 
   private void writeGarbage() {
     for (int i = 0; i < 1000; i++, garbageCount++) {
-      // The cursor makes the stream's value too long for a row, so each replica reads its own.
-      scenario.commit(
-          client,
-          appendToAll(".".repeat(10_000), otherStream).setCursor(otherStream, "c".repeat(120), 0));
+      scenario.commit(client, appendToAll(".".repeat(10_000), otherStream));
     }
     cluster.waitFor(client.trim(otherStream, garbageCount));
     scenario.runFor(90 * SECOND);

@@ -42,22 +42,6 @@ class PartitionMemoryTest {
   private final TandemClient client = scenario.connectClient(leader);
 
   @Test
-  void followersRarelyLookUpTheStreamsThatTheLeaderHasLoaded() {
-    List<String> streams = createNames("idle-", 3000);
-    streams.forEach(stream -> scenario.commit(client, appendToAll("first", stream)));
-    long leaderCount = scenario.getCount("commit.waited_for_stream");
-    long followerCount = scenario.getCount("partition.apply_waited_for_streams");
-
-    streams.forEach(stream -> scenario.commit(client, appendToAll("second", stream)));
-
-    assertThat(scenario.getCount("commit.waited_for_stream") - leaderCount).isGreaterThan(2000);
-    assertThat(scenario.getCount("partition.apply_waited_for_streams") - followerCount)
-        .isLessThan(200);
-    scenario.findLeader("idle-0").kill();
-    assertThat(scenario.readTexts("idle-0")).containsExactly("first", "second");
-  }
-
-  @Test
   void fewStreamsWithManyCursorsAreCheckpointedAndEvicted() {
     writeStreamsWithCursors();
 

@@ -133,7 +133,7 @@ final class WritePublisher {
     write.payloadPosition = attempt.payloadPosition;
     overlay.state.addPublication(write);
     entries.reserveStreamState(write.stream, write.stream.getCheckpointBytes());
-    Rows.writePublish(entries.addRow(), attempt.ordinal, write, overlay.state.getClock());
+    Rows.writePublish(entries.addRow(), attempt.ordinal, write);
     attempt.lastRowEntry = entries.getLastNumber();
     attempt.onWritePublished(write);
     write.visitRecords(listener);

@@ -27,15 +27,11 @@ import java.util.Set;
 /**
  * Stores the {@link Rows} of committed entries, once their streams are in memory. No disk read
  * happens on the loop: an entry with a cold stream waits, while one batch loads the cold streams of
- * the entries that are queued, up to the cache's limit of pending loads. A stream that was cold on
- * the leader too usually comes with its PUBLISH row.
+ * the entries that are queued, up to the cache's limit of pending loads.
  */
 public final class EntryApplier {
   /** A follower prefetches for this many bytes of entries at once, about 128 streams. */
   private static final int PREFETCH_BYTES = 16 << 10;
-
-  /** The varints between the write and the timestamp of a PUBLISH row. */
-  private static final int PUBLISH_VARINT_COUNT = 4;
 
   private static final int CACHE_LINE_BYTES = 64;
 
@@ -174,40 +170,15 @@ public final class EntryApplier {
         prefetchSink += stream.prefetchFields();
         streams.add(stream);
       } else if (rows.getType() <= Rows.LAST_STREAM_TYPE) {
-        int startIndex = rows.body.getIndex();
         Stream stream = findStream(rows.body);
         streams.add(stream);
-        if (stream.isLoaded) {
-          continue;
-        }
-        if (rows.getType() == Rows.PUBLISH && moveToStoredValue(rows, startIndex)) {
-          // Entries before a queued one may still change the stream.
-          if (!isPreload) {
-            state.streams.loadFromRow(stream, rows.body.readBytes());
-          }
-        } else if (loadingStreams.add(stream)) {
+        if (!stream.isLoaded && loadingStreams.add(stream)) {
           state.streams.loadForEntry(
               stream, /* needsCursors= */ false, isPreload, () -> onLoadFinished(stream));
         }
       }
     }
     return publicationCount;
-  }
-
-  /**
-   * Returns whether the PUBLISH row whose body is at {@code startIndex} has a value that can stand
-   * for the stored one. The leader had that value after an entry that this replica has applied. A
-   * later change would still be in memory here, unless a checkpoint has started since that entry.
-   */
-  private boolean moveToStoredValue(RowCursor row, int startIndex) {
-    ArrayReader input = row.body;
-    input.setIndex(startIndex);
-    write.read(input);
-    for (int field = 0; field < PUBLISH_VARINT_COUNT; field++) {
-      input.readVarint();
-    }
-    input.skipBytes(Long.BYTES); // The timestamp.
-    return row.hasRemaining() && state.storedClock < input.readLong();
   }
 
   private Stream findStream(ArrayReader input) {

@@ -40,12 +40,6 @@ public final class PendingWrite {
   int startIndex;
   int endIndex;
 
-  /**
-   * The stream's stored value, if it is short and was loaded for this write. Followers look up a
-   * stream that has none themselves, and so notice if the leader's store has lost it.
-   */
-  byte @Nullable [] loadedValue;
-
   long proposal;
 
   /** The proposal, until the commit timestamp takes effect. */

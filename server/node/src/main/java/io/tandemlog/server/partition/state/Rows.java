@@ -92,23 +92,12 @@ public final class Rows {
         });
   }
 
-  /**
-   * One stream's part of a commit. It repeats the write, so that applying it reads no PREPARE. If
-   * the leader has loaded the stream for it, {@code appliedClock:i64 stored_value:bytes} follow, so
-   * that a follower need not load it too.
-   *
-   * @param appliedClock the clock of the last entry that the leader has applied
-   */
-  public static void writePublish(
-      ArrayWriter output, long ordinal, PendingWrite write, long appliedClock) {
+  /** One stream's part of a commit. It repeats the write, so that applying it reads no PREPARE. */
+  public static void writePublish(ArrayWriter output, long ordinal, PendingWrite write) {
     int startIndex = beginRow(output, PUBLISH);
     output.writeRange(write.encoded, write.startIndex, write.endIndex);
     output.writeVarint(ordinal).writeVarint(write.writeIndex).writeVarint(write.payloadIndex);
-    output.writeVarint(write.offset).writeLong(write.timestamp);
-    if (write.loadedValue != null && write.stream.isUnchangedSinceLoad()) {
-      output.writeLong(appliedClock).writeBytes(write.loadedValue);
-    }
-    output.endSection(startIndex);
+    output.writeVarint(write.offset).writeLong(write.timestamp).endSection(startIndex);
   }
 
   /** An idempotency key with the offsets in all streams, or none if a recovery has lost some. */

@@ -108,10 +108,6 @@ public final class Stream extends StreamName {
     return hasDeleteRow && !hasUnappliedWrites();
   }
 
-  boolean isUnchangedSinceLoad() {
-    return changeNumber < 0;
-  }
-
   boolean hasUnappliedWrites() {
     return overlay != null || unappliedRecordCount > 0;
   }

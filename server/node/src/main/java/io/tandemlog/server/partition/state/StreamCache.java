@@ -112,12 +112,12 @@ public final class StreamCache {
   /**
    * The callback of an optional load may run while its stream is still not loaded.
    *
-   * @param write names the cursors that it loads even without {@code needsCursors}
+   * @param namedCursors the cursors that it loads even without {@code needsCursors}
    */
   private record Load(
       Stream stream,
       boolean needsCursors,
-      @Nullable PendingWrite write,
+      List<CursorChange> namedCursors,
       boolean isOptional,
       Runnable callback) {}
 
@@ -216,9 +216,9 @@ public final class StreamCache {
             callback.run();
             joined.forEach(Runnable::run);
           };
-      enqueueLoad(readLoads, new Load(stream, true, null, false, completion));
+      enqueueLoad(readLoads, new Load(stream, true, List.of(), false, completion));
     } else {
-      enqueueLoad(readLoads, new Load(stream, false, null, false, callback));
+      enqueueLoad(readLoads, new Load(stream, false, List.of(), false, callback));
     }
   }
 
@@ -250,7 +250,11 @@ public final class StreamCache {
   /** Loads what a leader's {@code write} needs, ahead of the loads for reads. */
   public void loadForWrite(PendingWrite write, Runnable callback) {
     enqueueWriteLoad(
-        write.stream, /* needsCursors= */ false, write, /* isOptional= */ false, callback);
+        write.stream,
+        /* needsCursors= */ false,
+        write.getCursorChanges(),
+        /* isOptional= */ false,
+        callback);
   }
 
   /**
@@ -260,12 +264,7 @@ public final class StreamCache {
   void loadForEntry(Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
     hasWaitingEntry = true;
     hasPreloadedStreams = true;
-    enqueueWriteLoad(stream, needsCursors, /* write= */ null, isOptional, callback);
-  }
-
-  /** Loads a stream from a {@link PendingWrite#loadedValue} that equals its value in this store. */
-  void loadFromRow(Stream stream, byte[] value) {
-    loadStream(stream, /* needsCursors= */ false, List.of(), value);
+    enqueueWriteLoad(stream, needsCursors, List.of(), isOptional, callback);
   }
 
   /** Loads a stream with its cursors on the calling worker, before the loop uses this cache. */
@@ -280,7 +279,7 @@ public final class StreamCache {
   private void enqueueWriteLoad(
       Stream stream,
       boolean needsCursors,
-      @Nullable PendingWrite write,
+      List<CursorChange> namedCursors,
       boolean isOptional,
       Runnable callback) {
     pinForWrite(stream);
@@ -289,7 +288,7 @@ public final class StreamCache {
           unpinForWrite(stream);
           callback.run();
         };
-    enqueueLoad(writeLoads, new Load(stream, needsCursors, write, isOptional, completion));
+    enqueueLoad(writeLoads, new Load(stream, needsCursors, namedCursors, isOptional, completion));
   }
 
   private void addToCache(Stream stream) {
@@ -509,21 +508,6 @@ public final class StreamCache {
     return Arrays.copyOf(states, readCount);
   }
 
-  private void finishLoad(Load load, byte @Nullable [] stored) {
-    PendingWrite write = load.write;
-    if (write != null
-        && !load.stream.isLoaded
-        && stored != null
-        && stored.length <= MAX_EAGER_STATE_BYTES) {
-      write.loadedValue = stored;
-    }
-    loadStream(
-        load.stream,
-        load.needsCursors,
-        write == null ? List.of() : write.getCursorChanges(),
-        stored);
-  }
-
   /** Eviction cannot release the cursors of a stream that is pinned, pending or changed. */
   private void finishCursorRead(Load load, byte @Nullable [] stored) {
     Stream stream = load.stream;
@@ -559,7 +543,7 @@ public final class StreamCache {
         continue;
       }
       if (i < states.length) {
-        finishLoad(load, states[i]);
+        loadStream(load.stream, load.needsCursors, load.namedCursors, states[i]);
       }
       if (i < states.length || load.isOptional) {
         load.callback.run();

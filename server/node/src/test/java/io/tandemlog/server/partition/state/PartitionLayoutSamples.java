@@ -130,16 +130,7 @@ public final class PartitionLayoutSamples {
             .parseWrites(new TransactionId(CLIENT_ID, 5), prepares.getFirst())[0];
     write.offset = 0;
     write.timestamp = 95;
-    write.loadedValue = new byte[] {51, 52};
-    samples.addEncoding(
-        "row 1 with a stored value",
-        output -> {
-          ArrayWriter row = new ArrayWriter();
-          Rows.writePublish(row, 0, write, 53);
-          row.copyTo(output);
-        });
-    write.loadedValue = null;
-    addRow(row -> Rows.writePublish(row, 0, write, 0));
+    addRow(row -> Rows.writePublish(row, 0, write));
     addRow(row -> Rows.writeKey(row, 0, KEY, 95, new long[] {0, 21}, new long[] {3}));
     AbortReason reason =
         new AbortReason.Refusal(new ErrorDetail(ErrorCode.CONDITION_FAILED, "m", "a", "c", 22));
@@ -191,7 +182,7 @@ public final class PartitionLayoutSamples {
     addRow(row -> Rows.writeRestoreClient(row, 10, null));
   }
 
-  static Prepare createPrepare(long sequence) {
+  private static Prepare createPrepare(long sequence) {
     PrepareHeader header = new PrepareHeader();
     header.flags = PrepareHeader.COORDINATOR_FLAG | PrepareHeader.KEY_FLAG;
     header.clientId = CLIENT_ID;
