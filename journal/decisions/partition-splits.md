@@ -110,8 +110,16 @@ Half of all seeds split, under every other fault, about three times each. For th
 | 701 to 1,600 | 1 | A stale list of ids in the simulator. |
 | 2,001 to 5,000 | 3 | With five replicas and two reboots, only the children could elect. A running voter never got `SPLIT`, and the controller waited for it. It now stops waiting after 10 s. |
 | 5,001 to 8,000 | 0 | |
+| 8,001 to 11,000 | 1 | An inconsistent store in a partition that did not split. |
 
 No seed lost an acknowledged write or gave a wrong answer because of a split.
+
+Five rules have a patch in `testing/mutations`. Seeds detect a missing drain, and peers that are not replaced, within 10 seeds. Three minutes of seeds did not detect an answer to an unknown id, so
+a test injects that query.
+
+## On real processes
+
+`bin/test-operations split` split all 48 partitions of 3 nodes in 56 s, at 3,000 exchanges/s. The worst delivery took 220 ms, and the p99 of each 5 s was at most 26 ms.
 
 ## What is missing
 

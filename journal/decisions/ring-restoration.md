@@ -32,3 +32,12 @@ So growth by single nodes copies three times the minimum. Adding a node to each 
 
 An exception for 1 node in 20 let single nodes reach 12 to 14 peers. A factor of 3 instead of 2 did not help.
 Splits once took the only node of a small zone above its limit of replicas; they now start on the nodes with the fewest.
+
+## Under load
+
+Three nodes grew to 12 at 3,000 exchanges/s. All shared 11 cores, with their data in memory. Each row is one run.
+
+| | Peers | Worst delivery | Server CPU in 20 s, afterwards |
+|---|---|---|---|
+| Grown | 4 | 500 ms, while nine JVMs started and the replicas moved | 63.5 s |
+| Founded with 12 | 4 | 29 ms | 60.1 s |

@@ -57,6 +57,29 @@ class RecoveryNumberTest extends TwoPartitionFixture {
     assertThat(scenario.getCount("commit.stream_epoch_raised")).isPositive();
   }
 
+  /** A child asks a coordinator whose map still has the parent. A no would abort only the child. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "100, 0"})
+  void queryCountsOnlyFromAPartitionOfTheMap(int sourceId, long expectedFenceCount) {
+    TransactionId id = new TransactionId(otherClient.getClientId(), 99);
+    long submitMicros = scenario.commit(client, appendToAll("first", sender)).getTimestamp();
+    injectVote(
+        new VoteMessage(
+            VoteMessage.QUERY_FLAG,
+            id,
+            sourceId,
+            0,
+            0,
+            0,
+            submitMicros,
+            0,
+            Vote.ofAbort(0, AbortReason.UNKNOWN),
+            List.of()));
+    scenario.runFor(SECOND);
+
+    assertThat(scenario.getCount("commit.fenced")).isEqualTo(expectedFenceCount);
+  }
+
   /** The leader cannot exclude a change of the stream, so the follow's position decides. */
   @Test
   void forgottenAbortEndsNoFollowOfAnIntactPartition() {
@@ -140,7 +163,7 @@ class RecoveryNumberTest extends TwoPartitionFixture {
 
   /** Sends the coordinator a no vote of the participant's partition, from another node. */
   private void injectNoVote(TransactionId id, int recoveryNumber) {
-    VoteMessage message =
+    injectVote(
         new VoteMessage(
             0,
             id,
@@ -151,7 +174,10 @@ class RecoveryNumberTest extends TwoPartitionFixture {
             0,
             0,
             Vote.ofAbort(recoveryNumber, AbortReason.UNKNOWN),
-            List.of());
+            List.of()));
+  }
+
+  private void injectVote(VoteMessage message) {
     Messenger messenger = thirdLeader.getNode().getSessionLayer().getMessenger(0);
     int nodeId = coordinator.getNode().getNodeId();
     thirdLeader

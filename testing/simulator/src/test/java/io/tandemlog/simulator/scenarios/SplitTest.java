@@ -60,6 +60,20 @@ class SplitTest {
   }
 
   @Test
+  void followReopensWithoutABackoff() {
+    SplitScenario split = new SplitScenario(1, ClusterSettings.createDefault(3, 1));
+    List<String> texts = new ArrayList<>();
+    STREAMS.forEach(
+        stream -> split.client.follow(stream, 1, record -> texts.add(record.getText())));
+    split.startSplit(0);
+    split.runUntilCounted("follow.reopened_after_split");
+    split.scenario.commit(split.client, appendToAll("second", STREAMS.toArray(String[]::new)));
+    split.scenario.runFor(10 * MILLISECOND);
+
+    assertThat(texts).hasSameSizeAs(STREAMS);
+  }
+
+  @Test
   void positionsFromBeforeASplitResume() {
     SplitScenario split = new SplitScenario(1, ClusterSettings.createDefault(3, 1));
     List<StreamRecord> records =
