@@ -52,6 +52,7 @@ final class ObjectBuilder {
   private final int maxBytes;
   private final ExportReader reader;
   private final RecordBatch batch;
+  private final ChunkCursor chunks;
   private final ExportResult.Builder result = ExportResult.newBuilder();
   private final RecordCounter streamRecords = new RecordCounter();
   private final List<Block> blocks = new ArrayList<>();
@@ -73,6 +74,7 @@ final class ObjectBuilder {
     this.request = request;
     this.maxBytes = maxBytes;
     this.reader = reader;
+    chunks = new ChunkCursor(image.checkpoint, image.summary.getPartitionId());
     batch = new RecordBatch(reader.log());
   }
 
@@ -133,7 +135,7 @@ final class ObjectBuilder {
     long minOffset = Arrays.equals(name.getBytes(), start.stream()) ? start.offset() : 0;
     boolean isComplete =
         image.scanRecords(
-            name, value, minOffset, (chunk, offset) -> visitRecord(name, chunk, offset));
+            chunks, name, value, minOffset, (chunk, offset) -> visitRecord(name, chunk, offset));
     endBlock();
     return isComplete;
   }
@@ -146,6 +148,7 @@ final class ObjectBuilder {
   private void addStream(StreamName name, StreamValue value) {
     long nameHash = Names.hashName(name.getBytes());
     image.scanRecords(
+        chunks,
         name,
         value,
         0,

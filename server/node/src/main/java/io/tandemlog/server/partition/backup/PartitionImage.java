@@ -86,11 +86,15 @@ final class PartitionImage {
   }
 
   /** Visits the untrimmed records from {@code minOffset} on. Returns false if it was stopped. */
-  boolean scanRecords(StreamName name, StreamValue value, long minOffset, RecordVisitor visitor) {
+  boolean scanRecords(
+      ChunkCursor chunks,
+      StreamName name,
+      StreamValue value,
+      long minOffset,
+      RecordVisitor visitor) {
     RecordScan scan = new RecordScan(Math.max(minOffset, value.getFirstOffset()), visitor);
     if (scan.offset < value.getNextOffset()) {
-      PartitionKeys.scanChunks(
-          checkpoint, summary.getPartitionId(), name, scan.offset, scan::visitChunk);
+      chunks.scanChunks(name, scan.offset, scan::visitChunk);
       listPublications(name.getBytes()).forEach(later -> scan.visitChunk(later.records()));
       if (!scan.isStopped && scan.offset != value.getNextOffset()) {
         throw new CorruptionException(
