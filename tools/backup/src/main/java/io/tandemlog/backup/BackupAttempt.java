@@ -43,6 +43,8 @@ final class BackupAttempt {
             .setNumber(inventory.lastBackup.getNumber() + 1)
             .setId(context.loop().getRandom().nextLong())
             .setClusterId(cluster.getClusterId())
+            // The clocks of idle partitions would date the backup to the last commit.
+            .setTimestamp(cluster.getClock())
             .setKeyWindowMillis(cluster.getKeyWindowMillis())
             .build();
   }

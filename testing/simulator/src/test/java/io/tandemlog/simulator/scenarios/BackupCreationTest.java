@@ -46,6 +46,15 @@ class BackupCreationTest extends BackupFixture {
   }
 
   @Test
+  void backupOfAnIdleClusterHasTheCurrentTime() {
+    scenario.runFor(20 * SECOND);
+    long startMicros = cluster.getNode(0).getNode().getClusterView(0).getClusterMicros();
+    scenario.runFor(SECOND);
+
+    assertThat(createBackup().manifest().getTimestamp()).isGreaterThan(startMicros);
+  }
+
+  @Test
   void interruptedBackupsAreReportedAndStoreNoRecordTwice() {
     for (int i = 0; i < 3; i++) {
       SteppedOperator interrupted = new SteppedOperator(scenario, i % 2 == 0);

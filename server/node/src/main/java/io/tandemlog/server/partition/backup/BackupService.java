@@ -122,6 +122,7 @@ public final class BackupService {
         .setClusterId(cluster.getCluster().clusterId())
         .addAllPartitionIds(cluster.getPartitions().getIds())
         .setNodeCount(cluster.getNodeCount())
+        .setClock(cluster.getClusterMicros())
         .setKeyWindowMillis(cluster.getWindowPolicy().target().getKeyWindow().toMillis());
   }
 
