@@ -34,7 +34,7 @@ These are the rules of the model. The names in brackets are the mutations in `te
 6. **When its map changes, a leader recomputes the peers of every transaction that it has not forgotten,** discards the votes of the retired ids, and asks again. [`peers_not_recomputed`]
 7. **`VOTES_LAST_FLAG` holds only for the coordinator that the gateway assumed.** The message names that id. A participant whose map has another one votes at once,
    and so does one that learns of the coordinator's split. It then never aborts alone. [`last_voter_ignores_split`, `last_voter_trusts_stale_flag`]
-8. **A backup fails if one of its partitions is retired.** The controller also starts no split during one. [`backup_continues_in_child`]
+8. **A backup fails if one of its partitions is retired.** Its command then [continues with the children](online-backups.md#splits). [`backup_continues_in_child`]
 9. **A recovery from a survivor that lacks `SPLIT` reinstates the parent,** under a higher recovery number, and retires all its descendants. Rule 6 covers that change too.
 
 ### Replicas
@@ -95,7 +95,7 @@ The two models do not run together. Neither has the controller, moves, the store
 | The `PREPARE` names the assumed coordinator (rule 7). | A last voter votes at once when its peer retires, when the `PREPARE` is repeated without the flag, or when an undecided coordinator asks. | No message changes. |
 | Each child gets its own keys (rule 3). | Both get all keys. | A key page is not ordered by stream. The copies expire with the key window. |
 | A recovery reinstates a retired parent (rule 9). | Only while the split is pending. | See [below](#what-is-missing). |
-| The controller starts no split during a backup (rule 8). | It has no such state. A job can see from the map that a split is pending or has begun. | |
+| The controller starts no split during a backup (rule 8). | It has no such state, and [backups need none](online-backups.md#splits). | |
 
 The gateway ends the follows of a retired id retryably, and the client opens them again at their positions. That reuses the check of a position, in every client.
 

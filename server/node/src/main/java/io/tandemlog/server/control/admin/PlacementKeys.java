@@ -41,7 +41,7 @@ final class PlacementKeys {
       } else if (partitions.getHashRule() == HashRule.WHOLE_NAME) {
         throw CommandException.ofInvalid(
             "this cluster ignores placement keys, because it had stream names with {KEY} before its"
-                + " upgrade; copy its streams into a new cluster to use them");
+                + " upgrade; restore a backup into a new cluster to use them");
       }
       List<String> keys = chooseKeys(partitions, id -> getLeader(status, id), count);
       return StatusEvaluator.Action.ofResult(new JsonObject().put("keys", keys));
