@@ -48,4 +48,11 @@ Three nodes on 10 cores and one shared disk, 65,000 exchanges/s with results of 
 | Store threads of all nodes, cores | 0.8 to 1.0 | 0.4 to 0.6 |
 | Delivery, p99 of the run; of the worst 5 s | Commits timed out | 44 ms; 60 ms |
 
-The parts were measured only together.
+The parts were measured only together. With results of 2 KB at 15,000/s, nothing was refused either, the highest use was 2,283 MB, and the p99 was 33 ms.
+
+## Later corrections
+
+- **The pause was too short with much free space.** On 48 machines with about 50 s of retention, the scans took 12% of the CPU. The pause is now eight times as long unless space is short, so garbage stays longer on a disk that has room.
+  The scans still cost in proportion to the index. Only their frequency follows the garbage, through the bytes that are written.
+- **Records that are kept for running reads filled a small disk.** At 17 MB/s into a quota of 1 GiB, 30 s of them lasted until the pressure began, 7 s before the reserve. On an overloaded machine the next run came too late, and commits were
+  refused three times in five minutes. The cleaner now stops keeping them once 10 s of the current writes would make space short. A first version took the rate of the last 2 s, and a burst then ended a running read.

@@ -25,8 +25,10 @@ public final class Cleaner {
   private static final MessageType<MessageType.Empty> GARBAGE_NOTICE =
       MessageType.ofEmpty(MessageId.GARBAGE_NOTICE, Lane.BULK);
 
-  /** A pause in proportion to a run's work keeps its share of one core at a few percent. */
-  private static final long PAUSE_NANOS_PER_CHUNK = 10_000;
+  /** A scan takes 1 to 2 µs per chunk, so this pause keeps the runs at about 2% of a core. */
+  private static final long PAUSE_NANOS_PER_CHUNK = 80_000;
+
+  private static final long SHORT_OF_SPACE_PAUSE_NANOS_PER_CHUNK = 10_000;
 
   /** Writes during a pause must leave most of the headroom to those during the next run. */
   private static final int HEADROOM_BYTES_PER_PAUSE_BYTE = 4;
@@ -49,9 +51,10 @@ public final class Cleaner {
   private long scannedPosition;
   private boolean hasNewGarbage;
 
-  /** The pause after a run ends at this time, or earlier at this end position of the log. */
-  private long pauseEndNanos;
-
+  // The pause after the last run: its start, the size of the scanned index, and the end position of
+  // the log at which it ends early.
+  private long pauseStartNanos;
+  private long pauseChunkCount;
   private long pauseEndPosition;
 
   /** What the log will take during the lookahead, at the rate of the last sample. */
@@ -204,10 +207,21 @@ public final class Cleaner {
     }
   }
 
+  private boolean willBeShortOfSpace() {
+    return context.log().predictSpacePressure(expectedBytes) > 0;
+  }
+
+  private boolean isPausing() {
+    long nanosPerChunk =
+        willBeShortOfSpace() ? SHORT_OF_SPACE_PAUSE_NANOS_PER_CHUNK : PAUSE_NANOS_PER_CHUNK;
+    return context.log().getEndPosition() < pauseEndPosition
+        && context.loop().getNanos() - pauseStartNanos < pauseChunkCount * nanosPerChunk;
+  }
+
   private void runIfDue() {
     sampleWriteRate();
     SharedLog log = context.log();
-    if (context.loop().getNanos() - pauseEndNanos < 0 && log.getEndPosition() < pauseEndPosition) {
+    if (isPausing()) {
       context.loop().schedule(intervalNanos, this::runIfDue);
       return;
     }
@@ -237,7 +251,7 @@ public final class Cleaner {
             context,
             logOwner,
             recentTrims,
-            context.log().predictSpacePressure(expectedBytes) > 0,
+            willBeShortOfSpace(),
             releaser,
             scannedPosition,
             stepBytes,
@@ -254,8 +268,8 @@ public final class Cleaner {
     damagePositions = newDamagePositions;
     hasNewGarbage |= needsRepeat || hasMoreToFree;
     SharedLog log = context.log();
-    pauseEndNanos =
-        context.loop().getNanos() + (hasMoreToFree ? 0 : chunkCount * PAUSE_NANOS_PER_CHUNK);
+    pauseStartNanos = context.loop().getNanos();
+    pauseChunkCount = hasMoreToFree ? 0 : chunkCount;
     pauseEndPosition = log.getEndPosition() + getPauseBytes(log);
     if (hasMoreToFree && log.getSpacePressure() > 0) {
       runIfDue();
