@@ -8,7 +8,6 @@ import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.StoreDamageException;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +80,7 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
 
   private void copyRange(byte[] startKey, byte[] endKey) {
     for (byte[] key = startKey; key != null; ) {
-      key = PageCopier.copyPage(source, key, endKey, target, UnaryOperator.identity());
+      key = PageCopier.copyPage(source, key, endKey, target, copiedKey -> copiedKey);
     }
   }
 }
