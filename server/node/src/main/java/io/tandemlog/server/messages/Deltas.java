@@ -17,7 +17,10 @@ public final class Deltas {
   }
 
   public static long read(ByteBuf input, long base) {
-    long encoded = Wire.readVarint(input);
+    return decode(Wire.readVarint(input), base);
+  }
+
+  public static long decode(long encoded, long base) {
     return base + ((encoded >>> 1) ^ -(encoded & 1));
   }
 }

@@ -1,14 +1,12 @@
 package io.tandemlog.server.partition.index;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.Deltas;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 
 /**
  * The log positions, lengths, checksums and timestamps of consecutive records of one stream. The
@@ -28,16 +26,16 @@ public final class IndexChunk {
 
   /** Decodes a stored chunk. Its key holds {@code endOffset}. */
   public static IndexChunk decode(long endOffset, byte[] value) {
-    ByteBuf input = Unpooled.wrappedBuffer(value);
-    int recordCount = Wire.readLength(input);
+    ArrayReader input = new ArrayReader(value, 0);
+    int recordCount = Objects.checkIndex(input.readVarintAsInt(), value.length);
     IndexChunk chunk = new IndexChunk(endOffset - recordCount, recordCount);
     long position = 0;
     long timestamp = 0;
     for (long offset = chunk.firstOffset; offset < endOffset; offset++) {
-      position = Deltas.read(input, position);
-      timestamp += Wire.readVarint(input);
+      position = Deltas.decode(input.readVarint(), position);
+      timestamp += input.readVarint();
       chunk.set(
-          offset, position, Wire.readVarintAsInt(input), StoredRecord.UNKNOWN_CHECKSUM, timestamp);
+          offset, position, input.readVarintAsInt(), StoredRecord.UNKNOWN_CHECKSUM, timestamp);
     }
     for (long offset = chunk.firstOffset; input.isReadable(); offset++) {
       chunk.setLocation(offset, chunk.getPosition(offset), input.readInt());
