@@ -1,5 +1,7 @@
 # Coalescing: an interval per session
 
+The packet budget remains; [cycle.md](cycle.md) now decides when a session writes.
+
 ## Problem
 
 On small virtual machines a packet costs 65 to 180 µs of CPU. With 48 nodes each pair carries about

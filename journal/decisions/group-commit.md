@@ -1,5 +1,7 @@
 # Group commit and segment allocation
 
+`SyncPacer` is superseded by [cycle.md](cycle.md).
+
 ## Problem
 
 Three nodes share one disk, and an exchange may cost 17 µs of CPU on all of them together. The log has

@@ -1,5 +1,7 @@
 # Busy loops run on a cadence
 
+Superseded by [cycle.md](cycle.md).
+
 ## Problem
 
 An exchange passes through about 25 loop hops. A loop that sleeps in `epoll_wait` is woken by each
