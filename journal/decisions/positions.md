@@ -83,6 +83,6 @@ A stream now keeps its last record's stamp too, for 8 bytes in memory, 8 more un
 
 The resumed follows of this benchmark have had no record. The release checked nothing for those, which was one of its losses, and so needed no request per follow.
 For a follow with a record it needed a linearizable read and a lookup. A match in the current branch now needs neither. To be as fast as the unchecked case, `SUBSCRIBE`
-would have to carry the positions in its batches; we have not built that.
+would have to carry the positions in its batches, which [it now does](batched-resumption.md).
 
 No message between nodes has grown per record. A `RECORD` frame has 4 more bytes, a Java record three more fields, and a JSON record about 75 more bytes.
