@@ -26,7 +26,7 @@ final class Election {
   private int resignedId = Raft.NO_MEMBER;
   private boolean hasYielded;
   private int attemptCount;
-  private long transferTerm;
+
   private long deadlineNanos;
 
   Election(MemberState state, Consumer<Tally> onElected) {
@@ -148,13 +148,7 @@ final class Election {
   void onTimeoutNow() {
     if (role != Role.LEADER && isEligible() && environment.isAlive(state.id)) {
       startVote();
-      transferTerm = state.getTerm();
     }
-  }
-
-  /** Returns whether this member has started the current term at its predecessor's request. */
-  boolean isTransferTerm() {
-    return transferTerm == state.getTerm();
   }
 
   void onPreVoteRequest(int senderId, VoteRequest request) {

@@ -129,11 +129,6 @@ public final class Raft {
     return leadership != null;
   }
 
-  /** Returns whether this member leads because of a {@link #transferLeadership}. */
-  public boolean isLeaderByTransfer() {
-    return isLeader() && election.isTransferTerm();
-  }
-
   public long getTerm() {
     return state.getTerm();
   }

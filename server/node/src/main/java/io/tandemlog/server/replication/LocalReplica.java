@@ -103,11 +103,6 @@ final class LocalReplica implements Replica {
   }
 
   @Override
-  public boolean isLeaderByTransfer() {
-    return raft.isLeaderByTransfer();
-  }
-
-  @Override
   public long getUnprovenTerm() {
     return state.raftLog.getConfiguration().getUnprovenTerm();
   }

@@ -58,8 +58,8 @@ public final class CommitDriver {
    */
   private long recoveryHorizonMicros;
 
-  /** The queries that wait for {@link Timeouts#RESEND_NANOS} to pass, or null outside that time. */
-  private @Nullable List<VoteMessage> deferredQueries;
+  /** The queries that wait for {@link Timeouts#RESEND_NANOS} to pass, or null afterwards. */
+  private @Nullable List<VoteMessage> deferredQueries = new ArrayList<>();
 
   public CommitDriver(
       LoopContext context,
@@ -90,10 +90,8 @@ public final class CommitDriver {
       recoveryHorizonMicros = overlay.context.cluster().getClusterMicros();
       Rows.writeHorizon(entries.addRow(), recoveryHorizonMicros);
     }
-    if (overlay.replica.isLeaderByTransfer()) {
-      deferredQueries = new ArrayList<>();
-      overlay.timers.createTimer(this::answerDeferredQueries).scheduleWithin(Timeouts.RESEND_NANOS);
-    }
+
+    overlay.timers.createTimer(this::answerDeferredQueries).scheduleWithin(Timeouts.RESEND_NANOS);
     driver.inheritTransactions();
     overlay.watermarks.updateLocalWatermark();
     resolver.scheduleTick();

@@ -18,8 +18,8 @@ final class Timeouts {
   static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /**
-   * How long after a leadership transfer the new leader waits for the PREPAREs that its predecessor
-   * has dropped, before a query fences them. Clients resend them as soon as the route changes.
+   * How long a new leader waits for the PREPAREs that its predecessor has not logged, before a
+   * query fences them. Clients resend them as soon as the route changes.
    */
   static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 

@@ -20,9 +20,6 @@ public interface Replica {
 
   long getAppliedIndex();
 
-  /** Returns whether the previous leader has handed this leadership over. */
-  boolean isLeaderByTransfer();
-
   /** See {@link io.tandemlog.raft.Configuration#getUnprovenTerm}. */
   long getUnprovenTerm();
 
