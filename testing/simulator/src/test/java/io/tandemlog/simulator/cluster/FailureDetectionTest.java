@@ -85,7 +85,7 @@ class FailureDetectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 350, 700", "250, 700, 950"})
+  @CsvSource({"0, 350, 470", "250, 700, 950"})
   void timeoutFollowsThePeersPunctuality(long stallMillis, long minMillis, long maxMillis) {
     ControlFixture fixture = startCluster(9, 3, 6);
     SimulatedNode paused = fixture.cluster.getNode(2);
@@ -101,6 +101,24 @@ class FailureDetectionTest {
     paused.getProcess().pause();
     long nanos = fixture.measureUntil(() -> fixture.getCount("cluster.peer_timed_out") > 0);
     assertThat(nanos).isBetween(minMillis * MILLISECOND, maxMillis * MILLISECOND);
+  }
+
+  @Test
+  void stallsOfANodeDoNotRaiseItsTimeoutForAPunctualPeer() {
+    ControlFixture fixture = startCluster(9, 3, 6);
+    SimulatedNode observer = fixture.cluster.getNode(0);
+    SimulatedNode paused = fixture.cluster.getNode(2);
+    for (int round = 0; round < 30; round++) {
+      observer.getProcess().pause();
+      fixture.runFor(250 * MILLISECOND);
+      observer.getProcess().resume();
+      fixture.runFor(1030 * MILLISECOND);
+    }
+    assertThat(fixture.getCount("cluster.peer_timed_out")).isZero();
+
+    paused.getProcess().pause();
+    long nanos = fixture.measureUntil(() -> fixture.getCount("cluster.peer_timed_out") == 2);
+    assertThat(nanos).isLessThan(470 * MILLISECOND);
   }
 
   @Test

@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Derives one peer's timeouts from how late its heartbeats have recently been. A punctual peer is
- * given up sooner; one on a machine that is short of CPU keeps the configured timeout. See {@code
+ * given up sooner; one on a machine that is short of CPU keeps the configured timeout. Its times
+ * exclude the stalls of this node, which say nothing about the peer. See {@code
  * journal/decisions/failure-detection.md}.
  */
 final class HeartbeatJitter {
@@ -18,6 +19,9 @@ final class HeartbeatJitter {
   private static final int DECAY_DIVISOR = 144;
 
   private static final double MIN_TIMEOUT_SHARE = 0.65;
+
+  /** By default this allows a lateness of 350 ms, which covers one retransmission by TCP. */
+  private static final double MIN_SILENCE_SHARE = 0.53;
 
   /** An echo is up to two intervals old in a healthy pair. */
   private static final long ECHO_ALLOWANCE_NANOS = 5 * PeerMonitor.INTERVAL_NANOS / 2;
@@ -44,6 +48,15 @@ final class HeartbeatJitter {
   boolean isOverdue(long nowNanos) {
     long latenessNanos = nowNanos - lastArrivalNanos - PeerMonitor.INTERVAL_NANOS;
     return latenessNanos > Math.max(PeerMonitor.INTERVAL_NANOS, 2 * peakLatenessNanos);
+  }
+
+  /** Returns the time at which the peer is not alive, unless a heartbeat arrives. */
+  long getSilenceDeadlineNanos(long maxTimeoutNanos) {
+    return lastArrivalNanos
+        + Math.clamp(
+            PeerMonitor.INTERVAL_NANOS + 5 * peakLatenessNanos,
+            (long) (MIN_SILENCE_SHARE * maxTimeoutNanos),
+            maxTimeoutNanos);
   }
 
   /** Returns the age of an echo above which the peer is not alive. */

@@ -49,6 +49,10 @@ public final class PeerMonitor {
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private BitSet requiredIds = new BitSet();
   private long lastTickNanos;
+
+  /** The sum of the lateness of all ticks. */
+  private long stalledNanos;
+
   private NodeCondition ownCondition = NodeCondition.DOWN;
 
   private record Heartbeat(
@@ -95,9 +99,9 @@ public final class PeerMonitor {
     NodeCondition reported = NodeCondition.DOWN;
     NodeCondition published = NodeCondition.DOWN;
 
-    Peer(int nodeId, long nowNanos) {
+    Peer(int nodeId, long nowNanos, long runningNanos) {
       this.nodeId = nodeId;
-      jitter = new HeartbeatJitter(nowNanos);
+      jitter = new HeartbeatJitter(runningNanos);
       confirmedNanos = nowNanos;
       requestedNanos = nowNanos - NON_PEER_EXPIRY_NANOS;
     }
@@ -159,6 +163,8 @@ public final class PeerMonitor {
   public void onTick() {
     long nowNanos = context.getNanos();
     boolean wasPaused = nowNanos - lastTickNanos > PAUSE_NANOS;
+    long latenessNanos = getTickLatenessNanos();
+    stalledNanos += latenessNanos;
     lastTickNanos = nowNanos;
     if (wasPaused) {
       context.counters().increment("cluster.own_pause_detected");
@@ -170,19 +176,53 @@ public final class PeerMonitor {
         peers.remove(peer.nodeId);
         continue;
       }
-      if (peer.isResponsive && wasPaused) {
-        // The peer had nothing to echo, so its timeout starts again.
-        peer.confirmedNanos = nowNanos;
-      } else if (peer.isResponsive
-          && nowNanos - peer.confirmedNanos > peer.jitter.getTimeoutNanos(timeoutNanos)) {
-        context.counters().increment("cluster.peer_timed_out");
-        peer.isResponsive = false;
-        publishState(peer);
-        silenceHandler.accept(peer.nodeId);
+      if (peer.isResponsive) {
+        // The peer had nothing to echo during a stall of this node.
+        peer.confirmedNanos += Math.min(latenessNanos, nowNanos - peer.confirmedNanos);
+        peer.confirmedNanos = wasPaused ? nowNanos : peer.confirmedNanos;
+        checkTimeouts(peer);
       }
-      setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(nowNanos));
+      setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(getRunningNanos()));
       sendHeartbeat(peer);
     }
+  }
+
+  private void checkTimeouts(Peer peer) {
+    long remainingNanos = getRemainingSilenceNanos(peer);
+    if (context.getNanos() - peer.confirmedNanos > peer.jitter.getTimeoutNanos(timeoutNanos)
+        || remainingNanos <= 0) {
+      markUnresponsive(peer);
+    } else if (remainingNanos < INTERVAL_NANOS) {
+      context
+          .loop()
+          .schedule(
+              remainingNanos,
+              () -> {
+                if (peer.isResponsive && getRemainingSilenceNanos(peer) <= 0) {
+                  markUnresponsive(peer);
+                }
+              });
+    }
+  }
+
+  private long getRemainingSilenceNanos(Peer peer) {
+    return peer.jitter.getSilenceDeadlineNanos(timeoutNanos) - getRunningNanos();
+  }
+
+  private void markUnresponsive(Peer peer) {
+    context.counters().increment("cluster.peer_timed_out");
+    peer.isResponsive = false;
+    publishState(peer);
+    silenceHandler.accept(peer.nodeId);
+  }
+
+  /** Returns a time that stands still while a tick of this node is late. */
+  private long getRunningNanos() {
+    return context.getNanos() - stalledNanos - getTickLatenessNanos();
+  }
+
+  private long getTickLatenessNanos() {
+    return Math.max(0, context.getNanos() - lastTickNanos - INTERVAL_NANOS);
   }
 
   private void sendHeartbeat(Peer peer) {
@@ -216,7 +256,7 @@ public final class PeerMonitor {
     boolean isFirstOfSession = peer.receivedNanos.isEmpty();
     peer.receivedNanos = OptionalLong.of(heartbeat.sentNanos);
     peer.reported = heartbeat.condition;
-    peer.jitter.recordArrival(nowNanos, isFirstOfSession);
+    peer.jitter.recordArrival(getRunningNanos(), isFirstOfSession);
     setSuspect(peer, false);
     if (isRequest) {
       peer.requestedNanos = nowNanos;
@@ -237,7 +277,8 @@ public final class PeerMonitor {
   }
 
   private Peer getOrCreatePeer(int nodeId) {
-    return peers.computeIfAbsent(nodeId, _ -> new Peer(nodeId, context.getNanos()));
+    return peers.computeIfAbsent(
+        nodeId, _ -> new Peer(nodeId, context.getNanos(), getRunningNanos()));
   }
 
   private void setSuspect(Peer peer, boolean isSuspect) {
