@@ -92,11 +92,15 @@ final class Membership {
     return transferDeadlineNanos;
   }
 
-  /** Starts the successor's election once it holds the whole log, so that it wins. */
+  /**
+   * Starts the successor's election right behind the last entry, so that it wins. Waiting for its
+   * acknowledgement would cost a slow leader one more round trip.
+   */
   void flush() {
     if (successor != null
         && !isTimeoutNowSent
-        && successor.matchIndex == state.log.getLastIndex()) {
+        && successor.mode == Progress.Mode.REPLICATE
+        && successor.nextIndex > state.log.getLastIndex()) {
       isTimeoutNowSent = true;
       state.environment.countEvent("raft.leadership_transferred");
       state.environment.send(successor.memberId, new TimeoutNow(state.getTerm()));

@@ -50,8 +50,11 @@ class PlannedRestartTest {
   @Test
   void healthyAndSafeToStopWaitForTheLeadershipsOfARestartedNode() {
     SimulatedNode node = nodes.get(0);
-    scenario.restartNode(node);
+    node.kill();
+    scenario.runFor(SECOND);
+    node.start();
     scenario.cluster.waitUntil("a leadership", () -> countLeaderships(node) > 0);
+    scenario.cluster.waitUntilReplicated();
 
     assertThat(node.getNode().hasRejoined()).isFalse();
     assertThat(runCommand("status", "{}")).contains("\"healthy\":false", "have not returned");

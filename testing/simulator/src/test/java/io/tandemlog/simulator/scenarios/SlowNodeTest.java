@@ -55,9 +55,9 @@ class SlowNodeTest {
     assertThat(scenario.findGateway(scenario.connectClient())).isNotEqualTo(node);
 
     setSlow(node, cause, false);
-    load.runUntil(() -> countLeaderships(node) > 0, 6 * SECOND);
+    load.runUntil(() -> countLeaderships(node) > 0, 8 * SECOND);
     assertThat(countLeaderships(node)).as("the first step").isEqualTo(1);
-    load.runUntil(() -> countLeaderships(node) == PARTITIONS_PER_NODE, 4 * SECOND);
+    load.runUntil(() -> countLeaderships(node) == PARTITIONS_PER_NODE, 12 * SECOND);
     load.runUntil(() -> load.countClients(node) > 0, 30 * SECOND);
     assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(1);
   }
@@ -109,6 +109,22 @@ class SlowNodeTest {
     load.runFor(5 * SECOND);
 
     assertNothingMoved();
+  }
+
+  @Test
+  void transferFromASlowNodeWaitsForItsLinkOnlyOnce() {
+    startCluster(3, 0);
+    SimulatedNode node = nodes.get(1);
+    String stream = scenario.findStream(node, "stream");
+    TandemClient client = scenario.connectClient(nodes.get(0));
+    setSlow(node, Cause.LINK, true);
+    while (scenario.getCount(TRANSFER_COUNTER) < initialTransferCount + PARTITIONS_PER_NODE) {
+      var _ = client.commit(Scenario.appendToAll("x", stream).build());
+      scenario.runFor(2 * MILLISECOND);
+    }
+    scenario.runFor(70 * MILLISECOND);
+
+    assertThat(scenario.findLeader(stream)).isIn(scenario.listOtherNodes(node));
   }
 
   @Test
@@ -166,7 +182,7 @@ class SlowNodeTest {
     startCluster(3, 0);
     SimulatedNode node = nodes.get(1);
     List<Long> idleNanos = new ArrayList<>();
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 2; round++) {
       setSlow(node, Cause.LINK, true);
       load.runUntil(() -> countLeaderships(node) == 0, 5 * SECOND);
       setSlow(node, Cause.LINK, false);
@@ -175,8 +191,8 @@ class SlowNodeTest {
       idleNanos.add(scenario.getNanos() - startNanos);
     }
 
-    assertThat(idleNanos).isSorted();
-    assertThat(idleNanos.getLast()).isGreaterThan(35 * SECOND);
+    assertThat(idleNanos.getFirst()).isBetween(15 * SECOND, 20 * SECOND);
+    assertThat(idleNanos.getLast()).isBetween(60 * SECOND, 65 * SECOND);
   }
 
   private void startCluster(int nodeCount, int zoneCount) {

@@ -192,6 +192,8 @@ final class LeadershipHandover {
     } else if (!view.getMetadata().hasState(nodeId, NodeState.ACTIVE)) {
       return Rank.DRAINING;
     }
-    return condition.readiness().isSlow() ? Rank.SLOW : Rank.AVAILABLE;
+    // Nodes that become slow together do so in different ticks, and must not exchange leaderships.
+    boolean isDelayedPeer = condition.readiness().isDelayed() && nodeId != view.getLocalNodeId();
+    return condition.readiness().isSlow() || isDelayedPeer ? Rank.SLOW : Rank.AVAILABLE;
   }
 }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Asks for the leaderships of the groups that prefer this node, in steps. Each step needs the node
@@ -21,6 +22,9 @@ import java.util.TreeMap;
 public final class LeadershipRequester {
   private static final int MAX_TICKS_PER_STEP = 10;
   private static final int UTILIZATION_PERCENT_PER_TICK = 5;
+
+  /** After a slow period, each step waits until the delay shows the effect of the previous one. */
+  private static final long RECOVERY_STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A restarted node that stays too slow for its leaderships has rejoined after these 30 s. */
   private static final int MAX_REJOIN_TICK_COUNT = 300;
@@ -80,7 +84,11 @@ public final class LeadershipRequester {
     canTakeWork =
         isComplete && detector.isFast() && !total.isCatchingUp && !view.isRecoveringFromFault();
     if (canTakeWork) {
-      boolean isStepDue = ++ticksSinceStep * PeerMonitor.INTERVAL_NANOS >= getStepNanos();
+      long stepNanos =
+          detector.wasRecentlySlow(view.getLoop().getNanos())
+              ? RECOVERY_STEP_NANOS
+              : getStepNanos();
+      boolean isStepDue = ++ticksSinceStep * PeerMonitor.INTERVAL_NANOS >= stepNanos;
       ticksSinceStep = isStepDue ? 0 : ticksSinceStep;
       requestedIds =
           selectGroups(
@@ -91,7 +99,10 @@ public final class LeadershipRequester {
     }
     readiness =
         new LeaderReadiness(
-            detector.isSlow(), new IntImmutableList(total.laggingGroupIds), requestedIds);
+            detector.isSlow(),
+            detector.isDelayed(),
+            new IntImmutableList(total.laggingGroupIds),
+            requestedIds);
 
     if (!hasRejoined && isComplete && !total.isVoterMissing) {
       hasRejoined = total.missingGroupIds.isEmpty() || ++votingTickCount == MAX_REJOIN_TICK_COUNT;

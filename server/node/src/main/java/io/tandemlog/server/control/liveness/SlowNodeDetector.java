@@ -35,13 +35,17 @@ public final class SlowNodeDetector {
   private static final int FAST_TICK_COUNT = 10;
 
   /**
-   * The minimum duration of a slow period. It doubles if the node is slow again within {@link
-   * #REPEAT_NANOS}, because some nodes look fast only while they have no work.
+   * The minimum duration of a slow period. It grows if the node is slow again within {@link
+   * #REPEAT_NANOS}, because a host that withholds the CPU hardly delays a node without work.
    */
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(320);
-  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int BACKOFF_FACTOR = 4;
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(16);
+  private static final long REPEAT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** A node is usually slow while it catches up after its start, which is no fault. */
+  private static final long START_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final int localNodeId;
   private final IntFunction<@Nullable String> zoneFinder;
@@ -52,11 +56,19 @@ public final class SlowNodeDetector {
 
   private int baselineMicros;
   private int medianUtilizationPercent;
+
+  /** The baseline when {@link #slowTickCount} started. */
+  private int firstBaselineMicros;
+
   private int slowTickCount;
   private int fastTickCount;
   private boolean isSlow;
   private long changeNanos;
+
+  /** That of the last slow period since this node was first available, or 0. */
   private long backoffNanos;
+
+  private boolean wasAvailable;
 
   /** {@code zoneFinder} returns a node's zone, or null if the node is no member. */
   public SlowNodeDetector(
@@ -73,6 +85,16 @@ public final class SlowNodeDetector {
   /** Returns whether this node has been close to the median for a second, and may get more work. */
   public boolean isFast() {
     return !isSlow && fastTickCount >= FAST_TICK_COUNT;
+  }
+
+  /** Returns whether this node's delay is above the limit now, however briefly. */
+  public boolean isDelayed() {
+    return slowTickCount > 0;
+  }
+
+  /** Returns whether this node is likely to be slow again once it has work. */
+  public boolean wasRecentlySlow(long nowNanos) {
+    return backoffNanos > 0 && nowNanos - changeNanos < REPEAT_NANOS;
   }
 
   public int getDelayMicros() {
@@ -112,27 +134,38 @@ public final class SlowNodeDetector {
       baselineMicros = Math.max(baselineMicros, computeMedian(zoneDelays, NodeDelay::delayMicros));
     }
     medianUtilizationPercent = computeMedian(clusterDelays, NodeDelay::utilizationPercent);
-    boolean isAboveLimit =
-        ownDelay.delayMicros() > SLOW_FACTOR * baselineMicros + SLOW_MARGIN_MICROS;
+    boolean isAboveLimit = exceedsLimit(ownDelay.delayMicros(), baselineMicros);
+    // A baseline that rises like this is an overload, which has reached this node first.
+    if (slowTickCount == 0 || exceedsLimit(baselineMicros, firstBaselineMicros)) {
+      slowTickCount = 0;
+      firstBaselineMicros = baselineMicros;
+    }
     boolean isNearBaseline =
         ownDelay.delayMicros() <= FAST_FACTOR * baselineMicros + FAST_MARGIN_MICROS;
     slowTickCount = isAboveLimit ? Math.min(slowTickCount + 1, SLOW_TICK_COUNT) : 0;
     fastTickCount = isNearBaseline ? Math.min(fastTickCount + 1, FAST_TICK_COUNT) : 0;
+    wasAvailable |= ownDelay.isAvailable();
     updateState(nowNanos);
+  }
+
+  private static boolean exceedsLimit(int delayMicros, int referenceMicros) {
+    return delayMicros > SLOW_FACTOR * referenceMicros + SLOW_MARGIN_MICROS;
   }
 
   private void updateState(long nowNanos) {
     if (!isSlow && slowTickCount == SLOW_TICK_COUNT && canOthersTakeOver()) {
-      backoffNanos =
-          Math.clamp(
-              nowNanos - changeNanos < REPEAT_NANOS ? 2 * backoffNanos : 0,
-              MIN_BACKOFF_NANOS,
-              MAX_BACKOFF_NANOS);
+      if (wasAvailable) {
+        backoffNanos =
+            Math.clamp(
+                nowNanos - changeNanos < REPEAT_NANOS ? BACKOFF_FACTOR * backoffNanos : 0,
+                MIN_BACKOFF_NANOS,
+                MAX_BACKOFF_NANOS);
+      }
       isSlow = true;
       changeNanos = nowNanos;
     } else if (isSlow
         && fastTickCount == FAST_TICK_COUNT
-        && nowNanos - changeNanos >= backoffNanos) {
+        && nowNanos - changeNanos >= Math.max(backoffNanos, START_BACKOFF_NANOS)) {
       isSlow = false;
       changeNanos = nowNanos;
     }

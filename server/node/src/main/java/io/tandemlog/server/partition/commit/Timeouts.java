@@ -19,9 +19,10 @@ final class Timeouts {
 
   /**
    * How long a new leader waits for the PREPAREs that its predecessor has not logged, before a
-   * query fences them. Clients resend them as soon as the route changes.
+   * query fences them. Clients resend them when the route changes, or once they have left the same
+   * slow or dead node.
    */
-  static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** How long a vote is kept for a large PREPARE that has not arrived. */
   static final long LARGE_PREPARE_NANOS =

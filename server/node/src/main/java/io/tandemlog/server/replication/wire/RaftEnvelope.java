@@ -34,7 +34,8 @@ public record RaftEnvelope(RaftMessage message, ByteBuf entries, int entryGroupI
   public static void send(Messenger messenger, int nodeId, int groupId, RaftMessage message) {
     Lane lane =
         switch (message) {
-          case Append _, AppendAccepted _, AppendRejected _ -> Lane.COMMIT;
+          case Append _, AppendAccepted _, AppendRejected _, RaftMessage.TimeoutNow _ ->
+              Lane.COMMIT;
           case Heartbeat heartbeat when heartbeat.round() == 0 -> Lane.COMMIT;
           default -> Lane.CONTROL;
         };
