@@ -55,6 +55,8 @@ been replaced; see [cluster-time.md](cluster-time.md).
 
 ## Timeouts follow the jitter
 
+The limit on silence has since become shorter; see [leadership-handover.md](leadership-handover.md#pauses).
+
 A fixed 850 ms left too little of the 1.5 s budget, and on hundreds of small machines even that expired falsely. So each
 peer's limits come from the peak lateness of its heartbeats, which halves every 10 s.
 

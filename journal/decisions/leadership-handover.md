@@ -16,9 +16,13 @@ A kill cost 1.0 s. Reading the code gave four causes:
 |---|---|
 | Announce the transfer, and wait until every gateway has stopped sending | Not built. The slowest of 1,000 nodes would set the pause. |
 | Forward the dropped `PREPARE`s to the successor | Not built. Queries can overtake them, so it needs the next row too, and a second copy of each payload. |
-| The new leader lets queries for unknown ids wait for 150 ms | Chosen. Clients already resend at the route change, and no message is added. |
+| The new leader lets queries for unknown ids wait | Chosen. Clients already resend at the route change, and no message is added. |
 
-Under load a transfer takes 11 to 29 ms from its start until the successor serves, and 60 to 120 ms for the first ones to a new process. From a node with 100 ms of delay it takes 230 to 290 ms, and last voters then still abort.
+Under load a transfer takes 11 to 29 ms from its start until the successor serves, and 60 to 120 ms for the first ones to a new process. From a node with 100 ms of delay it took 230 to 290 ms, which is longer than a last voter waits.
+`TimeoutNow` now follows the last entry on the commit lane instead of waiting for its acknowledgement, which saves one of the two delays.
+
+The wait was 150 ms at first, and only after a transfer. On 48 machines 7,157 of 47,271 waiting queries still ended in a fence, probably because a client with a placement key leaves the starved node at the same moment. It is now 500 ms.
+A longer wait costs only if the client is gone, and a last voter frees its stream by itself after 200 ms.
 
 ## Who can take over
 
@@ -40,6 +44,27 @@ All rows are single runs of the setting above. The first two had 65,000 exchange
 so the restarted node was still cold as a gateway when the next node stopped.
 
 A loaded stop now takes 7 to 8 s, within the `stop-timeout` of 20 s, and a node is healthy about 15 s after its start. An idle node stops in under a second.
+
+## Pauses
+
+A trace of the slowest commits after a pause showed elections at 0.65 to 0.9 s. Resent transactions then took 300 to 500 ms to learn that they were fenced, and needed a second round. So every new leader now waits for resends.
+A peer's timeout also counted from its last echo, was checked once per tick, and grew with the observer's own stalls. It now counts from the last heartbeat too, and fires after 350 to 450 ms in the simulator, instead of up to 650.
+
+One run each, with three nodes on 5 shared cores at 65,000 exchanges a second, and two pauses of 3 s:
+
+| Version | Worst delivery, first pause | Second pause |
+|---|---|---|
+| Before | 2,070 ms | 4,877 ms |
+| Every new leader waits for resends | 2,262 ms | 1,216 ms |
+| And the earlier timeout | 2,009 ms | 1,368 ms |
+
+Neither gain is proven by that. The first pause is slower in all three, so code that has never run probably costs more than the protocol: without CPU costs, the simulator's worst commit took 40 ms after a kill and 600 ms after a pause.
+Starting the election at the first suspicion was not built, because one retransmission by TCP or one collection would then move leaderships.
+
+## Cold code
+
+A process loads about 210 classes on its loop for its first leadership, and about 100 in its first failover. An ahead-of-time cache of the server (62 MB), trained on a run with a kill and a stop, gave these worst deliveries in one
+run each: 445 ms instead of 486 after a kill, 501 instead of 1,049 at the return, and 1,785 instead of 1,951 after a pause. It is not shipped, because the build would need a loaded cluster to train it.
 
 ## The probe
 

@@ -37,7 +37,14 @@ Each node judges itself against the median of the last 64 nodes whose probes it 
 - **Overload.** Queues form at the one node that saturates first, so a ratio alone would make that node shed its work onto others that are nearly as full. The median utilization must therefore be at most 75%.
 - **A wrong first version** counted a stopped node's last report as spare capacity. In a rolling restart of three nodes, the cold node then became slow just as the second one stopped, all 48 leaderships went to the third,
   and the worst delivery was 9.6 s. Half of the nodes must now remain available.
-- **Oscillation.** A node takes work only below a lower threshold, one step at a time, so it can settle at a part of its share. A node that is slow again within a minute stays out twice as long.
+- **Oscillation.** A node takes work only below a lower threshold, one step at a time, so it can settle at a part of its share. The first version stayed out for 5 s, and twice as long
+  if it was slow again within a minute. On 48 machines, of which a quarter lost up to 2.6 of 4 cores, 13 nodes then became slow four or five times in 110 s, with 222 to 421 transfers. Without work they measured as fast, and 2 to 10 s after
+  their return they had 40 to 220 ms against a median of 12. The time now starts at 15 s and grows fourfold, and the return takes one step per 2 s. That has not run on separate machines yet.
+- **Simultaneous overload.** In the simulator, equally congested links reached one node 0.8 s before the others, and it shed everything. The second of evidence now starts again when the baseline doubles, and a peer
+  that is above the limit gets no leadership.
+
+A guess that was wrong: the leader of a very busy stream was expected to look slow, and to pass that stream around. With 72,000 results a second into one stream on 12 nodes its delay stayed at 5 to 6 ms, so no rule for busy
+partitions was built. In an overload of three nodes to 250,000 exchanges a second, all delays rose to 20 to 47 ms and nothing moved. While all processes of a new cluster compile their code, up to three of 12 were slow once.
 
 A single slow link between two healthy nodes now moves nothing. The old rule made both ends give up everything for 30 s.
 
