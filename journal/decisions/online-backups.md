@@ -33,7 +33,8 @@ Bringing it back found more:
 | Snapshot reads had begun to use a partition's newest change instead of its clock. Restored records did not count as changes, so reads of a restored cluster were empty. | The stage's call records the backup's timestamp. |
 | A new cluster with a shorter key window forgot restored keys. | The restore raises the window. |
 | An idle cluster's backup had the date of its last commit, or of 1970. | The timestamp is at least the cluster's time. |
-| `status` called a half-restored cluster healthy. | Replicas report the stage. |
+| `status` did not mention a half-restored cluster. | Replicas report the stage. |
+| A test on real processes showed that a copy of a cluster could add a backup to its original's target, after which `prune` deleted the original's. The check had left out the incarnation. | Objects and manifests have the whole id, which is checked again before a manifest is written. |
 | We made a restore wait for an upgraded cluster's hash rule. That can deadlock, because a restoring partition refuses the question, and removing it failed no test. | Only a backup waits, which needs the rule to select its keys. |
 
 ## Splits

@@ -57,6 +57,21 @@ public record BackupTarget(ObjectStore store) {
     throw new BackupException(store + " has no backup " + number + "; see \"tandem backup list\"");
   }
 
+  /** Returns an empty manifest if there is no backup. Throws if it is that of another cluster. */
+  BackupManifest readLastManifest(String clusterId) {
+    List<Integer> numbers = listBackups();
+    if (numbers.isEmpty()) {
+      return BackupManifest.getDefaultInstance();
+    }
+    BackupManifest manifest = readManifest(numbers.getLast());
+    if (!manifest.getClusterId().equals(clusterId)) {
+      throw new BackupException(
+          "%s has the backups of cluster %s, and this is cluster %s; use another target"
+              .formatted(store, manifest.getClusterId(), clusterId));
+    }
+    return manifest;
+  }
+
   private BackupManifest readManifest(String name, long size) {
     List<Block> blocks = readBlocks(ArchiveFormat.readReference(store, name, size));
     if (blocks.size() != 1 || !getManifestName(blocks.getFirst().getManifest()).equals(name)) {
@@ -128,6 +143,8 @@ public record BackupTarget(ObjectStore store) {
   }
 
   void writeManifest(BackupManifest manifest) {
+    // Another cluster may have completed the target's first backup meanwhile.
+    readLastManifest(manifest.getClusterId());
     ObjectSummary summary =
         ObjectSummary.newBuilder()
             .setClusterId(manifest.getClusterId())

@@ -28,17 +28,8 @@ final class Inventory {
   private final Map<Integer, NavigableMap<String, ObjectReference>> recordObjects = new HashMap<>();
 
   /** Blocks. */
-  Inventory(BackupTarget target, long clusterId) {
-    List<Integer> numbers = target.listBackups();
-    lastBackup =
-        numbers.isEmpty()
-            ? BackupManifest.getDefaultInstance()
-            : target.readManifest(numbers.getLast());
-    if (!numbers.isEmpty() && lastBackup.getClusterId() != clusterId) {
-      throw new BackupException(
-          "%s has the backups of cluster %016x, and this is cluster %016x; use another target"
-              .formatted(target.store(), lastBackup.getClusterId(), clusterId));
-    }
+  Inventory(BackupTarget target, String clusterId) {
+    lastBackup = target.readLastManifest(clusterId);
     sizes = target.listObjects();
     for (PartitionBackup partition : lastBackup.getPartitionsList()) {
       lastPartitions.put(partition.getPartitionId(), partition);
@@ -79,11 +70,11 @@ final class Inventory {
         : null;
   }
 
-  private void addUnlistedObject(ObjectStore store, String name, long size, long clusterId) {
+  private void addUnlistedObject(ObjectStore store, String name, long size, String clusterId) {
     try {
       ObjectReference object = ArchiveFormat.readReference(store, name, size);
       if (object.getSummary().getRecordBytes() > 0
-          && object.getSummary().getClusterId() == clusterId) {
+          && object.getSummary().getClusterId().equals(clusterId)) {
         addRecordObject(object);
       }
     } catch (DamagedObjectException _) {

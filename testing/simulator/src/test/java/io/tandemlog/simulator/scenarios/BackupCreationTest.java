@@ -11,7 +11,9 @@ import io.tandemlog.backup.BackupTarget;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.BackupRoute;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.simulator.cluster.BackupOperator;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.time.Duration;
@@ -176,6 +178,33 @@ class BackupCreationTest extends BackupFixture {
     cluster.waitUntil("the refusal", backup::isDone);
 
     assertThat(backup.exceptionNow()).hasMessageContaining("use another target");
+  }
+
+  @Test
+  void targetThatAnotherClusterHasTakenMeanwhileIsRefused() {
+    var backup = steps.operator.createBackup();
+    steps.runUntil((_, request) -> request.hasExportObject());
+    cluster.waitFor(
+        new SteppedOperator(SteppedOperator.startEmptyCluster(scenario), true)
+            .operator.createBackup());
+    steps.releaseRequests();
+    cluster.waitUntil("the refusal", backup::isDone);
+
+    assertThat(backup.exceptionNow()).hasMessageContaining("use another target");
+  }
+
+  @Test
+  void targetOfTheOriginalIsRefusedToACopy() {
+    createBackup();
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    SimulatedCluster copy = cluster.createUnpreparedCopy("copy");
+    ClusterIdentity identity = new ClusterIdentity(cluster.getIdentity().clusterId(), 1);
+    copy.setIdentity(identity);
+    copy.getNodes().forEach(SimulatedNode::start);
+    var backup = new SteppedOperator(new Scenario(copy), true).operator.createBackup();
+    copy.waitUntil("the refusal", backup::isDone);
+
+    assertThat(backup.exceptionNow()).hasMessageContaining(identity + "; use another target");
   }
 
   /** A mutation may release the pin, or be valid. It must get an answer, and stop no node. */

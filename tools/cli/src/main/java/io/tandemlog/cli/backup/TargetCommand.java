@@ -20,7 +20,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -121,7 +120,7 @@ abstract class TargetCommand implements Callable<Integer> {
         .createObjectNode()
         .put("backup", manifest.getNumber())
         .put("timestamp", Long.toString(manifest.getTimestamp()))
-        .put("cluster_id", HexFormat.of().toHexDigits(manifest.getClusterId()))
+        .put("cluster_id", manifest.getClusterId())
         .put("streams", countStreams(manifest))
         .put("records", BackupTarget.sumRecords(manifest).getRecordCount())
         .put("bytes", BackupTarget.sumObjectBytes(manifest));

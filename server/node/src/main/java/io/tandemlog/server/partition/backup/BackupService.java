@@ -119,7 +119,7 @@ public final class BackupService {
   private BackupResponse.Builder describeCluster() {
     ClusterView cluster = context.cluster();
     return BackupResponse.newBuilder()
-        .setClusterId(cluster.getCluster().clusterId())
+        .setClusterId(cluster.getCluster().toString())
         .addAllPartitionIds(cluster.getPartitions().getIds())
         .setNodeCount(cluster.getNodeCount())
         .setClock(cluster.getClusterMicros())

@@ -91,7 +91,7 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
       KeyValueReader checkpoint = requireNonNull(view);
       ObjectSummary summary =
           ObjectSummary.newBuilder()
-              .setClusterId(context.cluster().getCluster().clusterId())
+              .setClusterId(context.cluster().getCluster().toString())
               .setPartitionId(state.getPartitionId())
               .setTimestamp(timestamp)
               .setHistory(listHistory().getLast())
