@@ -41,5 +41,7 @@ The medians are in ms, from the Python client on 3 nodes, in two alternating rou
 | Two requests per stream | 244, 244 | 3.7, 3.7 | 8.3, 8.2 |
 | A batched first phase | 200, 214 | 2.9, 3.7 | 8.8, 8.4 |
 | Also the newest change, with the cycle merged meanwhile | 225, 221 | 3.0, 3.0 | 6.1, 5.9 |
+| 0.2.0, an hour later | 168, 184 | 2.0, 2.1 | 6.8, 6.6 |
+| Also fewer rounds in the first phase, beside that | 214, 211 | 3.0, 2.5 | 5.9, 7.8 |
 
-The first phase took its streams 4,096 at a time, and so needed nine rounds for 30,000. That limit now applies per partition. An idle snapshot keeps its second round trip. The second phase is not batched, because one stream's cursors can take megabytes.
+The first phase took its streams 4,096 at a time, and so needed nine rounds for 30,000. That limit now applies per partition. A wide `stat` remains 15 to 27% slower than in the release, and a small idle one keeps its second round trip. The second phase is not batched, because one stream's cursors can take megabytes.
