@@ -62,4 +62,14 @@ Three nodes on 10 cores and one shared disk, with 60,000 exchanges/s and results
 | Rebuild from the node's start until healthy, MB/s | 86 | 194 |
 | Disk reads during the rebuild, MB/s | 799 | 123 |
 
+With results of 2 KB at 30,000/s the gains are smaller, since fewer records share a block. The later build also has other changes of the event loops.
+
+| One run each | 0.2.0 | Now |
+|---|---|---|
+| 40,000 follows catch up under writes, records/s, with their opening | 70,000 | 115,000 |
+| Others' p99 meanwhile, ms | 362 | 261 |
+| Rebuild, MB/s | 180 | 284 |
+| Others' p99 from 2 s after the node's start, ms | 26 | 39 |
+
+The goals of three times for catch-up, twice for a rebuild and 100 ms for the others are met only with small records. The cause of the 261 ms was not examined.
 The cache and the pacing were measured only together.

@@ -38,11 +38,6 @@ public final class LargeReadQueue {
     submitRead(bytes, onRead -> loop.runBlocking(priority, work, onRead), completion);
   }
 
-  /** Like {@link NodeLoop#runInStoreOrder}, for {@code work} that allocates {@code bytes}. */
-  public <T> void runInStoreOrder(long bytes, Supplier<T> work, Consumer<T> completion) {
-    submitRead(bytes, onRead -> loop.runInStoreOrder(work, onRead), completion);
-  }
-
   /** Like {@link BudgetQueue#submitJob}, for a read that takes several jobs of the workers. */
   public void submitJob(long bytes, Consumer<Runnable> starter) {
     if (isLarge(bytes)) {
