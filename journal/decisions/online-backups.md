@@ -81,6 +81,8 @@ In a profile, one seek in the store for each stream, in each of two passes, had 
 - A warm node needs about 3 s of CPU for 335 MB. The cursor's gain alone was not timed.
 - A directory's data passes through one connection, so its rate does not grow with the cluster. Only S3 can, and no run had a separate server or more machines.
 
+The whole script through S3, with the cursor and at 10,000 exchanges/s, gave 32 MB/s per node under load, 49 when idle, and 27 for the restore. The p99 was 50 and 40 ms during the backup, and 19 to 57 ms otherwise.
+
 With `--kill-node` at 5,000 exchanges/s, all 340,404 records through a directory and all 334,702 through S3 equaled the originals, and no transaction was in part.
 
 ## Limits
