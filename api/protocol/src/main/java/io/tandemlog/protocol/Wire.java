@@ -34,11 +34,22 @@ public final class Wire {
 
   /** Writes {@code value} as an unsigned LEB128 integer. */
   public static void writeVarint(ByteBuf output, long value) {
-    while ((value & ~0x7FL) != 0) {
-      output.writeByte((int) value | 0x80);
-      value >>>= 7;
+    // Each call of a buffer checks its capacity, so up to three bytes are written together.
+    for (; (value >>> 21) != 0; value >>>= 21) {
+      output.writeMediumLE(spreadBits((int) value) | 0x808080);
     }
-    output.writeByte((int) value);
+    if (value < 1 << 7) {
+      output.writeByte((int) value);
+    } else if (value < 1 << 14) {
+      output.writeShortLE(spreadBits((int) value) | 0x80);
+    } else {
+      output.writeMediumLE(spreadBits((int) value) | 0x8080);
+    }
+  }
+
+  /** Returns the lowest 21 bits of {@code value} as three bytes of 7 bits. */
+  private static int spreadBits(int value) {
+    return (value & 0x7F) | (value << 1 & 0x7F00) | (value << 2 & 0x7F0000);
   }
 
   /** Returns the number of bytes that {@link #writeVarint} writes for {@code value}. */

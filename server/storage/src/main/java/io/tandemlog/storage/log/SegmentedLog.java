@@ -320,12 +320,20 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     syncListeners.add(listener);
   }
 
+  /** Without uncommon traps, the JVM allocates a capturing lambda through a slow native call. */
+  private record BufferSink(ByteBuf output) implements Consumer<ByteBuffer> {
+    @Override
+    public void accept(ByteBuffer piece) {
+      output.writeBytes(piece);
+    }
+  }
+
   @Override
   public boolean readCached(long position, int length, ByteBuf output) {
     AppendRing current = ring;
     int writerIndex = output.writerIndex();
     if (current != null
-        && current.copyRange(position + FrameFormat.HEADER_BYTES, length, output::writeBytes)) {
+        && current.copyRange(position + FrameFormat.HEADER_BYTES, length, new BufferSink(output))) {
       return true;
     }
     output.writerIndex(writerIndex);
