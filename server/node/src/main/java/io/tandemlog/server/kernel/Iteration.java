@@ -21,6 +21,8 @@ public final class Iteration {
 
     boolean runSeals();
 
+    boolean runSends();
+
     boolean runFlushes();
   }
 
@@ -38,12 +40,19 @@ public final class Iteration {
     if (hasSealed) {
       runRounds(loops);
     }
+    // A session that another loop owns gets its batches as a task.
+    if (runSends(loops)) {
+      runHandOvers(loops);
+      runRounds(loops);
+    }
     // A flush into a tunnel sends a message, whose link then needs a flush.
+    boolean hasSent;
     do {
       for (int i = 0; i < loops.size(); i++) {
         loops.get(i).runFlushes();
       }
-    } while (runHandOvers(loops));
+      hasSent = runSends(loops);
+    } while (runHandOvers(loops) || hasSent);
   }
 
   private static void runRounds(List<? extends Phases> loops) {
@@ -55,6 +64,14 @@ public final class Iteration {
         hasRun |= loops.get(i).runHandOvers();
       }
     }
+  }
+
+  private static boolean runSends(List<? extends Phases> loops) {
+    boolean hasRun = false;
+    for (int i = 0; i < loops.size(); i++) {
+      hasRun |= loops.get(i).runSends();
+    }
+    return hasRun;
   }
 
   private static boolean runHandOvers(List<? extends Phases> loops) {

@@ -26,13 +26,19 @@ public interface NodeLoop extends EventLoop {
   Cycle getCycle();
 
   /**
-   * Runs {@code task} once, after the deferred work of the moment. Messages leave the loop here.
-   * The phases of an iteration are in {@link Iteration}.
+   * Runs {@code task} once, after the deferred work of the moment. Messages for other loops leave
+   * here. The phases of an iteration are in {@link Iteration}.
    */
   void deferHandOver(Runnable task);
 
   /** Runs {@code task} once, after the input that other loops hand over in this iteration. */
   void deferSeal(Runnable task);
+
+  /**
+   * Runs {@code task} once, after the work that follows the seals. Messages for other nodes enter
+   * their sessions here.
+   */
+  void deferSend(Runnable task);
 
   /** Reports an exception that stops only one replica. The simulator ends its run with it. */
   default void onReplicaFailure(RuntimeException failure) {}

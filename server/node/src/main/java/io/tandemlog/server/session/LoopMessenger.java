@@ -35,10 +35,11 @@ final class LoopMessenger implements Messenger {
   /** The outboxes for which {@link #hasCapacity} has returned false. */
   private final Set<Outbox> waitingOutboxes = new LinkedHashSet<>();
 
-  private final Runnable flushTask = this::flush;
+  private final Runnable handOverTask = this::handOverLocalBatches;
+  private final Runnable sendTask = this::sendBatches;
   private final int localNodeId;
   private final int softLimitBytes;
-  private boolean isFlushDeferred;
+  private boolean isHandOverDeferred;
   private @Nullable Outbox startedOutbox;
   private ByteBuf startedBuffer = Unpooled.EMPTY_BUFFER;
   private int startedIndex;
@@ -65,11 +66,11 @@ final class LoopMessenger implements Messenger {
     }
     Outbox outbox = getOutbox(nodeId, lane);
     startedOutbox = outbox;
-    if (!isFlushDeferred) {
-      isFlushDeferred = true;
-      shard.loop.deferHandOver(flushTask);
-    }
     if (nodeId == localNodeId) {
+      if (!isHandOverDeferred) {
+        isHandOverDeferred = true;
+        shard.loop.deferHandOver(handOverTask);
+      }
       startedBuffer = localMessages.beginMessage(id.getCode(), target);
       startedIndex = startedBuffer.writerIndex();
       return startedBuffer;
@@ -237,6 +238,9 @@ final class LoopMessenger implements Messenger {
               shard.layer.getOwningShard(outbox.nodeId),
               shard.loop.getAllocator().buffer(outbox.sizer.estimateBatchBytes()));
       outbox.openBatch = batch;
+      if (batches.isEmpty()) {
+        shard.loop.deferSend(sendTask);
+      }
       batches.add(batch);
     }
     return batch;
@@ -251,11 +255,21 @@ final class LoopMessenger implements Messenger {
     return outbox;
   }
 
-  private void flush() {
+  private void handOverLocalBatches() {
+    checkMessageEnded();
+    localMessages.postBatches();
+    isHandOverDeferred = false;
+  }
+
+  private void checkMessageEnded() {
     if (startedOutbox != null) {
       throw new IllegalStateException(
           "a message to node " + startedOutbox.nodeId + " was begun and not ended");
     }
+  }
+
+  private void sendBatches() {
+    checkMessageEnded();
     // Handing a batch to a session can send relay messages, which extend the list.
     for (int i = 0; i < batches.size(); i++) {
       Batch batch = batches.get(i);
@@ -267,8 +281,6 @@ final class LoopMessenger implements Messenger {
       }
     }
     batches.clear();
-    localMessages.postBatches();
-    isFlushDeferred = false;
   }
 
   private void handToSession(Batch batch) {

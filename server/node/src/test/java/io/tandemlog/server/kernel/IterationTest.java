@@ -28,8 +28,21 @@ class IterationTest {
   }
 
   @Test
-  void flushesWhatAFlushHandsOver() {
-    first.flushes.add(() -> first.handOvers.add(() -> first.flushes.add(() -> events.add("link"))));
+  void sendsAfterTheSealsOutputAndFlushesAnotherLoopsSession() {
+    Runnable enqueue = () -> second.flushes.add(() -> events.add("flush"));
+    first.sends.add(
+        () -> {
+          events.add("send");
+          first.handOvers.add(() -> second.tasks.add(enqueue));
+        });
+    first.seals.add(() -> first.tasks.add(() -> events.add("append")));
+    Iteration.runPhases(List.of(first, second));
+    assertThat(events).containsExactly("append", "send", "flush");
+  }
+
+  @Test
+  void flushesWhatAFlushSends() {
+    first.flushes.add(() -> first.sends.add(() -> first.flushes.add(() -> events.add("link"))));
     Iteration.runPhases(List.of(first, second));
     assertThat(events).containsExactly("link");
   }
@@ -51,6 +64,7 @@ class IterationTest {
     final Queue<Runnable> tasks = new ArrayDeque<>();
     final Queue<Runnable> handOvers = new ArrayDeque<>();
     final Queue<Runnable> seals = new ArrayDeque<>();
+    final Queue<Runnable> sends = new ArrayDeque<>();
     final Queue<Runnable> flushes = new ArrayDeque<>();
 
     @Override
@@ -66,6 +80,11 @@ class IterationTest {
     @Override
     public boolean runSeals() {
       return runQueue(seals);
+    }
+
+    @Override
+    public boolean runSends() {
+      return runQueue(sends);
     }
 
     @Override

@@ -26,6 +26,7 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   private final ArrayDeque<Runnable> deferredFlushes = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deferredHandOvers = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deferredSeals = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> deferredSends = new ArrayDeque<>();
   private long lastIterationNanos = Long.MIN_VALUE / 2;
   private final Runnable iteration = this::runIteration;
   private boolean isIterationPending;
@@ -116,6 +117,11 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   }
 
   @Override
+  public void deferSend(Runnable task) {
+    enqueue(deferredSends, task);
+  }
+
+  @Override
   public boolean runHandOvers() {
     return drainQueue(deferredHandOvers);
   }
@@ -123,6 +129,11 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   @Override
   public boolean runSeals() {
     return drainQueue(deferredSeals);
+  }
+
+  @Override
+  public boolean runSends() {
+    return drainQueue(deferredSends);
   }
 
   @Override

@@ -26,6 +26,7 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
   private final LoopScheduler scheduler;
   private final Queue<Runnable> deferredHandOvers = new ArrayDeque<>();
   private final Queue<Runnable> deferredSeals = new ArrayDeque<>();
+  private final Queue<Runnable> deferredSends = new ArrayDeque<>();
   private final Executor executor = this::execute;
   private final @Nullable TlsContexts tls;
 
@@ -68,6 +69,11 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
   }
 
   @Override
+  public void deferSend(Runnable task) {
+    deferredSends.add(task);
+  }
+
+  @Override
   public boolean runHandOvers() {
     return runQueue(deferredHandOvers);
   }
@@ -75,6 +81,11 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
   @Override
   public boolean runSeals() {
     return runQueue(deferredSeals);
+  }
+
+  @Override
+  public boolean runSends() {
+    return runQueue(deferredSends);
   }
 
   @Override
