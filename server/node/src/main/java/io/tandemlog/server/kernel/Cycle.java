@@ -98,9 +98,12 @@ public final class Cycle {
     return getNextMultiple(startNanos, getLengthNanos());
   }
 
-  /** Returns when a leader may seal its next entry. */
+  /**
+   * Returns when a leader may seal its next entry. A dense node spends part of the latency that its
+   * shorter cycle saves on halving the number of entries.
+   */
   public long getSealNanos(long lastSealNanos) {
-    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos));
+    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos) * (isDense ? 2 : 1));
   }
 
   /** Returns when {@link #tryStartSync} can succeed. */
