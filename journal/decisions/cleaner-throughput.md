@@ -56,3 +56,12 @@ The parts were measured only together. With results of 2 KB at 15,000/s, nothing
   The scans still cost in proportion to the index. Only their frequency follows the garbage, through the bytes that are written.
 - **Records that are kept for running reads filled a small disk.** At 17 MB/s into a quota of 1 GiB, 30 s of them lasted until the pressure began, 7 s before the reserve. On an overloaded machine the next run came too late, and commits were
   refused three times in five minutes. The cleaner now stops keeping them once 10 s of the current writes would make space short. A first version took the rate of the last 2 s, and a burst then ended a running read.
+
+## Ten quotas
+
+After both corrections, three nodes of 600 MB took 14,000 exchanges/s of 2 KB for 200 s, and wrote 6.9 GB each into quotas of 640 MiB. Retention was 3 s, and 1% of the streams were permanent. Every 29 s,
+5,000 new streams and 10,000 replays started, and one node was wiped halfway. No commit was refused, and the check of 2.9 million exchanges found no violation. The sampled use of a disk was at most 454 MiB.
+Resident memory was 285 to 300 MiB before the rebuild, and 368 to 379 MiB on its senders afterwards. The p99 per 29 s was 34 to 125 ms, and 486 ms while the JVMs were cold.
+
+**Open:** one fetch reported a permanent record as damaged, and the node fetched it from a peer. The likely cause is that the cleaner moved the record and released its segment between the fetch's lookup and its read.
+The fetch should look the record up again first, as an export does.
