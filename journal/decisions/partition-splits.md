@@ -111,6 +111,7 @@ Half of all seeds split, under every other fault, about three times each. For th
 | 2,001 to 5,000 | 3 | With five replicas and two reboots, only the children could elect. A running voter never got `SPLIT`, and the controller waited for it. It now stops waiting after 10 s. |
 | 5,001 to 8,000 | 0 | |
 | 8,001 to 11,000 | 1 | An inconsistent store in a partition that did not split. |
+| 11,001 to 13,000, with backups | 0 | |
 
 No seed lost an acknowledged write or gave a wrong answer because of a split.
 
@@ -120,6 +121,9 @@ a test injects that query.
 ## On real processes
 
 `bin/test-operations split` split all 48 partitions of 3 nodes in 56 s, at 3,000 exchanges/s. The worst delivery took 220 ms, and the p99 of each 5 s was at most 26 ms.
+
+With 2 partitions of 50,000 followed streams each, at 6,000/s, it took 1.0 s. Both children start with empty caches, and every follow opens again. On a machine with four runnable threads
+per core, and before a replica checkpointed ahead of the drain, it took 7.5 s.
 
 ## What is missing
 

@@ -41,3 +41,6 @@ Three nodes grew to 12 at 3,000 exchanges/s. All shared 11 cores, with their dat
 |---|---|---|---|
 | Grown | 4 | 500 ms, while nine JVMs started and the replicas moved | 63.5 s |
 | Founded with 12 | 4 | 29 ms | 60.1 s |
+
+Growth to 15 nodes, with 12 splits and two kills, had no violation and a worst delivery of 1.6 s. Once the counts were even, four nodes had 6 peers.
+With over four runnable threads per core it took 90 s instead of 24, and the worst delivery 47 s. It then ended with 4 peers, and also without a violation.
