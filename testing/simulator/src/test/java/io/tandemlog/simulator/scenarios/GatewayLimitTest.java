@@ -159,21 +159,20 @@ class GatewayLimitTest {
   }
 
   @Test
-  void heldSuccessorCommitsAfterItsPredecessorHasFinished() {
+  void heldSuccessorCommitsAfterItsPredecessorWasForgotten() {
     String sender = scenario.findStream(senderLeader, "sender");
     scenario.network.limitBandwidth(slow.getHost(), LINK_BYTES_PER_SECOND / 10);
-    startLoad(client, 500, healthy);
     ExchangeLoad flood = startLoad(client, 40, slow);
     scenario.runFor(2 * SECOND);
     flood.setRate(200);
-    scenario.runFor(3 * SECOND / 2);
+    scenario.runFor(3 * SECOND);
     flood.setRate(0);
 
     var first =
         client.commit(appendToAll("first", sender, scenario.findStream(healthy, "inbox")).build());
     var second =
         client.commit(appendToAll("second", sender, scenario.findStream(slow, "inbox")).build());
-    scenario.runFor(Scenario.STEP_NANOS);
+    scenario.runFor(SECOND);
     assertThat(first).isCompleted();
     assertThat(second).isNotDone();
     long abortCount = flood.getCount(Counter.ABORTS);

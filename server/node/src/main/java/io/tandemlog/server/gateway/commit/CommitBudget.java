@@ -7,9 +7,6 @@ import io.tandemlog.protocol.Limits;
  * connections that commit. The {@link CommitScheduler} decides how many of them are in flight.
  */
 public final class CommitBudget {
-  /** The windows add up to this multiple of the limit in flight. A backlog is cheapest in a client. */
-  private static final int WINDOWS_PER_LIMIT = 2;
-
   /** A client learns of a smaller window late, so the budget may be exceeded by this factor. */
   private static final int MAX_EXCESS_FACTOR = 4;
 
@@ -21,12 +18,10 @@ public final class CommitBudget {
   /** Each active connection's part of the budget. It can be far below the smallest window. */
   private long shareBytes;
 
-  private long limitShareBytes;
-
   public CommitBudget(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     minWindowBytes = Math.min(budgetBytes, InFlightLimit.MIN_LIMIT_BYTES);
-    updateShares(budgetBytes, /* activeConnectionCount= */ 8);
+    updateShares(/* activeConnectionCount= */ 8);
   }
 
   public long getBudgetBytes() {
@@ -37,20 +32,12 @@ public final class CommitBudget {
     return usedBytes;
   }
 
-  /** Returns the window of a connection whose {@code waitingBytes} are held for slow partitions. */
-  public long getWindowBytes(long waitingBytes) {
-    return Math.max(minWindowBytes, Math.min(shareBytes, limitShareBytes + waitingBytes));
-  }
-
-  long getMaxWindowBytes() {
+  public long getWindowBytes() {
     return Math.max(minWindowBytes, shareBytes);
   }
 
-  /** {@code limitBytes} is {@link CommitScheduler#getLimitBytes}. */
-  public void updateShares(long limitBytes, int activeConnectionCount) {
-    int divisor = Math.max(1, activeConnectionCount);
-    shareBytes = Math.max(1, budgetBytes / divisor);
-    limitShareBytes = WINDOWS_PER_LIMIT * limitBytes / divisor;
+  public void updateShares(int activeConnectionCount) {
+    shareBytes = Math.max(1, budgetBytes / Math.max(1, activeConnectionCount));
   }
 
   /** Returns whether a connection that uses {@code connectionBytes} may add a transaction. */

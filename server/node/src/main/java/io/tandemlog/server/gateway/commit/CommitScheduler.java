@@ -1,6 +1,5 @@
 package io.tandemlog.server.gateway.commit;
 
-import java.util.function.DoubleSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.ErrorCode;
@@ -37,6 +36,7 @@ public final class CommitScheduler {
       Comparator.comparingLong(ticket -> ticket.commit.sequence());
 
   private final LoopContext context;
+  private final long maxLimitBytes;
   private final Stage loopStage;
   private final DeferredTask sendTask;
   private @Nullable Stage[] stagesByPartition = new Stage[0];
@@ -82,21 +82,13 @@ public final class CommitScheduler {
       this.flow = flow;
       this.sender = sender;
     }
-
-    boolean waitsForPartition() {
-      return isQueued && stageIndex > 0;
-    }
   }
 
   public CommitScheduler(LoopContext context, long maxLimitBytes) {
     this.context = context;
-    loopStage = new Stage(WHOLE_GATEWAY, new InFlightLimit(maxLimitBytes, context.cluster()::getClusterMicros, context.loop()::getUtilization, context.loop().getNanos()));
+    this.maxLimitBytes = maxLimitBytes;
+    loopStage = createStage(WHOLE_GATEWAY);
     sendTask = new DeferredTask(context.loop(), this::serveReadyStages);
-  }
-
-  /** Returns how many bytes the loop may have in flight to all partitions together. */
-  public long getLimitBytes() {
-    return loopStage.limit.getLimitBytes();
   }
 
   /**
@@ -215,7 +207,7 @@ public final class CommitScheduler {
   }
 
   private void releaseStage(Stage stage, GatewayCommit commit) {
-    stage.limit.releaseBytes(commit.chargedBytes(), commit.sentNanos());
+    stage.limit.releaseBytes(commit.chargedBytes());
     markReady(stage);
   }
 
@@ -267,6 +259,9 @@ public final class CommitScheduler {
   }
 
   private Stage createStage(int partitionId) {
-    return new Stage(partitionId, loopStage.limit.createChild(context.loop().getNanos()));
+    return new Stage(
+        partitionId,
+        new InFlightLimit(
+            maxLimitBytes, context.cluster()::getClusterMicros, context.loop().getNanos()));
   }
 }

@@ -101,7 +101,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     startMicros = context.cluster().getClusterMicros();
     this.output = output;
     this.clientId = clientId;
-    grantedWindowBytes = budget.getWindowBytes(/* waitingBytes= */ 0);
+    grantedWindowBytes = budget.getWindowBytes();
     activeUntilNanos = context.loop().getNanos();
     nextFinishNanos = activeUntilNanos;
   }
@@ -340,7 +340,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
 
   /** Returns the connection's window in the client's unit, which is the size of frames. */
   private long scaleWindow() {
-    long windowBytes = budget.getWindowBytes(held.countBytesForPartitions());
+    long windowBytes = budget.getWindowBytes();
     double ratio = (double) sampledFrameBytes / sampledChargedBytes;
     if (sampledChargedBytes > windowBytes) {
       sampledFrameBytes -= sampledFrameBytes / 2;

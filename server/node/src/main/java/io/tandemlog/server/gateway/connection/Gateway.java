@@ -208,7 +208,7 @@ public final class Gateway {
         cluster == null ? 0 : cluster.getCluster().clusterId(),
         cluster == null ? 0 : cluster.getLocalNodeId(),
         getClusterMicros(),
-        Math.toIntExact(budget.getWindowBytes(/* waitingBytes= */ 0)),
+        Math.toIntExact(budget.getWindowBytes()),
         assigned == null ? getGatewayAddresses() : assigned,
         client.clientId,
         cluster == null ? 0 : cluster.getCluster().incarnationId());
@@ -265,7 +265,6 @@ public final class Gateway {
       services.commits().scheduler().onTick();
     }
     budget.updateShares(
-        services == null ? budget.getBudgetBytes() : services.commits().scheduler().getLimitBytes(),
         (int)
             current.stream()
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))

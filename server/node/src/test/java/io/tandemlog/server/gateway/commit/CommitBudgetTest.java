@@ -13,9 +13,9 @@ class CommitBudgetTest {
   @Test
   void smallestWindowsOfManyConnectionsDoNotExceedTheBudget() {
     int connectionCount = 5000;
-    budget.updateShares(BUDGET_BYTES, connectionCount);
+    budget.updateShares(connectionCount);
 
-    for (long used = 0; used < budget.getWindowBytes(0); used += COMMIT_BYTES) {
+    for (long used = 0; used < budget.getWindowBytes(); used += COMMIT_BYTES) {
       for (int index = 0; index < connectionCount; index++) {
         budget.chargeBytes(budget.canAdmitTransaction(used, COMMIT_BYTES) ? COMMIT_BYTES : 0);
       }

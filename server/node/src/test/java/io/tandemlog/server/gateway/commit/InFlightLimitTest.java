@@ -21,11 +21,8 @@ class InFlightLimitTest {
       new PriorityQueue<>(Comparator.comparingLong(Commit::endNanos));
   private List<InFlightLimit> limits = createLimits(1);
   private LongSupplier delayNanos = () -> 10 * MILLISECOND;
-  private double utilization;
   private long nowNanos;
   private long queueEndNanos;
-  private long sentCount;
-  private int bypassInterval = Integer.MAX_VALUE;
 
   private record Commit(InFlightLimit limit, long sentNanos, long endNanos) {}
 
@@ -43,18 +40,6 @@ class InFlightLimitTest {
   }
 
   @Test
-  void busyLoopsKeepTheQueueShortAlthoughSomeTransactionsPassIt() {
-    limits = createLimits(4);
-    utilization = 0.9;
-    bypassInterval = 20;
-    runLoad(8_000);
-
-    Result result = runLoad(30_000);
-    assertThat(result.utilization).isGreaterThan(0.97);
-    assertThat(result.meanMillis).isLessThan(60);
-  }
-
-  @Test
   void longerDistanceDuringAnOverloadCostsOnlyTheProbes() {
     limits = createLimits(4);
     runLoad(5_000);
@@ -65,13 +50,13 @@ class InFlightLimitTest {
   }
 
   @Test
-  void jitterDuringAnOverloadCostsOnlyTheProbes() {
+  void jitterCostsNoThroughput() {
     Random random = new Random(1);
     limits = createLimits(4);
     delayNanos = () -> (long) ((20 + 100 * random.nextExponential()) * MILLISECOND);
     runLoad(5_000);
 
-    assertThat(runLoad(30_000).utilization).isGreaterThan(0.8);
+    assertThat(runLoad(30_000).utilization).isGreaterThan(0.97);
   }
 
   /** Their clocks differ by up to 30 ms. */
@@ -79,7 +64,7 @@ class InFlightLimitTest {
     return new Random(1)
         .longs(count, 0, 30_000)
         .mapToObj(
-            offsetMicros -> new InFlightLimit(64 << 20, () -> nowNanos / 1000 + offsetMicros, () -> utilization, 0))
+            offsetMicros -> new InFlightLimit(64 << 20, () -> nowNanos / 1000 + offsetMicros, 0))
         .toList();
   }
 
@@ -93,15 +78,14 @@ class InFlightLimitTest {
         Commit commit = inFlight.remove();
         commit.limit.clearStall();
         commit.limit.recordCommit(commit.sentNanos, nowNanos);
-        commit.limit.releaseBytes(COMMIT_BYTES, commit.sentNanos);
+        commit.limit.releaseBytes(COMMIT_BYTES);
         totalNanos += nowNanos - commit.sentNanos;
       }
       InFlightLimit limit = limits.get(step % limits.size());
       if (limit.hasCapacity(nowNanos)) {
         limit.chargeBytes(COMMIT_BYTES, nowNanos);
         queueEndNanos = Math.max(queueEndNanos, nowNanos) + SERVICE_NANOS;
-        long servedNanos = ++sentCount % bypassInterval == 0 ? nowNanos : queueEndNanos;
-        inFlight.add(new Commit(limit, nowNanos, servedNanos + delayNanos.getAsLong()));
+        inFlight.add(new Commit(limit, nowNanos, queueEndNanos + delayNanos.getAsLong()));
       }
     }
     return new Result(
