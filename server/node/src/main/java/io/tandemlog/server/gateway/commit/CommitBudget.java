@@ -11,6 +11,7 @@ public final class CommitBudget {
   private static final int MAX_EXCESS_FACTOR = 4;
 
   public final LatencyHistogram latencies = new LatencyHistogram();
+  private final BusyWindow busyWindow;
   private final long budgetBytes;
   private final long minWindowBytes;
   private long usedBytes;
@@ -18,10 +19,14 @@ public final class CommitBudget {
   /** Each active connection's part of the budget. It can be far below the smallest window. */
   private long shareBytes;
 
-  public CommitBudget(long budgetBytes) {
+  /** Each active connection's part of the {@link BusyWindow}. */
+  private long windowBytes;
+
+  public CommitBudget(long budgetBytes, long nowNanos) {
+    busyWindow = new BusyWindow(budgetBytes, nowNanos);
     this.budgetBytes = budgetBytes;
     minWindowBytes = Math.min(budgetBytes, InFlightLimit.MIN_LIMIT_BYTES);
-    updateShares(/* activeConnectionCount= */ 8);
+    updateShares(/* activeConnectionCount= */ 8, /* utilization= */ 0, nowNanos);
   }
 
   public long getBudgetBytes() {
@@ -32,12 +37,24 @@ public final class CommitBudget {
     return usedBytes;
   }
 
-  public long getWindowBytes() {
+  /** Returns the window of a connection whose {@code waitingBytes} are held for slow partitions. */
+  public long getWindowBytes(long waitingBytes) {
+    return Math.max(minWindowBytes, Math.min(shareBytes, windowBytes + waitingBytes));
+  }
+
+  long getMaxWindowBytes() {
     return Math.max(minWindowBytes, shareBytes);
   }
 
-  public void updateShares(int activeConnectionCount) {
-    shareBytes = Math.max(1, budgetBytes / Math.max(1, activeConnectionCount));
+  public void updateShares(int activeConnectionCount, double utilization, long nowNanos) {
+    int divisor = Math.max(1, activeConnectionCount);
+    shareBytes = Math.max(1, budgetBytes / divisor);
+    windowBytes = busyWindow.updateWindow(utilization, nowNanos) / divisor;
+  }
+
+  void recordCommit(GatewayCommit commit, long nowNanos) {
+    latencies.record(nowNanos - commit.arrivalNanos());
+    busyWindow.recordCommit(commit.chargedBytes(), nowNanos - commit.sentNanos());
   }
 
   /** Returns whether a connection that uses {@code connectionBytes} may add a transaction. */

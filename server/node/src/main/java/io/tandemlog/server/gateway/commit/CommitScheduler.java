@@ -36,7 +36,6 @@ public final class CommitScheduler {
       Comparator.comparingLong(ticket -> ticket.commit.sequence());
 
   private final LoopContext context;
-  private final long maxLimitBytes;
   private final Stage loopStage;
   private final DeferredTask sendTask;
   private @Nullable Stage[] stagesByPartition = new Stage[0];
@@ -82,12 +81,15 @@ public final class CommitScheduler {
       this.flow = flow;
       this.sender = sender;
     }
+
+    boolean waitsForPartition() {
+      return isQueued && stageIndex > 0;
+    }
   }
 
   public CommitScheduler(LoopContext context, long maxLimitBytes) {
     this.context = context;
-    this.maxLimitBytes = maxLimitBytes;
-    loopStage = createStage(WHOLE_GATEWAY);
+    loopStage = new Stage(WHOLE_GATEWAY, new InFlightLimit(maxLimitBytes, context.cluster()::getClusterMicros, context.loop().getNanos()));
     sendTask = new DeferredTask(context.loop(), this::serveReadyStages);
   }
 
@@ -259,9 +261,6 @@ public final class CommitScheduler {
   }
 
   private Stage createStage(int partitionId) {
-    return new Stage(
-        partitionId,
-        new InFlightLimit(
-            maxLimitBytes, context.cluster()::getClusterMicros, context.loop().getNanos()));
+    return new Stage(partitionId, loopStage.limit.createChild(context.loop().getNanos()));
   }
 }

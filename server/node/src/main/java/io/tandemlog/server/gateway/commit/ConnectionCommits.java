@@ -101,7 +101,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     startMicros = context.cluster().getClusterMicros();
     this.output = output;
     this.clientId = clientId;
-    grantedWindowBytes = budget.getWindowBytes();
+    grantedWindowBytes = budget.getWindowBytes(/* waitingBytes= */ 0);
     activeUntilNanos = context.loop().getNanos();
     nextFinishNanos = activeUntilNanos;
   }
@@ -207,7 +207,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
         upstream.observeTimestamp(body.getLong(body.readerIndex() + 1));
       }
       if (status == CommitStatus.COMMITTED) {
-        budget.latencies.record(nowNanos - transaction.arrivalNanos());
+        budget.recordCommit(transaction, nowNanos);
       }
       beginResult(sequence).writeBytes(body);
       output.endFrame();
@@ -340,7 +340,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
 
   /** Returns the connection's window in the client's unit, which is the size of frames. */
   private long scaleWindow() {
-    long windowBytes = budget.getWindowBytes();
+    long windowBytes = budget.getWindowBytes(held.countBytesForPartitions());
     double ratio = (double) sampledFrameBytes / sampledChargedBytes;
     if (sampledChargedBytes > windowBytes) {
       sampledFrameBytes -= sampledFrameBytes / 2;

@@ -133,7 +133,7 @@ final class HeldCommits implements CommitScheduler.Sender {
             ? predecessor.awaitedPartition
             : CommitScheduler.getPartitionId(commit, stageIndex);
     // A backlog gets half of the window, so each flow keeps half of its part for other partitions.
-    long maxHeldBytes = services.budget().getWindowBytes() / 4;
+    long maxHeldBytes = services.budget().getMaxWindowBytes() / 4;
     if (awaitedPartition != CommitScheduler.WHOLE_GATEWAY
         && flow.delaysOthers(maxHeldBytes, commit.arrivalNanos())) {
       throw new InvalidRequestException(services.createOverloadError(awaitedPartition));
@@ -192,6 +192,18 @@ final class HeldCommits implements CommitScheduler.Sender {
     if (heldByPredecessor.containsKey(sequence)) {
       onRefused(sequence);
     }
+  }
+
+  /** Returns the bytes that wait for a partition, and not only for the whole loop. */
+  long countBytesForPartitions() {
+    long bytes = 0;
+    for (Flow flow : List.of(newFlow, backlogFlow)) {
+      for (Held held : flow.heldBySequence.values()) {
+        boolean waitsForPartition = held.awaitedPartition != CommitScheduler.WHOLE_GATEWAY || held.ticket.waitsForPartition();
+        bytes += waitsForPartition ? held.ticket.commit.chargedBytes() : 0;
+      }
+    }
+    return bytes;
   }
 
   void onTick() {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.gateway.commit;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -24,6 +25,9 @@ final class InFlightLimit {
   private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MIN_SAMPLE_COUNT = 8;
 
+  /** A child's target is at least this multiple of its parent's latest lowest latency. */
+  private static final int PARENT_LATENCY_FACTOR = 3;
+
   /** Two latencies within this factor count as equal. */
   private static final double TOLERANCE = 1.25;
 
@@ -45,11 +49,13 @@ final class InFlightLimit {
 
   private final LongSupplier getClusterMicros;
   private final long maxLimitBytes;
+  private @Nullable InFlightLimit parent;
   private long limitBytes;
   private long inFlightBytes;
   private int unansweredCount;
   private long firstUnansweredNanos;
 
+  private long latestLatencyNanos;
   private long lowestLatencyNanos = UNKNOWN_NANOS;
   private long baseLatencyNanos = UNKNOWN_NANOS;
 
@@ -90,6 +96,16 @@ final class InFlightLimit {
     limitBytes = this.maxLimitBytes;
     roundStartNanos = nowNanos;
     nextProbeNanos = nowNanos;
+  }
+
+  /**
+   * Returns the limit for a part of this path. It applies only while that part is much slower than
+   * the whole, so that a general delay is judged once, and by many samples.
+   */
+  InFlightLimit createChild(long nowNanos) {
+    InFlightLimit child = new InFlightLimit(maxLimitBytes, getClusterMicros, nowNanos);
+    child.parent = this;
+    return child;
   }
 
   boolean hasCapacity(long nowNanos) {
@@ -163,7 +179,8 @@ final class InFlightLimit {
   }
 
   private long getQueueingNanos() {
-    return Math.max(MIN_QUEUEING_NANOS, baseLatencyNanos / 2);
+    long parentNanos = parent == null ? 0 : PARENT_LATENCY_FACTOR * parent.latestLatencyNanos;
+    return Math.max(Math.max(MIN_QUEUEING_NANOS, baseLatencyNanos / 2), parentNanos - baseLatencyNanos);
   }
 
   /** Returns the factor on the bytes in flight that takes a queue to the target. */
@@ -174,6 +191,7 @@ final class InFlightLimit {
   private void finishRound() {
     long meanNanos = Math.max(roundLatencyNanos, totalLatencyNanos / commitCount);
     Round round = new Round(roundStartBytes, roundLatencyNanos, meanNanos);
+    latestLatencyNanos = round.lowestNanos;
     boolean isBaseRaised = baseLatencyNanos > lowestLatencyNanos;
     lowestLatencyNanos = Math.min(lowestLatencyNanos, round.lowestNanos);
     baseLatencyNanos = isBaseRaised ? Math.min(baseLatencyNanos, meanNanos) : lowestLatencyNanos;

@@ -68,7 +68,7 @@ public final class Gateway {
     this.loop = loop;
     this.admin = admin;
     coalescer = new Coalescer(loop);
-    budget = new CommitBudget(budgetBytes);
+    budget = new CommitBudget(budgetBytes, loop.getNanos());
   }
 
   /** Starts to serve data. Clients that connected earlier are asked to connect again. */
@@ -208,7 +208,7 @@ public final class Gateway {
         cluster == null ? 0 : cluster.getCluster().clusterId(),
         cluster == null ? 0 : cluster.getLocalNodeId(),
         getClusterMicros(),
-        Math.toIntExact(budget.getWindowBytes()),
+        Math.toIntExact(budget.getWindowBytes(/* waitingBytes= */ 0)),
         assigned == null ? getGatewayAddresses() : assigned,
         client.clientId,
         cluster == null ? 0 : cluster.getCluster().incarnationId());
@@ -268,7 +268,7 @@ public final class Gateway {
         (int)
             current.stream()
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
-                .count());
+                .count(), loop.getUtilization(), nowNanos);
     current.forEach(client -> client.onTick(nowNanos));
     partialFrames.evictStalledConnections();
     if (mover != null) {

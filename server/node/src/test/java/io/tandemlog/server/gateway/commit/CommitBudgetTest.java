@@ -1,5 +1,6 @@
 package io.tandemlog.server.gateway.commit;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -8,14 +9,43 @@ class CommitBudgetTest {
   private static final long BUDGET_BYTES = 4 << 20;
   private static final int COMMIT_BYTES = 2000;
 
-  private final CommitBudget budget = new CommitBudget(BUDGET_BYTES);
+  private final CommitBudget budget = new CommitBudget(BUDGET_BYTES, 0);
+  private long nowNanos;
+
+  @Test
+  void onlyABusyLoopKeepsABacklogInItsClients() {
+    assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
+    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 8);
+    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 8);
+    assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 8 + 1000);
+    assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void windowOfABusyLoopCoversItsRateAndADistance() {
+    assertThat(runTicks(0.9, 2000, 5)).isBetween(850L * COMMIT_BYTES, 900L * COMMIT_BYTES);
+    assertThat(runTicks(0.9, 2000, 100)).isEqualTo(BUDGET_BYTES);
+  }
+
+  /** Returns one connection's window after 2 s. {@code commitCount} is per tick of 100 ms. */
+  private long runTicks(double utilization, int commitCount, long latencyMillis) {
+    for (int tick = 0; tick < 20; tick++) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+      long sentNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(latencyMillis);
+      for (int index = 0; index < commitCount; index++) {
+        budget.recordCommit(new GatewayCommit(index, 0, COMMIT_BYTES, new int[1], sentNanos, sentNanos), nowNanos);
+      }
+      budget.updateShares(1, utilization, nowNanos);
+    }
+    return budget.getWindowBytes(0);
+  }
 
   @Test
   void smallestWindowsOfManyConnectionsDoNotExceedTheBudget() {
     int connectionCount = 5000;
-    budget.updateShares(connectionCount);
+    budget.updateShares(connectionCount, 0, 0);
 
-    for (long used = 0; used < budget.getWindowBytes(); used += COMMIT_BYTES) {
+    for (long used = 0; used < budget.getWindowBytes(0); used += COMMIT_BYTES) {
       for (int index = 0; index < connectionCount; index++) {
         budget.chargeBytes(budget.canAdmitTransaction(used, COMMIT_BYTES) ? COMMIT_BYTES : 0);
       }
