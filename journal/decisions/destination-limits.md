@@ -40,6 +40,24 @@ that whatever the load, each step lowers the rate, and so the next budget, down 
 - **Windows of four times the loop's limit,** to keep the held bytes small. When that limit fell, the transactions that were held for one partition filled the window, and the other senders waited for 1.8 s. A window is now only a share of memory.
 - **One count of held bytes per connection.** After an outage, new transactions were refused because the backlog was held, and then queued behind it in the client.
 
+## Overload of the CPU
+
+On real processes the limits hardly applied at three times the highest rate. The lowest latency of a round stayed at 3 to 28 ms while the mean was 120 to 290 ms, because a busy loop is no single queue.
+Each row is one run of three nodes on 8 cores, with results of 100 bytes. The highest rate is that of 12,000 exchanges in flight, in the same run.
+
+| Design | Share of the highest rate | A light client's p99 |
+|---|---|---|
+| One budget (0.2.0, on 6 cores) | 74% | 261 ms |
+| Limits by the lowest latency alone | 81%; 80% | 486; 303 ms |
+| Limits by the geometric mean, for the loop and each partition | 49% | 213 ms |
+| The same for the loop alone, and only while it is busy | 76% | 163 ms |
+RESULT_ROW
+
+The geometric mean is in the commit "Limit busy loops by the geometric mean of their latencies", and its revert. Single rounds ranged from 22 to 198 ms at one load, so the limit was mostly noise. Holding nearly every transaction in several queues
+also doubled the CPU per exchange. A guard that raised the limit whenever the rate fell made competing gateways take turns at raising theirs, up to 2 s of latency.
+
+The closed loop that measured the highest rate had a light client's p99 of 73 to 93 ms. So a busy loop now simply has small windows, with a floor, and no feedback that could collapse.
+
 ## Costs and limits
 
 - A transaction that is not held updates three counters' objects at its start and its end. A held one is copied, and parsed twice.

@@ -88,6 +88,21 @@ class GatewayLimitTest {
   }
 
   @Test
+  void busyGatewayKeepsABacklogInTheClient() {
+    gateway.getHost().setLoopUtilization(0.9);
+    ExchangeLoad load = startLoad(client, 100, healthy);
+    scenario.runFor(2 * SECOND);
+    scenario.holdMessages(senderLeader, gateway);
+    load.setRate(4000);
+    scenario.runFor(300 * MILLISECOND);
+    scenario.network.heal();
+    load.drainExchanges();
+
+    assertThat(scenario.getCount("commit.held_by_gateway")).isLessThan(150);
+    assertNoRetries(load);
+  }
+
+  @Test
   void overloadedPartitionDelaysNoOtherSenderOfTheConnection() {
     scenario.network.limitBandwidth(slow.getHost(), LINK_BYTES_PER_SECOND);
     ExchangeLoad unaffected = startLoad(client, 2000, healthy);
@@ -159,20 +174,21 @@ class GatewayLimitTest {
   }
 
   @Test
-  void heldSuccessorCommitsAfterItsPredecessorWasForgotten() {
+  void heldSuccessorCommitsAfterItsPredecessorHasFinished() {
     String sender = scenario.findStream(senderLeader, "sender");
     scenario.network.limitBandwidth(slow.getHost(), LINK_BYTES_PER_SECOND / 10);
+    startLoad(client, 500, healthy);
     ExchangeLoad flood = startLoad(client, 40, slow);
     scenario.runFor(2 * SECOND);
     flood.setRate(200);
-    scenario.runFor(3 * SECOND);
+    scenario.runFor(3 * SECOND / 2);
     flood.setRate(0);
 
     var first =
         client.commit(appendToAll("first", sender, scenario.findStream(healthy, "inbox")).build());
     var second =
         client.commit(appendToAll("second", sender, scenario.findStream(slow, "inbox")).build());
-    scenario.runFor(SECOND);
+    scenario.runFor(Scenario.STEP_NANOS);
     assertThat(first).isCompleted();
     assertThat(second).isNotDone();
     long abortCount = flood.getCount(Counter.ABORTS);

@@ -169,6 +169,24 @@ class PartitionOutageTest extends TwoPartitionFixture {
   }
 
   @Test
+  void participantRefusesBehindATransactionThatWaitsForAThirdPartition() {
+    TandemClient failing =
+        cluster.addClient(builder -> builder.servers(gateway.getAddress()).failFast(true)).client();
+    scenario.holdMessages(participant, coordinator);
+    var inDoubt = startCommit(client, appendToAll("in doubt", sender, thirdStream, receiver));
+    participant.kill();
+    scenario.runFor(7 * SECOND);
+
+    var refused = startCommit(failing, appendToAll("refused", thirdStream));
+    assertThat(refused).isCompletedExceptionally();
+
+    scenario.network.heal();
+    participant.start();
+    cluster.waitFor(inDoubt);
+    assertThat(scenario.readTexts(thirdStream)).containsExactly("in doubt");
+  }
+
+  @Test
   void transactionsBehindOneInDoubtLeaveTheWindowToHealthyStreams() {
     scenario.holdMessages(participant, coordinator);
     blocked.add(startCommit(otherClient, appendToAll("in doubt", sender, receiver)));

@@ -56,7 +56,8 @@ final class BusyWindow {
     committedBytes = 0;
     lowestLatencyNanos = Long.MAX_VALUE;
     return isBusy
-        ? Math.clamp((long) (bytesPerNano * coveredNanos), budgetBytes / MIN_BUDGET_DIVISOR, budgetBytes)
+        ? Math.clamp(
+            (long) (bytesPerNano * coveredNanos), budgetBytes / MIN_BUDGET_DIVISOR, budgetBytes)
         : budgetBytes;
   }
 }

@@ -89,7 +89,11 @@ public final class CommitScheduler {
 
   public CommitScheduler(LoopContext context, long maxLimitBytes) {
     this.context = context;
-    loopStage = new Stage(WHOLE_GATEWAY, new InFlightLimit(maxLimitBytes, context.cluster()::getClusterMicros, context.loop().getNanos()));
+    loopStage =
+        new Stage(
+            WHOLE_GATEWAY,
+            new InFlightLimit(
+                maxLimitBytes, context.cluster()::getClusterMicros, context.loop().getNanos()));
     sendTask = new DeferredTask(context.loop(), this::serveReadyStages);
   }
 

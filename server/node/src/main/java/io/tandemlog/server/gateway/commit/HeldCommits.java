@@ -199,7 +199,9 @@ final class HeldCommits implements CommitScheduler.Sender {
     long bytes = 0;
     for (Flow flow : List.of(newFlow, backlogFlow)) {
       for (Held held : flow.heldBySequence.values()) {
-        boolean waitsForPartition = held.awaitedPartition != CommitScheduler.WHOLE_GATEWAY || held.ticket.waitsForPartition();
+        boolean waitsForPartition =
+            held.awaitedPartition != CommitScheduler.WHOLE_GATEWAY
+                || held.ticket.waitsForPartition();
         bytes += waitsForPartition ? held.ticket.commit.chargedBytes() : 0;
       }
     }

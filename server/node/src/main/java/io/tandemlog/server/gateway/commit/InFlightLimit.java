@@ -1,8 +1,8 @@
 package io.tandemlog.server.gateway.commit;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the bytes in flight on one path, so that a backlog waits at the gateway and not on the
@@ -180,7 +180,8 @@ final class InFlightLimit {
 
   private long getQueueingNanos() {
     long parentNanos = parent == null ? 0 : PARENT_LATENCY_FACTOR * parent.latestLatencyNanos;
-    return Math.max(Math.max(MIN_QUEUEING_NANOS, baseLatencyNanos / 2), parentNanos - baseLatencyNanos);
+    return Math.max(
+        Math.max(MIN_QUEUEING_NANOS, baseLatencyNanos / 2), parentNanos - baseLatencyNanos);
   }
 
   /** Returns the factor on the bytes in flight that takes a queue to the target. */

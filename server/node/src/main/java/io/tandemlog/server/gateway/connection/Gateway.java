@@ -268,7 +268,9 @@ public final class Gateway {
         (int)
             current.stream()
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
-                .count(), loop.getUtilization(), nowNanos);
+                .count(),
+        loop.getUtilization(),
+        nowNanos);
     current.forEach(client -> client.onTick(nowNanos));
     partialFrames.evictStalledConnections();
     if (mover != null) {

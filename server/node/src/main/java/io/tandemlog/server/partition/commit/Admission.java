@@ -376,7 +376,7 @@ final class Admission {
       // Queued here, it would take the budgets of its client and its gateway for the whole outage.
       overlay.countEvent("commit.refused_behind_outage");
       String message =
-          "a stream of the transaction waits for partition %d, which has no reachable leader"
+          "a stream of the transaction waits for an overdue vote of partition %d"
               .formatted(blockingPartition);
       return new AbortReason.Refusal(
           new ErrorDetail(

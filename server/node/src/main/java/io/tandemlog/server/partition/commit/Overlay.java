@@ -171,8 +171,9 @@ final class Overlay {
   }
 
   /**
-   * Returns a partition without a leader for which one of the attempt's streams has waited longer
-   * than a failover takes, or -1.
+   * Returns a partition for which one of the attempt's streams has waited longer than a failover
+   * takes, or -1. If it has a leader, it may itself wait for a third partition, which only time
+   * shows.
    */
   int findBlockingPartition(Attempt attempt) {
     for (PendingWrite write : attempt.writes) {
@@ -182,10 +183,13 @@ final class Overlay {
           && first.transaction instanceof Attempt blocker
           && !blocker.isDecided()
           && getNanos() - blocker.startNanos >= Timeouts.RECOVERY_NANOS) {
+        long overdueNanos =
+            Timeouts.MAX_RECOVERY_NANOS + Timeouts.getRecoveryNanos(blocker.getPrepare());
+        boolean isOverdue = getNanos() - blocker.startNanos >= overdueNanos;
         for (int i = 0; i < blocker.votes.getCount(); i++) {
           int peer = blocker.votes.getPartition(i);
           if (!blocker.votes.hasAnyFlag(i, PeerVotes.VOTED)
-              && context.cluster().getLeader(peer) == ClusterView.NO_NODE) {
+              && (isOverdue || context.cluster().getLeader(peer) == ClusterView.NO_NODE)) {
             return peer;
           }
         }

@@ -1,8 +1,8 @@
 package io.tandemlog.server.gateway.commit;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class CommitBudgetTest {
@@ -33,7 +33,8 @@ class CommitBudgetTest {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
       long sentNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(latencyMillis);
       for (int index = 0; index < commitCount; index++) {
-        budget.recordCommit(new GatewayCommit(index, 0, COMMIT_BYTES, new int[1], sentNanos, sentNanos), nowNanos);
+        budget.recordCommit(
+            new GatewayCommit(index, 0, COMMIT_BYTES, new int[1], sentNanos, sentNanos), nowNanos);
       }
       budget.updateShares(1, utilization, nowNanos);
     }
