@@ -1,6 +1,6 @@
 # Limits per destination, and fair queues at the gateway
 
-It supersedes the budget of [overload.md](overload.md).
+It replaces most of the budget of [overload.md](overload.md).
 
 ## Problem
 
@@ -51,12 +51,20 @@ Each row is one run of three nodes on 8 cores, with results of 100 bytes. The hi
 | Limits by the lowest latency alone | 81%; 80% | 486; 303 ms |
 | Limits by the geometric mean, for the loop and each partition | 49% | 213 ms |
 | The same for the loop alone, and only while it is busy | 76% | 163 ms |
-RESULT_ROW
+| Small windows while busy, with a budget of 64 MiB, beside other heavy jobs | 42% | 5.7 s |
 
 The geometric mean is in the commit "Limit busy loops by the geometric mean of their latencies", and its revert. Single rounds ranged from 22 to 198 ms at one load, so the limit was mostly noise. Holding nearly every transaction in several queues
 also doubled the CPU per exchange. A guard that raised the limit whenever the rate fell made competing gateways take turns at raising theirs, up to 2 s of latency.
 
-The closed loop that measured the highest rate had a light client's p99 of 73 to 93 ms. So a busy loop now simply has small windows, with a floor, and no feedback that could collapse.
+The closed loop that measured the highest rate had a light client's p99 of 73 to 93 ms. So a busy loop now has small windows, with a floor that no feedback can lower.
+
+That alone was not enough, as the last row shows. The budget had been doubled for slow syncs, the latency passed the recovery timeout, and recoveries then took the CPU. The budget is 32 MiB again, and
+the rule of [overload.md](overload.md) is back as a backstop: at 400 ms instead of 150, and with the current lowest latency instead of that of the last minute.
+
+## Slow syncs at a high rate
+
+With 70 ms added to every sync, `peak` at 110,000/s on three nodes carried 62,000 to 73,000/s in two runs with the limits by the lowest latency, against 33,000/s in 0.2.0. The lowest latency was about 110 ms, but the mean 400 to 600 ms, probably
+because a successor and a busy inbox each wait for further rounds. That needs about 130 MB in flight, and three gateways have 96 MiB. A run with twice the budget carried no more, but it also had the limits by the geometric mean.
 
 ## Costs and limits
 

@@ -1,6 +1,6 @@
 # Overload
 
-Its budget is superseded by [destination-limits.md](destination-limits.md).
+Its budget is mostly superseded by [destination-limits.md](destination-limits.md).
 
 ## Problem
 

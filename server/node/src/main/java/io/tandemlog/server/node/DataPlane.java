@@ -89,7 +89,7 @@ public final class DataPlane implements PartitionMetrics {
   public void startCleaner(Cleaner.LogOwner logOwner) {
     LoopContext context = requireNonNull(partitions).context;
     // The admission budget grows with the node's memory, and so with its rate of writes.
-    long stepBytes = Math.min(settings.admissionBytes() / 2, 16 << 20);
+    long stepBytes = settings.admissionBytes() / 2;
     new Cleaner(context, logOwner, recentTrims, settings.maintenanceInterval().toNanos(), stepBytes)
         .start();
   }

@@ -33,7 +33,7 @@ public record DataSettings(
     return new DataSettings(
         Windows.DEFAULT.getRetryWindow(),
         Windows.DEFAULT.getKeyWindow(),
-        Math.min(heapBytes / 16, 64 << 20),
+        Math.min(heapBytes / 16, 32 << 20),
         heapBytes / 8,
         Math.max(heapBytes / 8, (heapBytes - BASE_HEAP_BYTES) / 8 * 5),
         MemorySettings.createDefault(heapBytes),

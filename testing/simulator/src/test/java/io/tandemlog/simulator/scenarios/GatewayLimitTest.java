@@ -29,13 +29,7 @@ class GatewayLimitTest {
     ExchangeLoad load = startLoad(client, 1000, gateway, healthy, slow);
     scenario.runFor(SECOND);
     scenario.network.setExtraDelay(gateway.getHost(), 90 * MILLISECOND);
-    scenario.runFor(3 * SECOND);
-    long startNanos = scenario.getNanos();
-    scenario.runFor(2 * SECOND);
-
-    assertThat(getP99Millis(load, startNanos)).isLessThan(700);
-    load.drainExchanges();
-    assertNoRetries(load);
+    assertKeepsUp(load, /* maxP99Millis= */ 700);
   }
 
   @Test
@@ -46,13 +40,7 @@ class GatewayLimitTest {
         .cluster
         .getNodes()
         .forEach(node -> node.getDisk().setExtraSyncDelayNanos(100 * MILLISECOND));
-    scenario.runFor(3 * SECOND);
-    long startNanos = scenario.getNanos();
-    scenario.runFor(2 * SECOND);
-
-    assertThat(getP99Millis(load, startNanos)).isLessThan(500);
-    load.drainExchanges();
-    assertNoRetries(load);
+    assertKeepsUp(load, /* maxP99Millis= */ 500);
   }
 
   /** The more transactions are in flight, the more of them wait for a slow one in the inbox. */
@@ -98,7 +86,7 @@ class GatewayLimitTest {
     scenario.network.heal();
     load.drainExchanges();
 
-    assertThat(scenario.getCount("commit.held_by_gateway")).isLessThan(150);
+    assertThat(scenario.getCount("commit.held_by_gateway")).isLessThan(300);
     assertNoRetries(load);
   }
 
@@ -211,6 +199,16 @@ class GatewayLimitTest {
 
   private long getP99Millis(ExchangeLoad load, long startNanos) {
     return load.getLatencyMillis(startNanos, scenario.getNanos(), 99);
+  }
+
+  private void assertKeepsUp(ExchangeLoad load, long maxP99Millis) {
+    scenario.runFor(3 * SECOND);
+    long startNanos = scenario.getNanos();
+    scenario.runFor(2 * SECOND);
+
+    assertThat(getP99Millis(load, startNanos)).isLessThan(maxP99Millis);
+    load.drainExchanges();
+    assertNoRetries(load);
   }
 
   private static void assertNoRetries(ExchangeLoad load) {

@@ -11,7 +11,7 @@ public final class CommitBudget {
   private static final int MAX_EXCESS_FACTOR = 4;
 
   public final LatencyHistogram latencies = new LatencyHistogram();
-  private final BusyWindow busyWindow;
+  private final WindowSizer windowSizer;
   private final long budgetBytes;
   private final long minWindowBytes;
   private long usedBytes;
@@ -19,14 +19,15 @@ public final class CommitBudget {
   /** Each active connection's part of the budget. It can be far below the smallest window. */
   private long shareBytes;
 
-  /** Each active connection's part of the {@link BusyWindow}. */
+  /** Each active connection's part of the {@link WindowSizer}. */
   private long windowBytes;
 
   public CommitBudget(long budgetBytes, long nowNanos) {
-    busyWindow = new BusyWindow(budgetBytes, nowNanos);
+    windowSizer = new WindowSizer(budgetBytes, nowNanos);
     this.budgetBytes = budgetBytes;
     minWindowBytes = Math.min(budgetBytes, InFlightLimit.MIN_LIMIT_BYTES);
-    updateShares(/* activeConnectionCount= */ 8, /* utilization= */ 0, nowNanos);
+    updateShares(
+        /* activeConnectionCount= */ 8, /* utilization= */ 0, /* nodeCount= */ 1, nowNanos);
   }
 
   public long getBudgetBytes() {
@@ -46,15 +47,16 @@ public final class CommitBudget {
     return Math.max(minWindowBytes, shareBytes);
   }
 
-  public void updateShares(int activeConnectionCount, double utilization, long nowNanos) {
+  public void updateShares(
+      int activeConnectionCount, double utilization, int nodeCount, long nowNanos) {
     int divisor = Math.max(1, activeConnectionCount);
     shareBytes = Math.max(1, budgetBytes / divisor);
-    windowBytes = busyWindow.updateWindow(utilization, nowNanos) / divisor;
+    windowBytes = windowSizer.updateWindow(utilization, nodeCount, nowNanos) / divisor;
   }
 
   void recordCommit(GatewayCommit commit, long nowNanos) {
     latencies.record(nowNanos - commit.arrivalNanos());
-    busyWindow.recordCommit(commit.chargedBytes(), nowNanos - commit.sentNanos());
+    windowSizer.recordCommit(commit.chargedBytes(), nowNanos - commit.sentNanos());
   }
 
   /** Returns whether a connection that uses {@code connectionBytes} may add a transaction. */

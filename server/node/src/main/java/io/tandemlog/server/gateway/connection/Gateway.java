@@ -270,6 +270,7 @@ public final class Gateway {
                 .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
                 .count(),
         loop.getUtilization(),
+        services == null ? 1 : services.context().cluster().getNodeCount(),
         nowNanos);
     current.forEach(client -> client.onTick(nowNanos));
     partialFrames.evictStalledConnections();

@@ -13,11 +13,18 @@ class CommitBudgetTest {
   private long nowNanos;
 
   @Test
+  void overloadedLargeClusterAdmitsOnlyWhatItCompletesBeforeRecoveriesStart() {
+    assertThat(runTicks(0, 10, 5, 3000)).isBetween(35L * COMMIT_BYTES, 40L * COMMIT_BYTES);
+    runTicks(0, 10, 5);
+    assertThat(runTicks(0, 10, 5)).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
   void onlyABusyLoopKeepsABacklogInItsClients() {
     assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
-    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 8);
-    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 8);
-    assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 8 + 1000);
+    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
+    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
+    assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 4 + 1000);
     assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
   }
 
@@ -29,14 +36,20 @@ class CommitBudgetTest {
 
   /** Returns one connection's window after 2 s. {@code commitCount} is per tick of 100 ms. */
   private long runTicks(double utilization, int commitCount, long latencyMillis) {
+    return runTicks(utilization, commitCount, latencyMillis, latencyMillis);
+  }
+
+  private long runTicks(
+      double utilization, int commitCount, long lowestMillis, long latencyMillis) {
     for (int tick = 0; tick < 20; tick++) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
-      long sentNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(latencyMillis);
       for (int index = 0; index < commitCount; index++) {
+        long sentNanos =
+            nowNanos - TimeUnit.MILLISECONDS.toNanos(index == 0 ? lowestMillis : latencyMillis);
         budget.recordCommit(
             new GatewayCommit(index, 0, COMMIT_BYTES, new int[1], sentNanos, sentNanos), nowNanos);
       }
-      budget.updateShares(1, utilization, nowNanos);
+      budget.updateShares(1, utilization, 1000, nowNanos);
     }
     return budget.getWindowBytes(0);
   }
@@ -44,7 +57,7 @@ class CommitBudgetTest {
   @Test
   void smallestWindowsOfManyConnectionsDoNotExceedTheBudget() {
     int connectionCount = 5000;
-    budget.updateShares(connectionCount, 0, 0);
+    budget.updateShares(connectionCount, 0, 3, 0);
 
     for (long used = 0; used < budget.getWindowBytes(0); used += COMMIT_BYTES) {
       for (int index = 0; index < connectionCount; index++) {
