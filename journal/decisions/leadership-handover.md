@@ -61,6 +61,22 @@ One run each, with three nodes on 5 shared cores at 65,000 exchanges a second, a
 Neither gain is proven by that. The first pause is slower in all three, so code that has never run probably costs more than the protocol: without CPU costs, the simulator's worst commit took 40 ms after a kill and 600 ms after a pause.
 Starting the election at the first suspicion was not built, because one retransmission by TCP or one collection would then move leaderships.
 
+## Against 0.2.0
+
+Three alternating runs on a quiet machine. Three nodes shared 6 cores, at 65,000 exchanges a second with 100,000 follows. No run had a violation.
+
+| Worst delivery, ms | 0.2.0 | 85b06f03 | Goal |
+|---|---|---|---|
+| After a kill | 736, 673, 472 | 758, 564, 1,049 | 600: missed, and no better |
+| At the node's return | 419, 564, 486 | 254, 407, 395 | 300: missed in two runs |
+| After a pause of 5 s | 1,452; 1,328; 1,409 | 960; 1,180; 1,146 | 1,200: met |
+| In a rolling restart | Not run | 1,290; 853; the first run was cut off before its report | 300: missed |
+
+The peaks of the rolling restart come about 11 s into each step, when the new process starts and catches up, and not at a handover. It then competes with the other nodes for the shared cores. With 3 cores of its own for each node, those seconds stayed
+under 140 ms. The waits for resends may have made the kill worse; that was not measured apart.
+
+On 5 shared cores, one rolling restart at this rate did not recover from that peak. Each gateway had about 30 MB in flight, and the cluster carried only 41,000 to 52,000 exchanges a second until the load ended. That was before the gateways' later limits on busy loops.
+
 ## Cold code
 
 A process loads about 210 classes on its loop for its first leadership, and about 100 in its first failover. An ahead-of-time cache of the server (62 MB), trained on a run with a kill and a stop, gave these worst deliveries in one

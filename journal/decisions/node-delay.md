@@ -48,6 +48,16 @@ partitions was built. In an overload of three nodes to 250,000 exchanges a secon
 
 A single slow link between two healthy nodes now moves nothing. The old rule made both ends give up everything for 30 s.
 
+## Measured
+
+One run each on 12 nodes at 21,000 exchanges a second, with results of 256 bytes. The figures are the delivery p99 of each second, in ms.
+
+| Fault | Before it | Its first seconds | The rest of its 20 s | The node's return, at worst |
+|---|---|---|---|---|
+| 100 ms of delay on one node | 18 to 22 | 387, 399, 144 | 16 to 25 | 41 |
+| Two nodes stopped for 60% of the time | 15 to 19 | 45, 46, 211 | 15 to 22 | 91 |
+| The same, with placement keys | 10 | 34, 35, 35, 442, 84 | 12 to 14 | 58 |
+
 ## A timeout that this exposed
 
 The first run with starved nodes had one delivery of 3.1 s. A client had left the slow gateway and resent its transactions, and the old gateway's `PREPARE`s arrived afterwards. The coordinator remembers one gateway per
