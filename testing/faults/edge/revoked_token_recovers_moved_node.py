@@ -36,7 +36,9 @@ def is_recovery_refused(cluster, node, token):
         print(result.returncode, result.stdout, result.stderr)
         if result.returncode == 0 or not any(text in result.stderr for text in REFUSALS):
             return False
-    return not wait_until(lambda: get_states() not in ([], expected_states), 8)
+    if wait_until(lambda: get_states() not in ([], expected_states), 8):
+        return False
+    return wait_until(lambda: get_states() == expected_states, 30)
 
 
 def check_report():

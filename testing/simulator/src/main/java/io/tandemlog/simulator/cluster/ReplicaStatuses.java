@@ -36,7 +36,6 @@ public final class ReplicaStatuses {
                 split.listChildIds().forEach(id -> pendingChildMembers.put(id, new ArrayList<>())));
     for (SimulatedNode node : cluster.getNodes()) {
       for (ReplicaStatus status : node.getReplicaStatuses()) {
-
         membersByGroup
             .getOrDefault(
                 status.groupId(),
@@ -65,6 +64,11 @@ public final class ReplicaStatuses {
       }
     }
     return null;
+  }
+
+  /** Describes the replicas of groups that the partition map lacks, or returns null. */
+  public @Nullable String findRetiredReplicas() {
+    return retiredMembers.isEmpty() ? null : "the removal of retired replicas: " + retiredMembers;
   }
 
   /**

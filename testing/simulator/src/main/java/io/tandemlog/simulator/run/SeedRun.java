@@ -224,6 +224,7 @@ public final class SeedRun {
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();
+    cluster.waitUntilNoProblem(() -> new ReplicaStatuses(cluster).findRetiredReplicas());
     workload.closeClients();
     cluster.waitUntilNoProblem(cluster::findUnexplainedHistoryChange);
     // Retention would trim the records that these faults are checked with.

@@ -11,6 +11,7 @@ import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.StorageSettings;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Commit messages that wait on a link, while its heartbeats still arrive in time. */
@@ -33,19 +34,15 @@ class SlowLinkLeaderTest {
   void nodeWithASlowLinkLeadsNothingUntilItIsRepaired() {
     String stream = scenario.findStream(slowNode, "small");
     scenario.network.limitSharedBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
-    startLargeCommit(nodes.get(1), slowNode);
+    var _ = startLargeCommit(nodes.get(1), slowNode);
 
     TandemClient bulkClient = scenario.connectClient(nodes.get(2));
     for (int count = 0; count < 100; count++) {
-      long startNanos = scenario.cluster.getScheduler().getNanos();
       // The replication of these records alone keeps the link full.
       var _ =
           bulkClient.commit(
               Transaction.builder().append("bulk-" + count, new byte[440_000]).build());
-      scenario.cluster.waitFor(
-          client.commit(Transaction.builder().append(stream, new byte[1]).build()));
-      assertThat(scenario.cluster.getScheduler().getNanos() - startNanos)
-          .isLessThan(2500 * MILLISECOND);
+      commitSmallRecord(stream);
       scenario.runFor(200 * MILLISECOND);
     }
     assertThat(slowNode.getReplicaStatuses()).noneMatch(ReplicaStatus::isActiveLeader);
@@ -56,10 +53,24 @@ class SlowLinkLeaderTest {
   }
 
   @Test
+  void oneLargeCommitOnASlowLinkDelaysSmallOnesOnlyBriefly() {
+    String stream = scenario.findStream(slowNode, "small");
+    scenario.network.limitSharedBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
+    var _ = startLargeCommit(nodes.get(1), slowNode);
+
+    for (int count = 0; count < 100; count++) {
+      commitSmallRecord(stream);
+      scenario.runFor(200 * MILLISECOND);
+    }
+  }
+
+  @Test
   void leaderResignsIfCongestionDelaysTheAcknowledgementsForATransfer() {
     String stream = scenario.findStream(slowNode, "small");
     scenario.network.limitBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
-    nodes.subList(1, 3).forEach(node -> startLargeCommit(node, node));
+    for (SimulatedNode node : nodes.subList(1, 3)) {
+      var _ = startLargeCommit(node, node);
+    }
     scenario.runFor(300 * MILLISECOND);
 
     var commit =
@@ -76,15 +87,17 @@ class SlowLinkLeaderTest {
     scenario.runFor(5 * SECOND);
     long transferCount = scenario.getCount(TRANSFER_COUNTER);
     nodes.forEach(node -> scenario.network.limitBandwidth(node.getHost(), SLOW_BYTES_PER_SECOND));
-    nodes.forEach(node -> startLargeCommit(node, node));
-    scenario.runFor(40 * SECOND);
+    var commits = nodes.stream().map(node -> startLargeCommit(node, node)).toList();
+    scenario.runFor(10 * SECOND);
+    assertThat(commits).as("the commits on congested links").noneMatch(CompletableFuture::isDone);
+    scenario.runFor(30 * SECOND);
 
     assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
   }
 
   @Test
   void backlogToAPausedNodeDoesNotCount() {
-    startLargeCommit(nodes.get(1), nodes.get(1));
+    var _ = startLargeCommit(nodes.get(1), nodes.get(1));
     slowNode.getProcess().pause();
     scenario.runFor(1500 * MILLISECOND);
     slowNode.getProcess().resume();
@@ -93,12 +106,20 @@ class SlowLinkLeaderTest {
     assertThat(scenario.getCount("cluster.node_became_slow")).isZero();
   }
 
-  private void startLargeCommit(SimulatedNode gateway, SimulatedNode leader) {
+  /** Asserts that the commit takes less than 2.5 s. */
+  private void commitSmallRecord(String stream) {
+    long startNanos = scenario.getNanos();
+    scenario.cluster.waitFor(
+        client.commit(Transaction.builder().append(stream, new byte[1]).build()));
+    assertThat(scenario.getNanos() - startNanos).isLessThan(2500 * MILLISECOND);
+  }
+
+  private CompletableFuture<?> startLargeCommit(SimulatedNode gateway, SimulatedNode leader) {
     String stream = scenario.findStream(leader, "large");
     Transaction.Builder transaction = Transaction.builder();
     for (int count = 0; count < 3; count++) {
       transaction.append(stream, new byte[4 << 20]);
     }
-    var _ = scenario.connectClient(gateway).commit(transaction.build());
+    return scenario.connectClient(gateway).commit(transaction.build());
   }
 }
