@@ -1,7 +1,7 @@
 # Review of the replaced cases
 
 These verdicts compare the changed tests with those of c0ce3aa5. They are model-labelled, and come from reading the diffs, by reviewers that had not written the changes.
-Each test that is called weaker has since been [made as strict again](#what-was-restored).
+Each test that is called weaker up to 9da1f24e has since been [made as strict again](#what-was-restored). Some [later ones](#changes-after-9da1f24e) have not.
 
 ## The 31 cases that are no longer open
 
@@ -81,3 +81,60 @@ dials the old ones, and reaches the older release only through the calls to its 
 
 `old_overload_log_exit.py` was reported not to stage. It did stage in both of two later runs, and its bug showed: one node exited, and recovered with 2 GB. We did not find the cause of the earlier result. The script needs two old nodes to run out of memory within 45 s, which may depend on
 the load that the machine lets its clients produce. It stays open.
+
+## Changes after 9da1f24e
+
+This part covers every changed or deleted test, fault case, rig and simulator source from 9da1f24e to 877a3e5a, except the golden layouts. A verdict comes from reading unless it gives a measurement.
+No scripted test has another seed, and no test accepts a loss or a wrong record that it refused before.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `SlowLinkLeaderTest.nodeWithASlowLink...` | **Weaker, partly restored** | Its link and its workload both changed, and its old form now fails; see below. A second test has the old workload again, on the new link. |
+| `SlowLinkLeaderTest.overloadOfAllLinks...` | Weaker, restored | It no longer asserted any congestion. Its commits must now be pending after 10 s. |
+| `ReplicaStatuses` | Weaker, restored at a seed's end | A replica of an unknown group threw, and was then ignored because of splits. Each seed now waits until none remains. |
+| `revoked_token_recovers_moved_node` | Stricter but for one gap, restored | A node that stopped answering `status` after the commands passed. |
+| `PlacementTest.growthIsEven...` | **Weaker by design** | Growth may move twice the new share instead of once. It now tries all 32 sizes and limits the peers, and growth from 3 to 12 nodes must move exactly the new share. |
+| `testing/faults/run` and three rigs | **Narrower** | They turn compression off to keep their sizes, also in the cases about losses, although zstd is the default. The Java programs of other rigs may compress, and one new case asks for it. 60% of the seeds have compressing clients. |
+| `SimulatedHost`, `SimulatedCluster.addClient` | **Narrower** | Scripted tests run without compression and with a cycle of zero. Before, their links had the default holds. Only the seeds and one test of `SessionFlowTest` run the default cycle. |
+| `InconsistentLeader` | Weaker in liveness | The recovery need no longer finish during 90 s of crashes, only in the 90 s after them. The checks of the records are unchanged. |
+| `SessionFlowTest.busyLoopHolds...` | Weaker by design | The median delay of a busy node's control messages may be 2 ms instead of 0.5 ms, because they wait for the cycle. |
+| `CommitBudgetTest` (2 deleted), `NodeDelaysTest`, `delaysOfBusyNodesDoNotCount`, `PacerTest`, `SyncPacerTest` | Obsolete | Their rules are gone. `InFlightLimitTest`, `GatewayLimitTest`, `SlowNodeTest` and `CycleTest` cover the new ones. `CycleTest` checks deadlines, not the pause of a saturated loop. |
+| `ChunkCacheTest` | As strict | `CachedReaderTest` compares the data too, and pins the reads. The simulated directory has no page cache. |
+| `RecordingClient` | As strict | A later page of a listing may fail with `HISTORY_CHANGED`, but only if a timeline has started during the listing. |
+| `PartitionOutageTest.keyedTransactionThatLeft...` | As strict | Its healthy commit is 2 s later. The old form also passes at 877a3e5a (run). |
+| `ReadConsistencyTest.changesBeyondTheUndoBudget...` | As strict | 60 commits replace 80, and it still requires exactly one snapshot that is too old. |
+| `ReadPacerTest.failureEndsOnlyItsOwnGroup` | As strict | The groups may finish in either order. The job after the failures must still be dropped. |
+| `RestoreTest`, `StatusAccuracyTest`, `store_backup_race`, `machine_snapshot partition`, `drainUnderLoad...`, `nodeWithAHungDisk...`, `SegmentRecyclingTest`, `StateSnapshotTest` | As strict | Their staging changed, and their final assertions did not. |
+| `ExpiryWorkload`, `SimulatedCluster.hasNewHistory` | As strict | A recovery excuses only the partitions that overlap the recovered one. |
+| `machine_snapshot --same-inode`, `trust_disk_expires_commits`, `trust_disk_reports_restart`, `P3.chain`, `RecoveryNumberTest`, `RevocationTest`, `concurrentCommandsLeaveEnoughNodes`, `timeoutFollows...`, `DataFormatTest`, `BlockedProcessTest`, HTTP `MemoryLimitTest` and `RequestTest` | Stricter | Each accepts fewer outcomes. |
+| `slow_node_link --steady`, `rebuild_starts_again --slow-link` | Unchanged | They became `fixed` without a change of their scripts. |
+| The simulator's other changes | Stricter | It adds splits, starved CPUs, backups, unprepared copies and the calls of closed clients. No fault became less likely to be chosen. |
+
+The remaining changes only add tests, or follow a signature. `.ci/run` ran only open fault cases, and now runs none, so the fixed cases run only by hand.
+
+### The slow link
+
+One node of three is limited to 2 MiB/s, and gets one commit of 12 MiB. The test requires that each of 100 small commits takes less than 2.5 s, and that the node then leads nothing.
+
+| The limit applies to | Later load | Slowest commit | Leaderships at the end |
+|---|---|---|---|
+| Each connection (the old test) | None | 8.7 s | 2 |
+| Each connection | 2 MB/s | 8.8 s | 1 |
+| All connections together | None | 1.8 s | 2 |
+| All connections together (the new test) | 2 MB/s | 1.9 s | 0 |
+
+So the new rule for slow nodes has a cost: where a network limits each connection and not the machine, a small commit can wait for a large one for 9 s.
+
+With a shared limit on all three nodes, `overloadOfAllLinksMovesNoLeadership` sees 4 leadership transfers instead of none. So each of the two tests passes only with its own kind of limit,
+and an equal overload can move leaderships. Both results are open.
+
+### Programs of c0ce3aa5
+
+These ran unchanged with the libraries and a three-node cluster of 877a3e5a. The snippets got only their imports and a main function.
+
+| Program | Result |
+|---|---|
+| The README's Java program | It compiles for Java 17 without a deprecation warning, and exits with 0. It closes its client at once, so it printed the record only with a pause added. |
+| The first program of `docs/python-client.md` (the README has none) | It prints its record, with and without zstd. |
+| The Java and Python example hosts | Five hosts in turn served four inboxes; two were killed and two paused. All 800 replies were right and in order, and both paused hosts were fenced. |
+| `bin/tandem demo` of 877a3e5a | It passed with 74,067 exchanges. |
