@@ -58,6 +58,17 @@ One run each on 12 nodes at 21,000 exchanges a second, with results of 256 bytes
 | Two nodes stopped for 60% of the time | 15 to 19 | 45, 46, 211 | 15 to 22 | 91 |
 | The same, with placement keys | 10 | 34, 35, 35, 442, 84 | 12 to 14 | 58 |
 
+One run on 6 nodes that shared 6 cores, at 55,000 exchanges a second, with each fault for 15 s. The figures for 0.2.0 are from an earlier run, and cover the whole fault.
+
+| Fault | p99 with 0.2.0, ms | Worst second | From then on |
+|---|---|---|---|
+| 60 ms of delay | 384 | 1,146 | 22 to 29 after 5 s |
+| 100 ms per sync | 32 to 34 | 96 | 21 to 33 after 3 s. The node sheds its work, although that gains nothing here. |
+| Stopped for 70 ms of every 100 ms | 303 | 3,629 | 21 to 25 after 7 s. The first seconds are worse than before, and the cause was not traced. |
+| 3% of packets lost | 2,600 | 634 | **163 to 634 in all seconds but one.** The node kept its work. |
+
+The likely cause of that miss is that a retransmission stalls each link for under a quarter of the time, which the quartile ignores by design. A higher quantile over about 10 s is the next thing to try, once the simulator can lose packets.
+
 ## A timeout that this exposed
 
 The first run with starved nodes had one delivery of 3.1 s. A client had left the slow gateway and resent its transactions, and the old gateway's `PREPARE`s arrived afterwards. The coordinator remembers one gateway per
