@@ -43,7 +43,7 @@ that whatever the load, each step lowers the rate, and so the next budget, down 
 ## Overload of the CPU
 
 On real processes the limits hardly applied at three times the highest rate. The lowest latency of a round stayed at 3 to 28 ms while the mean was 120 to 290 ms, because a busy loop is no single queue.
-Each row is one run of three nodes on 8 cores, with results of 100 bytes. The highest rate is that of 12,000 exchanges in flight, in the same run.
+Each row is one run of three nodes on 8 cores, with results of 100 bytes. The first 4 s of the overload are left out. The highest rate is that of 12,000 exchanges in flight, in the same run.
 
 | Design | Share of the highest rate | A light client's p99 |
 |---|---|---|
@@ -52,18 +52,19 @@ Each row is one run of three nodes on 8 cores, with results of 100 bytes. The hi
 | Limits by the geometric mean, for the loop and each partition | 49% | 213 ms |
 | The same for the loop alone, and only while it is busy | 76% | 163 ms |
 | Small windows while busy, with a budget of 64 MiB, beside other heavy jobs | 42% | 5.7 s |
+| Small windows while busy, 32 MiB, and a backstop at 400 ms (chosen) | 91% | 67 ms, after 189 ms in the first 4 s |
 
 The geometric mean is in the commit "Limit busy loops by the geometric mean of their latencies", and its revert. Single rounds ranged from 22 to 198 ms at one load, so the limit was mostly noise. Holding nearly every transaction in several queues
 also doubled the CPU per exchange. A guard that raised the limit whenever the rate fell made competing gateways take turns at raising theirs, up to 2 s of latency.
 
 The closed loop that measured the highest rate had a light client's p99 of 73 to 93 ms. So a busy loop now has small windows, with a floor that no feedback can lower.
 
-That alone was not enough, as the last row shows. The budget had been doubled for slow syncs, the latency passed the recovery timeout, and recoveries then took the CPU. The budget is 32 MiB again, and
+That alone was not enough, as the run with 64 MiB shows. The budget had been doubled for slow syncs, the latency passed the recovery timeout, and recoveries then took the CPU. The budget is 32 MiB again, and
 the rule of [overload.md](overload.md) is back as a backstop: at 400 ms instead of 150, and with the current lowest latency instead of that of the last minute.
 
 ## Slow syncs at a high rate
 
-With 70 ms added to every sync, `peak` at 110,000/s on three nodes carried 62,000 to 73,000/s in two runs with the limits by the lowest latency, against 33,000/s in 0.2.0. The lowest latency was about 110 ms, but the mean 400 to 600 ms, probably
+With 70 ms added to every sync, `peak` at 110,000/s on three nodes carried 62,000 to 73,000/s in two runs with the limits by the lowest latency, and 60,000 to 75,000/s with the final windows, against 33,000/s in 0.2.0. The lowest latency was about 110 ms, but the mean 400 to 600 ms, probably
 because a successor and a busy inbox each wait for further rounds. That needs about 130 MB in flight, and three gateways have 96 MiB. A run with twice the budget carried no more, but it also had the limits by the geometric mean.
 
 ## Costs and limits

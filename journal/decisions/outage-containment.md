@@ -20,14 +20,17 @@ With 8% of the partitions unavailable, 85 to 99% of the unaffected exchanges wer
 
 In the simulator, the p99 of the other senders was 2.2 s while the backlog of 10 s drained through one link. It is now 52 ms.
 
-On 12 nodes that share 11 cores, two members of a replica set were killed for 20 s at 21,000/s. These are single runs of intermediate versions, with the share of unaffected exchanges within 100 ms in each window of 5 s.
+On 12 nodes that share 11 cores, two members of a replica set were killed for 20 s at 21,000/s. These are single runs, with the share of unaffected exchanges within 100 ms in each window of 5 s.
 
 | Version | During the outage, % | The window of the restart, and the next, % |
 |---|---|---|
 | One count of held bytes per connection | 93.7, 97.7, 96.9, 96.5 | 79.0, 42.3 |
 | One per flow, limits by the geometric mean, and cheaper loops | 96.7, 99.3, 99.2, 98.9 | 72.1, 65.8 |
+| The final one | 90.6, 90.6, 87.7, 85.0 | 59.1, 65.4 |
 
-So the return is not solved. The backlog drains at 55,000/s, which takes most of the cores, while two cold nodes catch up. Busy inboxes probably wait for those nodes. A lower target for the backlog was not tried.
+The last run had 27,000 aborts instead of 4,000 to 9,000, probably because a busy inbox was in doubt, as in one of three runs before these changes. Letting the busier side vote last, also with a predecessor, was not tried.
+
+The return is not solved either. The backlog drains at 55,000/s, which takes most of the cores, while two cold nodes catch up. Busy inboxes probably wait for those nodes. A lower target for the backlog was not tried.
 
 ## Failing fast
 
