@@ -7,7 +7,19 @@
 
 ## Result
 
-With the kept changes, the loops take about 39 µs instead of 44, which is the cost of 0.2.0.
+Alternating runs of `bin/bench-main-job 3` on a quiet machine: 100,000/s, results of 600 bytes, and 20 s after a warm-up of 20 s. The CPU includes all threads. No run had a violation.
+
+| Build | CPU, µs | p50, ms | Median of the windows' p99, ms | Worst window's p99, ms |
+|---|---|---|---|---|
+| 0.2.0 (c0ce3aa5) | 50.4, 44.7, 49.0 | 16.9, 17.2, 16.5 | 26.1, 25.5, 25.1 | 28, 160, 25 |
+| Before these changes (e5239d4e), one run | 46.5 | 11.9 | 18.3 | 19 |
+| With them (848f5589) | 48.3, 46.7, 43.0 | 13.7, 13.8, 13.5 | 21.8, 22.0, 21.4 | 22, 24, 46 |
+
+The median CPU is 95% of 0.2.0's, which is within the spread of the runs. **These runs do not confirm the gain of the changes,** which was visible only inside one cluster, but they show their cost: 2 ms of p50 and 3 ms of p99.
+If latency matters more, the 4 ms seals of 848f5589 are the part to revert.
+
+In one run with results of 100 bytes, 848f5589 carried 190,000/s after a kill and the node's return. The kill, at 75,000/s, delayed a delivery by at most 1,065 ms. The highest rate was not searched for, and idle latency was not measured.
+On 12 nodes at 30,000/s, six nodes with the changes took 102.6 to 105.1 µs on their loops, and six without them 105.2 to 109.2, at a common p99 of 20 ms.
 
 ## Method
 
@@ -18,7 +30,7 @@ Builds and JVM options ran side by side on the three nodes of one cluster, under
 ## No later commit added cost
 
 Main had cost 55 to 58 µs where the cycle's first commit had cost 49, in different runs. Run at the same time, their loops took 46.6 and 45.7 µs, in one window each and with an overloaded disk.
-Other threads and the compiler can explain a difference of that size between runs. The excess over 0.2.0, whose loops take 37 to 39 µs, comes with the cycle itself.
+Other threads and the compiler can explain a difference of that size between runs. 0.2.0's loops took 37 to 39 µs in one run, and 41 to 44 beside another cluster.
 
 ## Threads, intervals and partitions
 
@@ -37,7 +49,7 @@ Most of these windows also held client output for 4 ms instead of 2, which had n
 
 | Change | Loops' CPU | Kept |
 |---|---|---|
-| Seals every 4 ms from 60,000 messages a second | −10% on three threads, and −2 to −7% on two or one. The p50 rises by about 1 ms, and the p99 by 2. | Yes |
+| Seals every 4 ms from 60,000 messages a second | −10% on three threads, and −2 to −7% on two or one. The p50 rises by up to 2 ms, and the p99 by 3. | Yes |
 | One batch per session, lane and iteration, instead of one per round of hand-overs; with varints in one call, and no lambda in `readCached` | 38.0 against 39.5 µs; 41.0 and 40.7 against 43.1; 43.0 against 42.2 and 43.2. That is 2 to 3%, and the three were not measured apart. | Yes |
 | Merging at 88% of a core and separating at 95%, instead of 80 and 85%, with a larger expected saving | 38.4 and 39.6 against 41.2 µs with 9 partitions. The loops still used three threads for over half of the time. | No: a burst would wait twice as long for its threads, and the gain rests on one window. |
 | 9 or 12 partitions by default | About −10% at an equal number of threads. | No; see below. |
