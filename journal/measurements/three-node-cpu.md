@@ -16,7 +16,7 @@ Alternating runs of `bin/bench-main-job 3` on a quiet machine: 100,000/s, result
 | With them (848f5589) | 48.3, 46.7, 43.0 | 13.7, 13.8, 13.5 | 21.8, 22.0, 21.4 | 22, 24, 46 |
 
 The median CPU is 95% of 0.2.0's, which is within the spread of the runs. **These runs do not confirm the gain of the changes,** which was visible only inside one cluster, but they show their cost: 2 ms of p50 and 3 ms of p99.
-If latency matters more, the 4 ms seals of 848f5589 are the part to revert.
+The 4 ms seals of 848f5589 were therefore reverted.
 
 In one run with results of 100 bytes, 848f5589 carried 190,000/s after a kill and the node's return. The kill, at 75,000/s, delayed a delivery by at most 1,065 ms. The highest rate was not searched for, and idle latency was not measured.
 On 12 nodes at 30,000/s, six nodes with the changes took 102.6 to 105.1 µs on their loops, and six without them 105.2 to 109.2, at a common p99 of 20 ms.
@@ -49,7 +49,7 @@ Most of these windows also held client output for 4 ms instead of 2, which had n
 
 | Change | Loops' CPU | Kept |
 |---|---|---|
-| Seals every 4 ms from 60,000 messages a second | −10% on three threads, and −2 to −7% on two or one. The p50 rises by up to 2 ms, and the p99 by 3. | Yes |
+| Seals every 4 ms from 60,000 messages a second | −10% on three threads, and −2 to −7% on two or one. The p50 rises by up to 2 ms, and the p99 by 3. | No; 848f5589 and its revert keep it |
 | One batch per session, lane and iteration, instead of one per round of hand-overs; with varints in one call, and no lambda in `readCached` | 38.0 against 39.5 µs; 41.0 and 40.7 against 43.1; 43.0 against 42.2 and 43.2. That is 2 to 3%, and the three were not measured apart. | Yes |
 | Merging at 88% of a core and separating at 95%, instead of 80 and 85%, with a larger expected saving | 38.4 and 39.6 against 41.2 µs with 9 partitions. The loops still used three threads for over half of the time. | No: a burst would wait twice as long for its threads, and the gain rests on one window. |
 | 9 or 12 partitions by default | About −10% at an equal number of threads. | No; see below. |

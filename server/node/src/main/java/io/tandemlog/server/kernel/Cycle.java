@@ -98,12 +98,9 @@ public final class Cycle {
     return getNextMultiple(startNanos, getLengthNanos());
   }
 
-  /**
-   * Returns when a leader may seal its next entry. A dense node spends part of the latency that its
-   * shorter cycle saves on halving the number of entries.
-   */
+  /** Returns when a leader may seal its next entry. */
   public long getSealNanos(long lastSealNanos) {
-    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos) * (isDense ? 2 : 1));
+    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos));
   }
 
   /** Returns when {@link #tryStartSync} can succeed. */

@@ -49,13 +49,6 @@ class CycleTest {
   }
 
   @Test
-  void denseNodeSealsInEveryFourthIteration() {
-    applyLoad(300_000, 0.5);
-    assertThat(cycle.getIterationNanos(ORIGIN)).isEqualTo(ORIGIN + MILLISECOND);
-    assertThat(cycle.getSealNanos(ORIGIN)).isEqualTo(ORIGIN + 4 * MILLISECOND);
-  }
-
-  @Test
   void linksWithinThePacketBudgetWriteInEveryIteration() {
     applyLoad(25_000, 0);
     long nextNanos = cycle.getIterationNanos(ORIGIN);
