@@ -17,7 +17,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Chooses between epoll and NIO, and holds the socket options. */
 public final class Sockets {
-  public static final ByteBufAllocator ALLOCATOR = Integer.getInteger("t.a", 0) == 1 ? new StackAllocator(new PooledByteBufAllocator(true)) : Integer.getInteger("t.a", 0) == 2 ? new io.netty.buffer.AdaptiveByteBufAllocator(true) : new PooledByteBufAllocator(true);
+  public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true);
 
   private static final boolean IS_EPOLL = Epoll.isAvailable();
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
