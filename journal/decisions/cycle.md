@@ -36,6 +36,9 @@ each row has two windows. The other cores of the machine were overloaded.
 So the cycle alone takes about 255 to 137, and the shared thread takes that to 107 and removes 4 ms. We had rounded holds to the nearest cycle, and expected the second cycle to save packets' CPU.
 It saved nothing here, so holds are now rounded down. A sync every 2 ms costs 7 µs in the log's writer alone.
 
+With results of 2 KB, the compiler threads and all other changes up to 9e2f54c6, three alternating runs on a quiet machine cost 137, 132 and 119 µs, against 279, 267 and 290 for c0ce3aa5.
+That is 47%, and misses the floor of 45%. Placement keys took another fifth off in separate runs.
+
 **3 nodes** on 12 cores of a quiet machine, results of 600 bytes, three alternating runs of c0ce3aa5 and the first version (7ba909f6):
 
 | | c0ce3aa5 | The cycle |
@@ -55,7 +58,7 @@ Two nodes of one 12-node cluster had each variant, under uniform traffic, in six
 | Variant | Change | Kept |
 |---|---|---|
 | One buffer for a link's small frames, and no credit callback per frame | Within the noise between runs: 85 to 96 µs, against 85 to 102 | Yes; it is less code per frame |
-| A stack of recently released buffers per thread | −2 to −5% in three runs | No. Every buffer takes at least 4 KiB, which the budgets of small nodes do not expect. |
+| A stack of recently released buffers per thread | −2 to −5% in three runs | No. Every buffer takes at least 4 KiB, which the budgets of small nodes do not expect. 6b8fa695 and its revert keep the code. |
 | Netty's adaptive allocator | −3 to +3% | No |
 | The JVM's default trap limits | −5 to −10% | No. They raised a failover's delay by 60% ([failover.md](failover.md)). |
 | Those with default inlining | −12 to −16% | No, for the same reason and the [long compilations](../measurements/speed.md#the-compiler) |
@@ -71,3 +74,5 @@ An AOT cache with profiles of a failover might give both gains. It is specific t
 - A closed loop with few requests in flight is slowed once it alone exceeds 5,000 messages a second. In the simulator, follows with a delivery budget of 256 KiB opened slowly enough for
   their client to leave the gateway. Scripted simulator tests therefore keep the immediate behaviour that they had, and the seeds run the cycle.
 - Two scripted tests had passed by luck. One asked a removed node for the cluster's status, and one used 9.7 s of a 10 s timeout.
+- A third, `PlannedRestartTest`, required a stopping node to divide its leaderships exactly in half, and failed after a change to batching. The loops choose successors from routes that lag,
+  so the division can be off by one. The test now allows 11 and 13, which is weaker. A plan that all loops compute from the metadata would be exact; it is not built.
