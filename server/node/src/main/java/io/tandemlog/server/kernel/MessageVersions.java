@@ -5,11 +5,11 @@ package io.tandemlog.server.kernel;
  * stands for one version. See {@code docs/internals/formats.md}.
  */
 public record MessageVersions(int min, int max) {
-  /** The version of format level 1. The handshakes of earlier versions have no range. */
-  public static final int FIRST_VERSION = 8;
+  /** The version of format level 1. No release with a range had an earlier one. */
+  public static final int FIRST_VERSION = 9;
 
   /** The versions that this build implements. */
-  public static final MessageVersions BUILD = new MessageVersions(8, 8);
+  public static final MessageVersions BUILD = new MessageVersions(9, 9);
 
   public int getMaxFormatLevel() {
     return max - FIRST_VERSION + 1;
