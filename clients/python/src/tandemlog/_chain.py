@@ -159,7 +159,7 @@ class SenderChain:
         "window",
     )
 
-    def __init__(self, key: object, sequences: SequenceTable) -> None:
+    def __init__(self, key: object, sequences: SequenceTable[PendingCommit]) -> None:
         self.key = key
         self.head: PendingCommit | None = None
         # The limit of transmissions in flight. One more per answer doubles it in each round trip.

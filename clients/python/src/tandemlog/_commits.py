@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from typing import cast
 
 from . import _wire as wire
 from ._chain import IN_FLIGHT, UNSENT, PendingCommit, SenderChain, Waiter
@@ -44,7 +45,7 @@ class CommitPipeline:
         self._gateway = gateway
         self._compressor = compressor
         self._loop = gateway.loop
-        self._sequences = SequenceTable(gateway)
+        self._sequences = SequenceTable[PendingCommit](gateway)
         self._retries = RetryScheduler(self._queue_to_send, self._limit_outage_share)
         self._chains: dict[object, SenderChain] = {}
         self._deadlines = CommitDeadlines(self._list_commits, self._on_deadline)
@@ -88,7 +89,7 @@ class CommitPipeline:
     def _get_submission(self, transaction: Transaction) -> PendingCommit:
         """Returns the earlier submission that this call retries, or else starts a new one."""
         content = transaction._encode_content(self._compressor)
-        earlier = transaction._pending
+        earlier = cast("PendingCommit | None", transaction._pending)
         error = earlier.outcome if earlier and isinstance(earlier.outcome, TandemError) else None
         if content.series and error and error.is_retryable:
             message = (

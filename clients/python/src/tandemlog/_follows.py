@@ -7,11 +7,10 @@ from collections import deque
 from . import _wire as wire
 from ._clock import get_backoff_seconds
 from ._connection import GatewayConnection
-from ._consumer import Consumer
 from ._history import read_history
 from ._limits import MAX_FOLLOWS_PER_CONNECTION, MAX_INT64, check_limit
 from ._refusals import FollowRefusals
-from ._subscription import NO_ID, UNRESOLVED_OFFSET, Subscription
+from ._subscription import NO_ID, UNRESOLVED_OFFSET, Consumer, Subscription
 from ._wire import MalformedFrameError, Reader
 from .errors import ErrorCode, TandemError, copy_error, create_trimmed_error
 from .values import Record
@@ -60,6 +59,10 @@ class FollowTable:
         self._watched: dict[Consumer, None] = {}
         self._check_count = 0
         self._close_reason: TandemError | None = None
+
+    def check_caller(self) -> None:
+        if not self.loop.is_closed():
+            self._gateway.ownership.check_caller()
 
     def add_consumer(self, consumer: Consumer) -> None:
         self.consumers.add(consumer)

@@ -1,25 +1,34 @@
 """Assigns sequences, and tells the cluster which of them it may forget."""
 
-from __future__ import annotations
-
 from itertools import islice
-from typing import TYPE_CHECKING
+from typing import Generic, Protocol, TypeVar
 
 from . import _wire as wire
-from ._clock import read_clocks
+from ._clock import ClockReading, read_clocks
 from ._connection import GatewayConnection
 from ._limits import MAX_FINISHED_EXCEPTIONS, MAX_SUBMIT_LEAD_MICROS
-
-if TYPE_CHECKING:
-    from ._chain import PendingCommit
 
 _REPORT_INTERVAL_SECONDS = 1
 
 
-class SequenceTable:
+class _SequencedCommit(Protocol):
+    """The fields of a commit that depend on its sequence."""
+
+    sequence: int
+    submit_micros: int
+    is_retransmitted: bool
+    abandoned_predecessor: int
+    call_time: ClockReading | None
+    pending_millis: int
+
+
+_Commit = TypeVar("_Commit", bound=_SequencedCommit)
+
+
+class SequenceTable(Generic[_Commit]):
     def __init__(self, gateway: GatewayConnection) -> None:
         # Insertion order is ascending order.
-        self.unfinished: dict[int, PendingCommit] = {}
+        self.unfinished: dict[int, _Commit] = {}
         # The lowest unfinished sequence, or else the next one.
         self.watermark = 1
         self._gateway = gateway
@@ -28,7 +37,7 @@ class SequenceTable:
         self._is_report_scheduled = False
         self._has_unreported_progress = False
 
-    def assign_sequence(self, commit: PendingCommit) -> None:
+    def assign_sequence(self, commit: _Commit) -> None:
         self._last_submit_micros = max(self._last_submit_micros, self._gateway.clock.get_micros())
         commit.sequence = self._next_sequence
         commit.submit_micros = self._last_submit_micros

@@ -1,18 +1,17 @@
-"""One followed stream: its position, its credit and its received records."""
+"""Followed streams, and the queue between a group of them and the task that iterates over it."""
 
 from __future__ import annotations
 
+import asyncio
+import math
 from collections import deque
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from ._history import UNKNOWN_TIMESTAMP, History
 from ._limits import MAX_INT64
 from ._wire import encode_bytes, encode_string, encode_tagged_field, encode_varints
-from .errors import TandemError
+from .errors import TandemError, copy_error
 from .values import CaughtUp, Ended, FollowEvent, Opened, Position, Record, StartKind
-
-if TYPE_CHECKING:
-    from ._consumer import Consumer
 
 NO_ID = -1
 UNRESOLVED_OFFSET = -1
@@ -26,10 +25,29 @@ _STARTING_FLAG = 16
 _PREFETCH_FLAG = 32
 _CONTINUED_READ_FLAG = 64
 _HISTORY_TAG = 1
+# A consumer is slow if its records would take more than this many stall checks to drain.
+_MAX_BACKLOG_CHECKS = 8
+
+
+class SubscriptionTable(Protocol):
+    """What consumers need of the client's `FollowTable`."""
+
+    loop: asyncio.AbstractEventLoop
+    consumers: set[Consumer]
+
+    def check_caller(self) -> None: ...
+    def add_consumer(self, consumer: Consumer) -> None: ...
+    def open_subscription(self, subscription: Subscription) -> None: ...
+    def close_subscription(self, subscription: Subscription) -> None: ...
+    def end_rewind(self, subscription: Subscription) -> None: ...
+    def on_record_taken(self, subscription: Subscription, frame_bytes: int) -> None: ...
 
 
 class Subscription:
-    """A client can have a million instances, so an idle one owns no container."""
+    """One followed stream: its position, its credit and its received records.
+
+    A client can have a million instances, so an idle one owns no container.
+    """
 
     __slots__ = (
         "_caught_up_offset",
@@ -221,3 +239,121 @@ class Subscription:
 
     def _get_byte_grant(self, byte_window: int) -> int:
         return max(0, byte_window - self.queued_bytes - self.byte_credit)
+
+
+class Consumer:
+    """Serves its subscriptions in turn. Stalls are judged per consumer, not per stream."""
+
+    def __init__(self, table: SubscriptionTable, is_headers_only: bool) -> None:
+        self.table = table
+        self.is_headers_only = is_headers_only
+        self.subscriptions: dict[str, Subscription] = {}
+        self.queued_count = 0
+        self.taken_since_check = 0
+        # When a record, or a part of one, last arrived.
+        self.receive_time = -math.inf
+        self.is_closed = False
+        self.close_reason: TandemError | None = None
+        self._ready: deque[Subscription] = deque()
+        self._waiters: list[asyncio.Future[None]] = []
+        self._unopened_count = 0
+        self._was_slow = False
+        table.add_consumer(self)
+
+    def add_subscription(self, subscription: Subscription) -> None:
+        self.raise_close_reason()
+        if self.is_closed:
+            raise RuntimeError("the follow set is closed")
+        self.table.open_subscription(subscription)
+        self.subscriptions[subscription.stream] = subscription
+        self._unopened_count += 1
+
+    def remove_subscription(self, subscription: Subscription) -> None:
+        if subscription.next_offset == UNRESOLVED_OFFSET and subscription.error is None:
+            self.on_start_resolved()
+        del self.subscriptions[subscription.stream]
+        self.table.close_subscription(subscription)
+        self._wake_waiters()
+
+    def check_caller(self) -> None:
+        """Raises RuntimeError for a call from another thread, event loop or process."""
+        if not self.is_closed:
+            self.table.check_caller()
+
+    def close(self, reason: TandemError | None = None) -> None:
+        if not self.is_closed:
+            self.is_closed = True
+            self.close_reason = reason
+            for subscription in list(self.subscriptions.values()):
+                self.remove_subscription(subscription)
+            self._ready.clear()
+            self.table.consumers.discard(self)
+            self._wake_waiters()
+
+    def raise_close_reason(self) -> None:
+        if self.close_reason:
+            raise copy_error(self.close_reason, is_outcome_known=True)
+
+    def on_start_resolved(self) -> None:
+        """Counts a subscription that has opened, or that has ended without opening."""
+        self._unopened_count -= 1
+
+    def mark_ready(self, subscription: Subscription) -> None:
+        if not subscription.is_in_ready_queue:
+            subscription.is_in_ready_queue = True
+            self._ready.append(subscription)
+        if self._waiters:
+            self._wake_waiters()
+
+    def take_event(self) -> FollowEvent | None:
+        ready = self._ready
+        while ready:
+            subscription = ready[0]
+            event = subscription.take_event()
+            if event is not None:
+                if type(event) is Ended:
+                    self.remove_subscription(subscription)
+                else:
+                    ready.rotate(-1)
+                return event
+            ready.popleft()
+            subscription.is_in_ready_queue = False
+            if subscription.is_rewound:
+                self.table.end_rewind(subscription)
+        return None
+
+    async def wait_for_change(self) -> None:
+        future = self.table.loop.create_future()
+        self._waiters.append(future)
+        try:
+            await future
+        except asyncio.CancelledError:
+            if future in self._waiters:
+                self._waiters.remove(future)
+            raise
+
+    async def wait_opened(self) -> None:
+        self.check_caller()
+        while self._unopened_count:
+            await self.wait_for_change()
+        self.raise_close_reason()
+
+    def check_slow(self) -> bool:
+        """Returns whether it was slow at this check and the last.
+
+        One check is not enough, because it may come just after the records arrived.
+        """
+        was_slow = self._was_slow
+        self._was_slow = self.taken_since_check * _MAX_BACKLOG_CHECKS < self.queued_count
+        self.taken_since_check = 0
+        return was_slow and self._was_slow
+
+    def list_waiting_subscriptions(self) -> list[Subscription]:
+        """Returns those with queued records, in the order of their turns."""
+        return [subscription for subscription in self._ready if subscription.records]
+
+    def _wake_waiters(self) -> None:
+        for future in self._waiters:
+            if not future.done():
+                future.set_result(None)
+        self._waiters.clear()

@@ -3,10 +3,8 @@
 from __future__ import annotations
 
 from enum import IntEnum
-from typing import TYPE_CHECKING
 
-if TYPE_CHECKING:
-    from .values import CommitResult
+from ._commit_result import CommitResult
 
 
 class ErrorCode(IntEnum):

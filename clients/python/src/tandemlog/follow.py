@@ -3,11 +3,10 @@
 from collections.abc import Iterable
 from typing import Self
 
-from ._consumer import Consumer
 from ._follows import FollowTable
 from ._iterators import ResumableIterator
 from ._limits import MAX_INT64, encode_stream_name
-from ._subscription import UNRESOLVED_OFFSET, Subscription
+from ._subscription import UNRESOLVED_OFFSET, Consumer, Subscription
 from .errors import ErrorCode, TandemError, copy_error
 from .values import EARLIEST, Ended, FollowEvent, Position, Record, convert_position
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, NamedTuple, Self
+from typing import NamedTuple, Self
 
 from . import _limits as limits
 from ._limits import check_limit, check_range, encode_name, encode_stream_name
@@ -18,9 +18,6 @@ from ._wire import (
 )
 from ._zstd import CODEC, Compressor
 from .errors import ErrorCode, TandemError
-
-if TYPE_CHECKING:
-    from ._chain import PendingCommit
 
 
 class EncodedTransaction(NamedTuple):
@@ -128,7 +125,8 @@ class Transaction:
         self._parts: dict[str, _StreamPart] = {}
         self._locations: list[tuple[int, int]] = []
         self._content: EncodedTransaction | None = None
-        self._pending: PendingCommit | None = None
+        # The latest submission, which only the commit pipeline interprets.
+        self._pending: object = None
 
     @property
     def sender(self) -> str:

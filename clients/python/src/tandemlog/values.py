@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import NamedTuple, TypeAlias
 
+from ._commit_result import CommitResult as CommitResult
 from ._history import UNKNOWN_TIMESTAMP, History, parse_history
 from ._limits import MAX_RECORD_DATA_BYTES, check_range, encode_name
 from ._wire import INT64_PAIR, MalformedFrameError, Reader
@@ -90,14 +91,6 @@ EARLIEST = Position.earliest()
 
 def convert_position(start: Position | int) -> Position:
     return start if isinstance(start, Position) else Position.offset(start)
-
-
-class CommitResult(NamedTuple):
-    """`timestamp` is in microseconds of cluster time; `offsets` has one entry per append."""
-
-    timestamp: int
-    offsets: list[int]
-    is_duplicate: bool
 
 
 class _Frame(NamedTuple):
