@@ -63,5 +63,5 @@ After both corrections, three nodes of 600 MB took 14,000 exchanges/s of 2 KB fo
 5,000 new streams and 10,000 replays started, and one node was wiped halfway. No commit was refused, and the check of 2.9 million exchanges found no violation. The sampled use of a disk was at most 454 MiB.
 Resident memory was 285 to 300 MiB before the rebuild, and 368 to 379 MiB on its senders afterwards. The p99 per 29 s was 34 to 125 ms, and 486 ms while the JVMs were cold.
 
-**Open:** one fetch reported a permanent record as damaged, and the node fetched it from a peer. The likely cause is that the cleaner moved the record and released its segment between the fetch's lookup and its read.
-The fetch should look the record up again first, as an export does.
+One fetch reported a permanent record as damaged, and the node fetched it from a peer. The likely cause is that the cleaner moved the record and released its segment between the fetch's lookup and its read.
+A fetch now looks the record up again first, as an export does. `DiskFetchTest` stages that order, and also a trim in the same interval.

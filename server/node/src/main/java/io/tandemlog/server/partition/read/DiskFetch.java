@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.partition.index.ChunkReader;
 import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.LocationRefresher;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.KeyValueReader;
@@ -30,25 +31,23 @@ final class DiskFetch {
   private ByteBuf excessHeader = Unpooled.EMPTY_BUFFER;
 
   /** Consecutive records of one index chunk. */
-  static final class Part {
+  final class Part {
     private final IndexChunk chunk;
     private final long endOffset;
     private final int recordBytes;
-    private final int repairChecksum;
     private long nextOffset;
     private ByteBuf records = Unpooled.EMPTY_BUFFER;
+    private @Nullable RecordLocation damagedRecord;
 
-    private Part(
-        IndexChunk chunk, long firstOffset, long endOffset, int recordBytes, int repairChecksum) {
-      this.repairChecksum = repairChecksum;
+    private Part(IndexChunk chunk, long firstOffset, long endOffset, int recordBytes) {
       this.chunk = chunk;
       this.endOffset = endOffset;
       this.recordBytes = recordBytes;
       nextOffset = firstOffset;
     }
 
-    /** Reads up to the first record that is damaged or missing. Blocks. */
-    Part readRecords(SharedLog log) {
+    /** Reads up to the first record that is damaged or freed. Blocks. */
+    Part readRecords(SharedLog log, KeyValueReader store) {
       // A pooled buffer would leave a cache and a chunk of direct memory with each reader thread.
       int maxHeaderBytes = Long.BYTES + Integer.BYTES;
       records = Unpooled.buffer(recordBytes + maxHeaderBytes * (int) (endOffset - nextOffset));
@@ -56,13 +55,33 @@ final class DiskFetch {
       for (; nextOffset < endOffset; nextOffset++) {
         int startIndex = records.writerIndex();
         Fetch.writeRecordHeader(records, chunk, nextOffset);
-        if (!chunk.getLocation(nextOffset).readRecordIfEqual(log, repairChecksum, records)
-            && !reader.readRecord(nextOffset, records)) {
+        int recordIndex = records.writerIndex();
+        if (!chunk.getLocation(nextOffset).readRecordIfEqual(log, request.checksum, records)
+            && !reader.readRecord(nextOffset, records)
+            && !readMovedRecord(log, store, recordIndex)) {
           records.writerIndex(startIndex);
           break;
         }
       }
       return this;
+    }
+
+    private boolean readMovedRecord(SharedLog log, KeyValueReader store, int recordIndex) {
+      LocationRefresher refresher =
+          new LocationRefresher(store, log, request.responder.partitionId());
+      RecordLocation failed = chunk.getLocation(nextOffset);
+      while (true) {
+        RecordLocation current =
+            refresher.refreshLocation(request.name, failed, chunk.getTimestamp(nextOffset));
+        if (current == null || current.position() == failed.position()) {
+          damagedRecord = current;
+          return false;
+        }
+        if (current.readRecord(log, records.writerIndex(recordIndex))) {
+          return true;
+        }
+        failed = current;
+      }
     }
 
     private boolean isComplete() {
@@ -90,11 +109,11 @@ final class DiskFetch {
     return plannedBytes;
   }
 
-  /** Returns the first record that could not be read, if any. */
+  /** Returns the first record that could not be read, unless the cleaner has freed it. */
   @Nullable RecordLocation findDamagedRecord() {
     for (Part part : parts) {
       if (!part.isComplete()) {
-        return part.chunk.getLocation(part.nextOffset);
+        return part.damagedRecord;
       }
     }
     return null;
@@ -136,9 +155,7 @@ final class DiskFetch {
       plannedBytes += chunk.getLength(plannedEndOffset++);
     }
     if (plannedEndOffset > firstOffset) {
-      parts.add(
-          new Part(
-              chunk, firstOffset, plannedEndOffset, plannedBytes - bytesBefore, request.checksum));
+      parts.add(new Part(chunk, firstOffset, plannedEndOffset, plannedBytes - bytesBefore));
     }
     if (plannedEndOffset < maxEndOffset) {
       excessHeader = Unpooled.buffer(2 * Long.BYTES);

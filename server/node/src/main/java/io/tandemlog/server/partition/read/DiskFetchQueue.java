@@ -150,7 +150,7 @@ final class DiskFetchQueue {
         if (isLarge && parts.size() > 1 && !isThrottled) {
           unreadParts.addAll(parts);
         } else {
-          parts.forEach(part -> part.readRecords(context.log()));
+          parts.forEach(part -> part.readRecords(context.log(), context.store()));
         }
       }
       return unreadParts;
@@ -164,7 +164,7 @@ final class DiskFetchQueue {
             .loop()
             .runBlocking(
                 priority,
-                () -> part.readRecords(context.log()),
+                () -> part.readRecords(context.log(), context.store()),
                 _ -> {
                   unreadPartCount--;
                   finishIfRead();

@@ -163,7 +163,7 @@ public final class FetchServer {
     Fetch fetch = result.request;
     context.counters().increment("follow.fetch_from_disk");
     RecordLocation damaged = result.findDamagedRecord();
-    // A trimmed record is missing because the cleaner has freed it, and needs no repair.
+    // A trimmed record needs no repair.
     if (damaged != null && damaged.offset() >= fetch.state.firstOffset()) {
       damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damaged);
     }

@@ -4,8 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.DamageListener;
-import io.tandemlog.server.partition.index.IndexChunk;
-import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.LocationRefresher;
 import io.tandemlog.server.partition.index.RecordBatch;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.api.LogReleasedException;
@@ -46,14 +45,13 @@ public record ExportReader(
   /** Otherwise the cleaner of a full disk would end every export that takes longer than a run. */
   private @Nullable ByteBuf readMovedRecord(
       StreamName name, RecordLocation location, long timestamp) {
-    long offset = location.offset();
-    IndexChunk current = PartitionKeys.findChunk(currentStore, partitionId, name, offset);
+    RecordLocation current =
+        new LocationRefresher(currentStore, log, partitionId)
+            .refreshLocation(name, location, timestamp);
     ByteBuf record = Unpooled.buffer(location.length());
     if (current != null
-        && current.getTimestamp(offset) == timestamp
-        && current.getLength(offset) == location.length()
-        && current.getPosition(offset) != location.position()
-        && current.getLocation(offset).readRecord(log, record)
+        && current.position() != location.position()
+        && current.readRecord(log, record)
         && location.matchesRecord(record)) {
       return record;
     }

@@ -4,20 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.FetchRequest;
+import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.storage.SharedLog;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Fetches of a record whose index entry has no checksum, as in data format 4. */
+/** Fetches of a record whose index entry has no checksum, as in data format 4, until it moves. */
 class DiskFetchTest {
+  private static final StreamName NAME = new StreamName(new byte[] {'s'});
+
   private final MemoryStorage storage = new MemoryStorage(StorageSettings.forSimulation(), 1);
   private SharedLog log = storage.getLog();
   private final IndexChunk chunk = new IndexChunk(0, 1);
@@ -70,6 +79,85 @@ class DiskFetchTest {
     assertThat(StoredRecord.readCached(log, placeholderPosition, 24, Unpooled.buffer())).isFalse();
   }
 
+  @Test
+  void recordThatMovesAfterItsLookupIsReadAtItsNewPosition() {
+    DiskFetch fetch = fetchAround(this::moveRecord);
+
+    assertThat(fetch.findDamagedRecord()).isNull();
+    assertThat(fetch.hasResult()).isTrue();
+  }
+
+  @Test
+  void damageToAMovedRecordIsReportedAtItsNewPosition() {
+    DiskFetch fetch =
+        fetchAround(
+            () -> {
+              moveRecord();
+              damageLog(chunk.getPosition(0) + 26);
+            });
+
+    assertThat(fetch.findDamagedRecord()).isEqualTo(chunk.getLocation(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordThatIsTrimmedAndFreedAfterItsLookupIsNotDamaged(boolean isChunkDeleted) {
+    byte[] value =
+        StreamValueCodec.encode(
+            StreamValue.newBuilder().setFirstOffset(1).setNextOffset(1).build());
+
+    DiskFetch fetch =
+        fetchAround(
+            () -> {
+              storage
+                  .getStore()
+                  .write(batch -> batch.put(PartitionKeys.getStreamKey(0, NAME), value));
+              if (isChunkDeleted) {
+                storage
+                    .getStore()
+                    .write(batch -> batch.delete(PartitionKeys.getChunkKey(0, NAME, 1)));
+              }
+              releaseLog();
+            });
+
+    assertThat(fetch.findDamagedRecord()).isNull();
+    assertThat(fetch.hasResult()).isFalse();
+  }
+
+  @Test
+  void untrimmedRecordInAReleasedRangeIsDamaged() {
+    assertThat(fetchAround(this::releaseLog).findDamagedRecord()).isEqualTo(chunk.getLocation(0));
+  }
+
+  /** Runs {@code change} between the lookup of the stored record and its read. */
+  private DiskFetch fetchAround(Runnable change) {
+    storage.getStore().write(batch -> chunk.store(batch, 0, NAME));
+    storage.getStore().flush();
+    DiskFetch fetch = createFetch(StoredRecord.UNKNOWN_CHECKSUM, new IndexChunk(1, 0));
+    List<DiskFetch.Part> parts = fetch.planParts(storage.getStore());
+    change.run();
+    parts.forEach(part -> part.readRecords(log, storage.getStore()));
+    return fetch;
+  }
+
+  private void moveRecord() {
+    releaseLog();
+    long copyPosition = log.append(Unpooled.buffer().writeInt(checksum).writeZero(20));
+    storage.commitAll();
+    chunk.setLocation(0, copyPosition, checksum);
+    storage.getStore().write(batch -> chunk.store(batch, 0, NAME));
+    storage.getStore().flush();
+  }
+
+  private void releaseLog() {
+    for (int count = 0; count < 20; count++) {
+      log.append(Unpooled.buffer().writeZero(log.getSegmentBytes()));
+      storage.commitAll();
+    }
+    log.releaseBefore(log.getSyncedPosition() - log.getSegmentBytes());
+    assertThat(log.isReleased(position)).isTrue();
+  }
+
   /** The restart empties the log's caches. */
   private void damageLog(long damagedPosition) {
     long endPosition = log.getSyncedPosition();
@@ -80,13 +168,18 @@ class DiskFetchTest {
   }
 
   private boolean isFetched(int requesterChecksum) {
-    StreamName name = new StreamName(new byte[] {'s'});
-    Fetch request =
-        new Fetch(null, new FetchRequest(name, 0, 1, 1000, false, false, requesterChecksum));
-    request.state = new StreamState(0, 1, false, Map.of());
-    request.recent = chunk;
-    DiskFetch fetch = new DiskFetch(request);
-    fetch.planParts(storage.getStore()).forEach(part -> part.readRecords(log));
+    DiskFetch fetch = createFetch(requesterChecksum, chunk);
+    fetch.planParts(storage.getStore()).forEach(part -> part.readRecords(log, storage.getStore()));
     return fetch.hasResult();
+  }
+
+  private static DiskFetch createFetch(int requesterChecksum, IndexChunk recent) {
+    Fetch request =
+        new Fetch(
+            new RequestResponder<>(null, FetchRequest.TYPE, 0, 0, 0, 0, null),
+            new FetchRequest(NAME, 0, 1, 1000, false, false, requesterChecksum));
+    request.state = new StreamState(0, 1, false, Map.of());
+    request.recent = recent;
+    return new DiskFetch(request);
   }
 }
