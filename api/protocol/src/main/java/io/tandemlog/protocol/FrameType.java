@@ -26,6 +26,10 @@ public final class FrameType {
   public static final int FOLLOW_CAUGHT_UP = 38;
   public static final int FOLLOW_ENDED = 39;
   public static final int FOLLOW_CLOSED = 40;
+  public static final int WATCH_OPEN = 41;
+  public static final int WATCH_CLOSE = 42;
+  public static final int WATCH_NAMES = 43;
+  public static final int WATCH_ENDED = 44;
 
   public static final int STAT = 48;
   public static final int LIST_STREAMS = 49;

@@ -15,6 +15,7 @@ final class ClientCore implements GatewayConnection.Listener {
   final GatewayConnection gateway;
   final CommitPipeline commits;
   final FollowTable follows;
+  final WatchTable watches;
   final RequestTable requests;
   private final ClientContext context;
   private final long connectTimeoutNanos;
@@ -36,6 +37,7 @@ final class ClientCore implements GatewayConnection.Listener {
     connectTimeoutNanos = ClientContext.toNanos(settings.connectTimeout);
     gateway = new GatewayConnection(context, settings, identity, this);
     follows = new FollowTable(context, gateway, settings.deliveryBudgetBytes);
+    watches = new WatchTable(context, gateway);
     commits = new CommitPipeline(context, gateway, buffer, follows::sendOpens, settings);
     requests = new RequestTable(context, gateway, ClientContext.toNanos(settings.requestTimeout));
   }
@@ -71,7 +73,7 @@ final class ClientCore implements GatewayConnection.Listener {
             shutDown(reason, true);
           } else {
             lastCommits = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
-            follows.endAll(TandemException.ofFailure(reason));
+            endFollows(TandemException.ofFailure(reason));
             // The results arrive on the socket, and a closed client refuses setReading(true).
             gateway.setReading(true);
             commits.setCallsEndedListener(() -> close(reason, true));
@@ -99,6 +101,7 @@ final class ClientCore implements GatewayConnection.Listener {
     connectWaiters.clear();
     commits.close(reason);
     requests.close(reason);
+    watches.endAll(error);
     follows.close(error);
     gateway.close(isGraceful);
     context.dispatcher.runWhenDrained(onClosed);
@@ -108,6 +111,7 @@ final class ClientCore implements GatewayConnection.Listener {
   public void onConnected(Welcome welcome) {
     commits.onConnected(welcome.commitWindowBytes());
     follows.deferSend();
+    watches.onConnected();
     requests.sendQueued();
     completeConnectWaiters();
   }
@@ -116,6 +120,7 @@ final class ClientCore implements GatewayConnection.Listener {
   public void onDisconnected() {
     commits.onDisconnected();
     follows.onDisconnected();
+    watches.onDisconnected();
     requests.onDisconnected();
   }
 
@@ -131,6 +136,7 @@ final class ClientCore implements GatewayConnection.Listener {
           FrameType.FOLLOW_ENDED,
           FrameType.FOLLOW_CLOSED ->
           follows.onFrame(frameType, body);
+      case FrameType.WATCH_NAMES, FrameType.WATCH_ENDED -> watches.onFrame(frameType, body);
       default -> throw new MalformedFrameException("unexpected frame type " + frameType);
     }
   }
@@ -154,7 +160,12 @@ final class ClientCore implements GatewayConnection.Listener {
   /** Commits and requests end by their timeouts, but a follow has none. */
   @Override
   public void onReconnectRefused(ErrorDetail error) {
-    follows.endAll(TandemException.ofFailure(error));
+    endFollows(TandemException.ofFailure(error));
+  }
+
+  private void endFollows(TandemException reason) {
+    watches.endAll(reason);
+    follows.endAll(reason);
   }
 
   @Override

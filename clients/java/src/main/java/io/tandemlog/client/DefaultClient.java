@@ -11,6 +11,7 @@ import io.tandemlog.protocol.transport.netty.NettyEventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -137,6 +138,17 @@ final class DefaultClient implements TandemClient {
   @Override
   public FollowSet createFollowSet(FollowHandler handler) {
     return new HandlerFollowSet(core.follows, handler);
+  }
+
+  @Override
+  public PrefixFollow followPrefix(
+      String prefix,
+      FollowOptions options,
+      Map<String, Position> positions,
+      FollowHandler handler) {
+    HandlerPrefixFollow follow = new HandlerPrefixFollow(core, prefix, options, handler);
+    follow.start(positions);
+    return follow;
   }
 
   @Override

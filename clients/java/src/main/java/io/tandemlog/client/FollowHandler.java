@@ -43,4 +43,16 @@ public interface FollowHandler {
       LoggerFactory.getLogger(FollowHandler.class).warn("follow of \"{}\" ended", stream, error);
     }
   }
+
+  /**
+   * Returns whether a {@link PrefixFollow} opens a follow of {@code stream}, which it has found.
+   */
+  default boolean acceptsStream(String stream) {
+    return true;
+  }
+
+  /** Ends a {@link PrefixFollow} and all its follows. */
+  default void onPrefixError(String prefix, TandemException error) {
+    onError(prefix, error);
+  }
 }

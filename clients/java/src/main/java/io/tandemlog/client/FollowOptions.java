@@ -16,6 +16,13 @@ public record FollowOptions(Position start, boolean isHeadersOnly, long initialD
     return new FollowOptions(start, false, Long.MAX_VALUE);
   }
 
+  /** Returns these options with another start. */
+  public FollowOptions withStart(Position newStart) {
+    return newStart.equals(start)
+        ? this
+        : new FollowOptions(newStart, isHeadersOnly, initialDemand);
+  }
+
   /** Returns options for records without their data. */
   public FollowOptions withHeadersOnly() {
     return new FollowOptions(start, true, initialDemand);

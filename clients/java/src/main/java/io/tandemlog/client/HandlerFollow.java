@@ -50,11 +50,18 @@ class HandlerFollow extends BufferedFollow implements Runnable {
     table.context.dispatcher.requeue(this);
   }
 
+  /** Called after the handler's {@code onOpened}. */
+  void afterOpened() {}
+
+  /** Called after the handler's last event, even if that has thrown. */
+  void afterEnded(TandemException error) {}
+
   private void deliver(Object item) {
     if (item instanceof StreamRecord record) {
       handler.onRecord(record);
     } else if (item == Event.OPENED) {
       handler.onOpened(getStream(), getNextOffset());
+      afterOpened();
     } else if (item == Event.HISTORY_UPDATED) {
       handler.onHistoryUpdated(getStream());
     } else {
@@ -64,10 +71,14 @@ class HandlerFollow extends BufferedFollow implements Runnable {
 
   private void reportEnd(TandemException error) {
     close();
-    switch (error.getCode()) {
-      case OFFSET_TRIMMED -> handler.onTrimmed(getStream(), error.getActualValue(), error);
-      case STREAM_DELETED -> handler.onDeleted(getStream(), error);
-      default -> handler.onError(getStream(), error);
+    try {
+      switch (error.getCode()) {
+        case OFFSET_TRIMMED -> handler.onTrimmed(getStream(), error.getActualValue(), error);
+        case STREAM_DELETED -> handler.onDeleted(getStream(), error);
+        default -> handler.onError(getStream(), error);
+      }
+    } finally {
+      afterEnded(error);
     }
   }
 }

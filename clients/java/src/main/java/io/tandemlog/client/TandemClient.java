@@ -6,6 +6,7 @@ import io.tandemlog.protocol.StreamState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
@@ -88,6 +89,22 @@ public interface TandemClient extends AutoCloseable {
 
   /** Returns an empty set of follows that share {@code handler}. */
   FollowSet createFollowSet(FollowHandler handler);
+
+  /**
+   * Follows every readable stream whose name starts with {@code prefix}, later ones included. With
+   * the start {@code tail} or {@code last}, a later stream starts at its first record. After {@link
+   * FollowHandler#onTrimmed}, a stream continues at its first offset.
+   */
+  default PrefixFollow followPrefix(String prefix, FollowOptions options, FollowHandler handler) {
+    return followPrefix(prefix, options, Map.of(), handler);
+  }
+
+  /**
+   * Resumes a prefix follow from its {@link PrefixFollow#getPositions}. The start in {@code
+   * options} applies to the other streams, and cannot be {@code tail} or {@code last}.
+   */
+  PrefixFollow followPrefix(
+      String prefix, FollowOptions options, Map<String, Position> positions, FollowHandler handler);
 
   /**
    * Returns a publisher that opens one follow per subscriber. It completes if the stream is

@@ -92,6 +92,11 @@ public final class TandemException extends RuntimeException {
     return isOutcomeKnown;
   }
 
+  /** Returns whether it ends a follow that has had the stream's last record. */
+  boolean isEndOfStream() {
+    return code == ErrorCode.STREAM_DELETED;
+  }
+
   /** Returns the stream concerned, or an empty string. */
   public String getStream() {
     return stream;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
+import java.util.Arrays;
 import java.util.List;
 
 /** The two requests of a listing, with their results. */
@@ -19,6 +20,13 @@ public final class ListMessages {
           (clockMicros, output) -> output.writeLong(clockMicros));
 
   private ListMessages() {}
+
+  /** UTF-8 has no byte 0xFF, so the result is above every name with the prefix. */
+  public static byte[] getEndName(byte[] prefix) {
+    byte[] endName = Arrays.copyOf(prefix, prefix.length + 1);
+    endName[prefix.length] = (byte) 0xFF;
+    return endName;
+  }
 
   /**
    * Lists up to {@code limit} streams from {@code startName} and below {@code endName}, as of
@@ -78,11 +86,11 @@ public final class ListMessages {
 
   /** One listed stream. */
   public record ListEntry(byte[] name, long firstOffset, long nextOffset) {
-    private static ListEntry read(ByteBuf input) {
+    static ListEntry read(ByteBuf input) {
       return new ListEntry(Wire.readBytes(input), Wire.readVarint(input), Wire.readVarint(input));
     }
 
-    private void write(ByteBuf output) {
+    public void write(ByteBuf output) {
       Wire.writeBytes(output, name);
       Wire.writeVarint(output, firstOffset);
       Wire.writeVarint(output, nextOffset);

@@ -20,6 +20,8 @@ import io.tandemlog.server.messages.StreamMessages.ExplainResult;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.WatchMessages;
+import io.tandemlog.server.messages.WatchMessages.NamePoll;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.commit.CommitDriver;
@@ -27,6 +29,7 @@ import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PublicationListener;
 import io.tandemlog.server.partition.publish.LivePublisher;
+import io.tandemlog.server.partition.publish.NameAnnouncer;
 import io.tandemlog.server.partition.read.Explanation;
 import io.tandemlog.server.partition.read.FollowStarter;
 import io.tandemlog.server.partition.read.ListingQueue;
@@ -54,6 +57,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
 
   private final CommitDriver commits;
   private final LivePublisher publisher;
+  private final NameAnnouncer announcer;
   private final StreamBarriers barriers;
   private final StreamHistory history;
   private final StreamRequests requests;
@@ -77,6 +81,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     commits = new CommitDriver(context, replica, state, services, this);
     publisher =
         new LivePublisher(context, state, settings.deliveryBudgetBytes(), subscriptionBudget);
+    announcer = new NameAnnouncer(context, replica, subscriptionBudget);
     barriers =
         new StreamBarriers(
             context, state.getStreams(), commits.getClock(), settings.deliveryBudgetBytes());
@@ -104,6 +109,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     state.setObserver(PartitionObserver.NONE);
     commits.close();
     publisher.close();
+    announcer.close();
     barriers.close();
     stampFinder.close();
     listings.close();
@@ -159,6 +165,9 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     router.registerRequest(
         ListMessages.READ_CLOCK,
         leader -> (responder, _) -> leader.listings.onReadClock(responder));
+    router.registerRequest(NamePoll.TYPE, leader -> leader.announcer::onPoll);
+    router.register(
+        WatchMessages.UNWATCH, (leader, source, key) -> leader.announcer.onUnwatch(source, key));
     router.registerRequest(ListRange.TYPE, leader -> leader.listings::onList);
     router.registerRequest(MisplacedNameFinder.REQUEST, leader -> leader::onFindMisplacedName);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
@@ -175,6 +184,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   public void onPeerReset(int nodeId) {
     commits.onPeerReset(nodeId);
     publisher.onPeerReset(nodeId);
+    announcer.onPeerReset(nodeId);
   }
 
   public void onDeliveryLaneDrained(int nodeId) {
@@ -185,6 +195,14 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   public void onRecord(
       Stream stream, long offset, long timestamp, long position, int length, int checksum) {
     publisher.publishRecord(stream, offset, timestamp, position, length);
+    if (announcer.hasRegistrations() && offset == stream.getFirstOffset()) {
+      announcer.announceName(stream.getBytes(), offset);
+    }
+  }
+
+  @Override
+  public void onRestoreStageChanged() {
+    announcer.restartRegistrations();
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.tandemlog.simulator.workload.AgentWorkload;
 import io.tandemlog.simulator.workload.BackupWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
+import io.tandemlog.simulator.workload.PrefixWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
 import io.tandemlog.simulator.workload.Workload;
 import io.tandemlog.simulator.workload.WorkloadSettings;
@@ -153,6 +154,10 @@ public final class SeedRun {
         workloadSettings.features().contains(WorkloadSettings.Feature.AGENTS)
             ? AgentWorkload.startWorkload(cluster, counts)
             : null;
+    PrefixWorkload prefixes =
+        workloadSettings.features().contains(WorkloadSettings.Feature.PREFIX_FOLLOWS)
+            ? PrefixWorkload.startWorkload(cluster, counts)
+            : null;
     PositionWorkload positions =
         random.nextBoolean() ? new PositionWorkload(cluster, "positions-", counts) : null;
     if (positions != null) {
@@ -183,6 +188,9 @@ public final class SeedRun {
     }
     if (agent != null) {
       agent.stop();
+    }
+    if (prefixes != null) {
+      prefixes.stop();
     }
     if (positions != null) {
       positions.stop();
@@ -215,6 +223,9 @@ public final class SeedRun {
     }
     if (agent != null) {
       agent.finish();
+    }
+    if (prefixes != null) {
+      prefixes.finish();
     }
     if (positions != null) {
       positions.finish();

@@ -99,7 +99,7 @@ public final class AgentWorkload {
         || (code == ErrorCode.HISTORY_CHANGED && cluster.isHistoryChangeAllowed(INBOX));
   }
 
-  private static void setLongTimeouts(ClientBuilder builder) {
+  static void setLongTimeouts(ClientBuilder builder) {
     builder.requestTimeout(LONG_TIMEOUT).commitTimeout(LONG_TIMEOUT);
   }
 

@@ -62,6 +62,7 @@ public record WorkloadSettings(
     /** Each node has a client that follows every stream, and stays when the node is deposed. */
     PINNED_FOLLOWERS(35),
     AGENTS(30),
+    PREFIX_FOLLOWS(30),
     BACKUPS(20),
     CLIENT_CRASHES(50),
     RECONNECTS(40),

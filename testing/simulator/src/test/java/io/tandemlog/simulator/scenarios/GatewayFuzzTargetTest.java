@@ -75,7 +75,7 @@ class GatewayFuzzTargetTest {
 
   /** Returns the frame's type. */
   private int writeRandomBody(ByteBuf body) {
-    return switch (random.nextInt(22)) {
+    return switch (random.nextInt(24)) {
       case 0 -> writeFields(body, FrameType.FINISHED, "vl0");
       case 1, 2 -> writeFields(body, FrameType.FOLLOW_OPEN, "isbbvsvv");
       case 3 -> writeFields(body, FrameType.FOLLOW_CREDIT, "ivv");
@@ -110,6 +110,8 @@ class GatewayFuzzTargetTest {
             .writeBody(body, pickEdgeValue());
         yield FrameType.COMMIT;
       }
+      case 15 -> writeFields(body, FrameType.WATCH_OPEN, random.nextBoolean() ? "ist" : "i0");
+      case 16 -> writeFields(body, FrameType.WATCH_CLOSE, "i");
       default -> {
         long sequence = 1L + random.nextInt(8);
         List<String> streams =

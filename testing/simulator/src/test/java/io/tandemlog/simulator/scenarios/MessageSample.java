@@ -12,6 +12,7 @@ import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
+import io.tandemlog.server.messages.WatchMessages.NamePoll;
 import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.partition.upgrade.MisplacedNameFinder;
 import java.io.IOException;
@@ -43,6 +44,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StreamMessages.Delete.TYPE,
           ListMessages.READ_CLOCK,
           ListMessages.ListRange.TYPE,
+          NamePoll.TYPE,
           StreamMessages.EXPLAIN,
           MisplacedNameFinder.REQUEST,
           CommitProtocol.CHECK_DISKS);

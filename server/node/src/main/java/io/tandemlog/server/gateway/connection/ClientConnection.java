@@ -15,6 +15,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.gateway.commit.ConnectionCommits;
 import io.tandemlog.server.gateway.follow.ConnectionFollows;
+import io.tandemlog.server.gateway.follow.ConnectionWatches;
 import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.request.ConnectionRequests;
 import io.tandemlog.server.kernel.security.Access;
@@ -41,9 +42,10 @@ final class ClientConnection implements ConnectionHandler {
   private final ConnectionRequests requests;
   private final PartialFrames.Account input;
 
-  // Both are null if the node belonged to no cluster when the client connected.
+  // These are null if the node belonged to no cluster when the client connected.
   final @Nullable ConnectionCommits commits;
   final @Nullable ConnectionFollows follows;
+  private final @Nullable ConnectionWatches watches;
 
   /** Null unless the client has a placement key, and takes MOVE frames. */
   final @Nullable KeyPlacement placement;
@@ -101,6 +103,7 @@ final class ClientConnection implements ConnectionHandler {
             : services
                 .follows()
                 .createConnectionFollows(output, access, hello.hasFeature(Hello.ACCEPTS_ZSTD));
+    watches = services == null ? null : new ConnectionWatches(services.follows(), output, access);
     lastHeardNanos = gateway.loop.getNanos();
     startNanos = lastHeardNanos;
     isNew = hello.clusterId() == 0;
@@ -124,6 +127,7 @@ final class ClientConnection implements ConnectionHandler {
     input.releaseFrame();
     usesStreams |=
         frameType == FrameType.FOLLOW_OPEN
+            || frameType == FrameType.WATCH_OPEN
             || (frameType >= FrameType.STAT && frameType != FrameType.ADMIN);
     ErrorDetail error = access.findConnectionError();
     if (error != null) {
@@ -135,7 +139,7 @@ final class ClientConnection implements ConnectionHandler {
       output.endFrame();
     } else if (frameType >= FrameType.STAT) {
       requests.onRequest(frameType, body);
-    } else if (commits == null || follows == null) {
+    } else if (commits == null || follows == null || watches == null) {
       onFrameWithoutCluster(frameType);
     } else {
       switch (frameType) {
@@ -145,6 +149,8 @@ final class ClientConnection implements ConnectionHandler {
         case FrameType.FOLLOW_CREDIT -> follows.onCredit(body);
         case FrameType.FOLLOW_CLOSE -> follows.onClose(body);
         case FrameType.DELIVERY_CREDIT -> follows.onDeliveryCredit(body);
+        case FrameType.WATCH_OPEN -> watches.onOpen(body);
+        case FrameType.WATCH_CLOSE -> watches.onClose(body);
         default -> throw new MalformedFrameException("unknown frame type " + frameType);
       }
     }
@@ -188,6 +194,9 @@ final class ClientConnection implements ConnectionHandler {
     sendChangedAddresses();
     moveToKeyLeader(nowNanos);
     requests.onTick(nowNanos);
+    if (watches != null) {
+      watches.sendRequests();
+    }
     if (commits != null) {
       commits.onTick(nowNanos);
       // The client's PING waits behind its large frame, and it would take the silence for a
@@ -315,9 +324,10 @@ final class ClientConnection implements ConnectionHandler {
     output.close();
     input.releaseFrame();
     requests.close();
-    if (commits != null && follows != null) {
+    if (commits != null && follows != null && watches != null) {
       commits.close();
       follows.closeAll();
+      watches.closeAll();
     }
   }
 }

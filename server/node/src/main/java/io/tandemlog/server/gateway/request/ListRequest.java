@@ -94,7 +94,8 @@ final class ListRequest {
     }
     List<byte[]> remainingPrefixes =
         readablePrefixes.stream()
-            .filter(readable -> Arrays.compareUnsigned(after, getEndName(readable)) < 0)
+            .filter(
+                readable -> Arrays.compareUnsigned(after, ListMessages.getEndName(readable)) < 0)
             .toList();
     prefixes =
         remainingPrefixes.isEmpty()
@@ -165,7 +166,8 @@ final class ListRequest {
   private void sendScans() {
     while (!waitingScans.isEmpty() && outstandingStreamCount < MAX_OUTSTANDING_STREAMS) {
       Scan scan = waitingScans.remove();
-      byte[] endName = page.size() < limit ? getEndName(prefixes.get(prefixIndex)) : page.lastKey();
+      byte[] endName =
+          page.size() < limit ? ListMessages.getEndName(prefixes.get(prefixIndex)) : page.lastKey();
       boolean isEmpty = Arrays.compareUnsigned(scan.startName, endName) >= 0;
       if (!isEmpty || !branches.containsKey(scan.partitionId)) {
         outstandingStreamCount += scan.limit;
@@ -235,13 +237,6 @@ final class ListRequest {
       digest += (range.end() - range.start()) * branchHash;
     }
     return digest;
-  }
-
-  /** UTF-8 has no byte 0xFF, so the result is above every name with the prefix. */
-  private static byte[] getEndName(byte[] prefix) {
-    byte[] endName = Arrays.copyOf(prefix, prefix.length + 1);
-    endName[prefix.length] = (byte) 0xFF;
-    return endName;
   }
 
   private void writePage(ByteBuf output, ListingSnapshot snapshot) {

@@ -13,4 +13,7 @@ public interface PartitionObserver {
 
   /** The stream was deleted, or its epoch has risen. */
   default void onTailChanged(Stream stream) {}
+
+  /** A restore has begun or ended. It adds streams without publishing their records. */
+  default void onRestoreStageChanged() {}
 }

@@ -196,8 +196,10 @@ public final class PartitionState {
     changeLogs.remove(log);
   }
 
-  void announceTail(Stream stream) {
-    observer.onTailChanged(stream);
+  /** Follows and watches may have been waiting since before the restore. */
+  void announceRestoreStage() {
+    streams.listSubscribed().forEach(observer::onTailChanged);
+    observer.onRestoreStageChanged();
   }
 
   public KeyTable getKeys() {

@@ -123,8 +123,7 @@ public final class RestoreState {
     if (canEnterStage(newStage, newBackupId)) {
       stage = newStage;
       backupId = newBackupId;
-      // Follows may have been waiting since before the restore.
-      state.streams.listSubscribed().forEach(state::announceTail);
+      state.announceRestoreStage();
     }
   }
 

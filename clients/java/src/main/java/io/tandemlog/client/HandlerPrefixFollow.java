@@ -1,0 +1,305 @@
+package io.tandemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.StartKind;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens an ordinary follow for each stream that a {@link NameWatch} finds.
+ *
+ * <p>The watch's events call the handler, so they run in order on the handler executor. The monitor
+ * guards the mutable fields, and is never held while application code runs.
+ */
+final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
+  private final ClientCore core;
+  private final ClientContext context;
+  private final NameWatch watch;
+  private final FollowOptions options;
+  private final FollowHandler handler;
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private final Map<String, Member> members = new LinkedHashMap<>();
+
+  /** The streams whose follows have ended, or are about to resume. */
+  private final Map<String, IdleStream> idleStreams = new LinkedHashMap<>();
+
+  private final ArrayDeque<Runnable> events = new ArrayDeque<>();
+  private boolean isRunningEvents;
+
+  /** The initial members that have not opened, plus one until the first listing is complete. */
+  private int unopenedCount = 1;
+
+  private boolean isClosed;
+
+  /**
+   * @param position null if the stream is deleted
+   * @param endOffset a record at this offset shows that the name is used again
+   */
+  private record IdleStream(@Nullable Position position, long endOffset) {}
+
+  private final class Member extends HandlerFollow {
+    private final Position start;
+    private boolean isAwaited;
+
+    Member(String stream, Position start, boolean isAwaited) {
+      super(core.follows, stream, options.withStart(start), handler);
+      this.start = start;
+      this.isAwaited = isAwaited;
+    }
+
+    Position getPosition() {
+      Position position = getNextPosition();
+      return position != null ? position : start;
+    }
+
+    @Override
+    void afterOpened() {
+      if (isAwaited) {
+        isAwaited = false;
+        countOpened();
+      }
+    }
+
+    @Override
+    void afterEnded(TandemException error) {
+      afterOpened();
+      context.post(() -> submitEvent(() -> removeMember(this, error)));
+    }
+  }
+
+  HandlerPrefixFollow(
+      ClientCore core, String prefix, FollowOptions options, FollowHandler handler) {
+    this.core = core;
+    this.options = options;
+    this.handler = requireNonNull(handler, "handler");
+    context = core.follows.context;
+    watch = new NameWatch(core.watches, prefix, this);
+  }
+
+  void start(Map<String, Position> positions) {
+    ErrorDetail error = checkArguments(positions);
+    synchronized (this) {
+      positions.forEach(
+          (stream, position) ->
+              idleStreams.put(stream, new IdleStream(position, NameWatch.NO_END_OFFSET)));
+    }
+    Map<String, Position> starts = new LinkedHashMap<>(positions);
+    Runnable begin =
+        () -> {
+          if (error != null) {
+            onWatchFailed(TandemException.ofFailure(error));
+            return;
+          }
+          // A stream that has been deleted or lost since must report that, and is not announced.
+          submitEvent(() -> starts.forEach((stream, start) -> addMember(stream, start, true)));
+          core.watches.addWatch(watch);
+        };
+    if (!context.post(begin)) {
+      context.handlerExecutor.execute(() -> fail(context.createClosedError()));
+    }
+  }
+
+  private @Nullable ErrorDetail checkArguments(Map<String, Position> positions) {
+    Position start = options.start();
+    String problem = null;
+    if (start.history != null) {
+      problem = "the start of a prefix follow has a history, which belongs to one stream";
+    } else if (!positions.isEmpty() && isRelativeToTail(start)) {
+      problem =
+          "a prefix follow with positions cannot start at %s, which would skip records of new streams"
+              .formatted(start);
+    }
+    for (String stream : positions.keySet()) {
+      if (!stream.startsWith(watch.prefix)) {
+        problem = "stream \"%s\" lacks the prefix \"%s\"".formatted(stream, watch.prefix);
+      }
+    }
+    return problem != null
+        ? ErrorDetail.of(ErrorCode.INVALID_REQUEST, problem)
+        : NameChecks.checkText("prefix", watch.prefix);
+  }
+
+  private static boolean isRelativeToTail(Position start) {
+    return start.kind == StartKind.TAIL || start.kind == StartKind.LAST;
+  }
+
+  @Override
+  public CompletableFuture<Void> whenOpened() {
+    return opened.copy();
+  }
+
+  @Override
+  public synchronized @Nullable Follow getFollow(String stream) {
+    return members.get(stream);
+  }
+
+  @Override
+  public synchronized int size() {
+    return members.size();
+  }
+
+  @Override
+  public synchronized Map<String, Position> getPositions() {
+    Map<String, Position> positions = new LinkedHashMap<>();
+    idleStreams.forEach(
+        (stream, idle) -> {
+          if (idle.position != null) {
+            positions.put(stream, idle.position);
+          }
+        });
+    members.forEach((stream, member) -> positions.put(stream, member.getPosition()));
+    return positions;
+  }
+
+  @Override
+  public void close() {
+    if (stop()) {
+      opened.completeExceptionally(
+          TandemException.ofFailure(ErrorCode.CLIENT_CLOSED, "the prefix follow is closed"));
+    }
+  }
+
+  @Override
+  public void onStreamFound(StreamSummary stream, boolean isInitial) {
+    Position start = options.start();
+    if (isRelativeToTail(start)) {
+      // Resolved by each follow, it would skip what a new stream gets until that follow opens.
+      start =
+          isInitial
+              ? Position.offset(Math.max(stream.firstOffset(), stream.nextOffset() - start.value))
+              : Position.earliest();
+    }
+    Position memberStart = start;
+    submitEvent(() -> addFoundMember(stream, memberStart, isInitial));
+  }
+
+  @Override
+  public void onStreamForgotten(String stream) {
+    submitEvent(
+        () -> {
+          synchronized (this) {
+            idleStreams.remove(stream);
+          }
+        });
+  }
+
+  @Override
+  public void onListed() {
+    submitEvent(this::countOpened);
+  }
+
+  @Override
+  public void onWatchFailed(TandemException error) {
+    submitEvent(() -> fail(error));
+  }
+
+  /** A resumed follow can end before the watch finds its stream. */
+  private void addFoundMember(StreamSummary stream, Position start, boolean isInitial) {
+    IdleStream idle;
+    synchronized (this) {
+      idle = idleStreams.get(stream.name());
+    }
+    if (idle != null && stream.nextOffset() <= idle.endOffset) {
+      context.post(() -> watch.markEnded(stream.name(), idle.endOffset));
+    } else {
+      addMember(stream.name(), start, isInitial);
+    }
+  }
+
+  private void addMember(String stream, Position start, boolean isInitial) {
+    synchronized (this) {
+      if (isClosed || members.containsKey(stream)) {
+        return;
+      }
+    }
+    if (!handler.acceptsStream(stream)) {
+      return;
+    }
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      idleStreams.remove(stream);
+      Member member = new Member(stream, start, isInitial);
+      members.put(stream, member);
+      unopenedCount += isInitial ? 1 : 0;
+      member.start();
+    }
+  }
+
+  private void removeMember(Member member, TandemException error) {
+    String stream = member.getStream();
+    long endOffset = error.isEndOfStream() ? member.getNextOffset() : NameWatch.NO_END_OFFSET;
+    boolean isDeleted = error.getCode() == ErrorCode.STREAM_DELETED;
+    synchronized (this) {
+      members.remove(stream);
+      idleStreams.put(stream, new IdleStream(isDeleted ? null : member.getPosition(), endOffset));
+    }
+    if (error.getCode() == ErrorCode.OFFSET_TRIMMED) {
+      addMember(stream, Position.earliest(), /* isInitial= */ false);
+    } else {
+      context.post(() -> watch.markEnded(stream, endOffset));
+    }
+  }
+
+  private void countOpened() {
+    synchronized (this) {
+      if (--unopenedCount > 0) {
+        return;
+      }
+    }
+    opened.complete(null);
+  }
+
+  private void fail(TandemException error) {
+    if (stop()) {
+      opened.completeExceptionally(error);
+      handler.onPrefixError(watch.prefix, error);
+    }
+  }
+
+  /** Returns false if it has stopped before. */
+  private synchronized boolean stop() {
+    if (isClosed) {
+      return false;
+    }
+    isClosed = true;
+    members.values().forEach(Member::close);
+    context.post(() -> core.watches.removeWatch(watch));
+    return true;
+  }
+
+  /** Called on the loop. */
+  private void submitEvent(Runnable event) {
+    synchronized (this) {
+      events.add(event);
+      if (isRunningEvents) {
+        return;
+      }
+      isRunningEvents = true;
+    }
+    context.dispatcher.execute(this::runEvents);
+  }
+
+  private void runEvents() {
+    for (Runnable event = pollEvent(); event != null; event = pollEvent()) {
+      try {
+        event.run();
+      } catch (RuntimeException e) {
+        fail(TandemException.ofHandlerFailure(watch.prefix, e));
+      }
+    }
+  }
+
+  private synchronized @Nullable Runnable pollEvent() {
+    Runnable event = events.poll();
+    isRunningEvents = event != null;
+    return event;
+  }
+}

@@ -1,0 +1,218 @@
+package io.tandemlog.simulator.workload;
+
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.PrefixFollow;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.StreamSummary;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Limits;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and deletes streams while prefix follows start, reconnect and resume. Each follow must
+ * find every stream, and deliver each offset once and in order. One from the tail must deliver
+ * every transaction that was submitted after it had opened.
+ */
+public final class PrefixWorkload {
+  private static final String PREFIX = "found/";
+  private static final int MAX_PENDING_CALLS = 20;
+  private static final int MAX_STREAM_COUNT = 300;
+  private static final int MAX_FOLLOWER_COUNT = 3;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final Map<String, Long> counts;
+  private final TandemClient writer;
+  private final List<Follower> followers = new ArrayList<>();
+  private final List<CompletableFuture<?>> pendingCalls = new ArrayList<>();
+  private int streamCount;
+  private boolean isStopped;
+
+  private PrefixWorkload(SimulatedCluster cluster, Map<String, Long> counts) {
+    this.cluster = cluster;
+    this.counts = counts;
+    random = cluster.getScheduler().splitRandom();
+    writer = cluster.addClient(AgentWorkload::setLongTimeouts).client();
+  }
+
+  public static PrefixWorkload startWorkload(SimulatedCluster cluster, Map<String, Long> counts) {
+    PrefixWorkload workload = new PrefixWorkload(cluster, counts);
+    workload.followers.add(workload.new Follower(Position.earliest()));
+    workload.issueCalls();
+    return workload;
+  }
+
+  public void stop() {
+    isStopped = true;
+  }
+
+  public void finish() {
+    cluster.waitUntil(
+        "the prefix's writes", () -> pendingCalls.stream().allMatch(CompletableFuture::isDone));
+    cluster.waitUntilQuiescent();
+    List<StreamSummary> streams =
+        cluster.waitFor(writer.listStreams(PREFIX, "", Limits.MAX_LIST_PAGE_STREAMS));
+    for (Follower follower : followers) {
+      cluster.waitUntilNoProblem(() -> follower.findUndeliveredStream(streams));
+      follower.checkStarts(streams);
+      follower.isClosed = true;
+      follower.client.close();
+    }
+    counts.merge("workload.prefix_streams", (long) streams.size(), Long::sum);
+    writer.close();
+  }
+
+  private void issueCalls() {
+    if (isStopped) {
+      return;
+    }
+    pendingCalls.removeIf(CompletableFuture::isDone);
+    for (int i = random.nextInt(3); i >= 0 && pendingCalls.size() < MAX_PENDING_CALLS; i--) {
+      pendingCalls.add(
+          random.nextInt(20) == 0
+              ? writer.delete(pickStream(/* isNew= */ false))
+              : appendRecords());
+    }
+    Follower follower = followers.get(random.nextInt(followers.size()));
+    switch (random.nextInt(40)) {
+      case 0 -> follower.client.reconnect();
+      case 1 -> follower.resumeFollow();
+      case 2, 3 -> {
+        if (followers.size() < MAX_FOLLOWER_COUNT) {
+          followers.add(new Follower(random.nextBoolean() ? Position.tail() : Position.earliest()));
+        }
+      }
+      default -> {}
+    }
+    cluster.getScheduler().schedule(random.nextLong(150 * MILLISECOND), this::issueCalls);
+  }
+
+  private String pickStream(boolean isNew) {
+    boolean createsStream = streamCount == 0 || (isNew && streamCount < MAX_STREAM_COUNT);
+    return PREFIX + (createsStream ? streamCount++ : random.nextInt(streamCount));
+  }
+
+  private CompletableFuture<?> appendRecords() {
+    List<String> streams = List.of(pickStream(true), pickStream(random.nextBoolean()));
+    Transaction.Builder builder = Transaction.builder().ordered(false);
+    streams.forEach(stream -> builder.append(stream, "record"));
+    // This stream sorts directly after the prefix.
+    builder.append("found0", "record");
+    List<Follower> opened = followers.stream().filter(follower -> follower.isOpened).toList();
+    return writer
+        .commit(builder.build())
+        .thenAccept(
+            result -> {
+              for (Follower follower : opened) {
+                for (int i = 0; i < streams.size(); i++) {
+                  follower.maxStartOffsets.merge(streams.get(i), result.getOffset(i), Math::min);
+                }
+              }
+            });
+  }
+
+  private final class Follower implements FollowHandler {
+    final TandemClient client = cluster.addClient().client();
+    final Map<String, Long> maxStartOffsets = new TreeMap<>();
+    final Map<String, Long> startOffsets = new TreeMap<>();
+    final Map<String, Long> nextOffsets = new TreeMap<>();
+    final Set<String> failedStreams = new HashSet<>();
+    final boolean isFromEarliest;
+    PrefixFollow follow;
+    boolean isOpened;
+    boolean isClosed;
+    @Nullable String violation;
+
+    Follower(Position start) {
+      isFromEarliest = start.equals(Position.earliest());
+      follow = client.followPrefix(PREFIX, FollowOptions.from(start), this);
+      var _ = follow.whenOpened().thenRun(() -> isOpened = true);
+    }
+
+    void resumeFollow() {
+      if (isOpened) {
+        counts.merge("workload.prefix_resumed", 1L, Long::sum);
+        follow.close();
+        FollowOptions options = FollowOptions.from(Position.earliest());
+        follow = client.followPrefix(PREFIX, options, follow.getPositions(), this);
+      }
+    }
+
+    @Override
+    public void onOpened(String stream, long offset) {
+      startOffsets.putIfAbsent(stream, offset);
+      if (!stream.startsWith(PREFIX)) {
+        violation = "it has opened " + stream;
+      }
+      // A deleted stream opens at its end.
+      nextOffsets.putIfAbsent(stream, offset);
+    }
+
+    @Override
+    public void onRecord(StreamRecord record) {
+      Long expected = nextOffsets.put(record.getStream(), record.getOffset() + 1);
+      if ((expected == null || expected != record.getOffset())
+          && !failedStreams.contains(record.getStream())) {
+        violation = "it has delivered " + record + " instead of offset " + expected;
+      }
+    }
+
+    @Override
+    public void onTrimmed(String stream, long firstOffset, TandemException error) {
+      nextOffsets.remove(stream);
+    }
+
+    @Override
+    public void onDeleted(String stream, TandemException error) {}
+
+    @Override
+    public void onError(String stream, TandemException error) {
+      if (error.getCode() == ErrorCode.HISTORY_CHANGED && cluster.isHistoryChangeAllowed(stream)) {
+        failedStreams.add(stream);
+      } else if (!isClosed) {
+        violation = stream + " has ended with " + error.getLocalizedMessage();
+      }
+    }
+
+    @Nullable String findUndeliveredStream(List<StreamSummary> streams) {
+      if (violation != null) {
+        throw new AssertionError("a prefix follow is wrong: " + violation);
+      }
+      return streams.stream()
+          .filter(stream -> !failedStreams.contains(stream.name()))
+          .filter(stream -> nextOffsets.getOrDefault(stream.name(), -1L) < stream.nextOffset())
+          .map(stream -> "a prefix follow at " + nextOffsets.get(stream.name()) + " of " + stream)
+          .findFirst()
+          .orElse(null);
+    }
+
+    void checkStarts(List<StreamSummary> streams) {
+      for (StreamSummary stream : streams) {
+        String name = stream.name();
+        long maxOffset = isFromEarliest ? 0 : maxStartOffsets.getOrDefault(name, Long.MAX_VALUE);
+        if (startOffsets.getOrDefault(name, 0L) > Math.max(maxOffset, stream.firstOffset())
+            && !cluster.hasNewHistory(name)) {
+          throw new AssertionError(
+              "a prefix follow has started %s at offset %d, expected at most %d"
+                  .formatted(stream, startOffsets.get(name), maxOffset));
+        }
+      }
+    }
+  }
+}
