@@ -3,7 +3,8 @@ import asyncio
 import pytest
 
 from fake_gateway import FakeCluster
-from tandemlog import Client
+from local_cluster import LocalCluster
+from tandemlog import Client, connect
 
 
 @pytest.fixture
@@ -37,3 +38,15 @@ async def create_client(cluster):
 @pytest.fixture
 async def client(create_client):
     return await create_client()
+
+
+@pytest.fixture(scope="session")
+def real_node(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("node"), 1, ["--partitions", 4]) as nodes:
+        yield nodes
+
+
+@pytest.fixture
+async def real_client(real_node):
+    async with connect(real_node.addresses[0]) as client:
+        yield client

@@ -3,6 +3,7 @@
 from .client import Client, connect
 from .errors import ErrorCode, TandemError
 from .follow import Follow, FollowSet
+from .prefix_follow import PrefixFollow
 from .settings import Settings
 from .transaction import Transaction, TransactionSeries
 from .values import (
@@ -29,6 +30,7 @@ __all__ = [
     "FollowSet",
     "Opened",
     "Position",
+    "PrefixFollow",
     "Record",
     "Settings",
     "Statistics",

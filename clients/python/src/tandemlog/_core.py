@@ -8,6 +8,7 @@ from ._commits import CommitPipeline
 from ._connection import GatewayConnection
 from ._follows import FollowTable
 from ._requests import RequestTable
+from ._watches import WatchTable
 from ._wire import MalformedFrameError, Reader
 from ._zstd import Compressor
 from .errors import TandemError
@@ -20,6 +21,7 @@ class ClientCore:
         compressor = Compressor() if settings.compression == "zstd" else None
         self.commits = CommitPipeline(self.gateway, settings, compressor)
         self.follows = FollowTable(self.gateway, settings.delivery_budget_bytes)
+        self.watches = WatchTable(self.gateway)
         self.requests = RequestTable(self.gateway, settings.request_timeout)
         self.connected_or_closed = asyncio.Event()
         self.close_reason: TandemError | None = None
@@ -27,6 +29,7 @@ class ClientCore:
     async def drain_commits(self, reason: TandemError) -> None:
         """Ends follows and new commits with `reason`, and waits for the unfinished commit calls."""
         if self.commits.has_unfinished_calls():
+            self.watches.close(reason)
             self.follows.end_all(reason)
             await self.commits.drain_calls(reason)
 
@@ -38,17 +41,20 @@ class ClientCore:
         self.connected_or_closed.set()
         self.commits.close(reason)
         self.requests.close(reason)
+        self.watches.close(reason)
         self.follows.close(reason)
         return self.gateway.close()
 
     def on_connected(self, commit_window_bytes: int) -> None:
         self.commits.on_connected(commit_window_bytes)
+        self.watches.on_connected()
         self.connected_or_closed.set()
 
     def on_disconnected(self) -> None:
         self.connected_or_closed.clear()
         self.commits.on_disconnected()
         self.follows.on_disconnected()
+        self.watches.on_disconnected()
         self.requests.on_disconnected()
 
     def has_unanswered_requests(self) -> bool:
@@ -66,6 +72,8 @@ class ClientCore:
             self.commits.on_window(reader)
         elif frame_type == wire.RESPONSE:
             self.requests.on_response(reader)
+        elif frame_type in (wire.WATCH_NAMES, wire.WATCH_ENDED):
+            self.watches.on_frame(frame_type, reader)
         else:
             raise MalformedFrameError(f"unexpected frame type {frame_type}")
 
@@ -80,6 +88,7 @@ class ClientCore:
 
     def on_reconnect_refused(self, error: TandemError) -> None:
         # Commits and requests end by their timeouts, but a follow has none.
+        self.watches.end_all(error)
         self.follows.end_all(error)
 
     def on_rejected(self, error: TandemError) -> None:

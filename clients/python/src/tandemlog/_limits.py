@@ -54,6 +54,11 @@ def encode_name(kind: str, name: str) -> bytes:
     return encoded
 
 
+def check_prefix(prefix: str) -> None:
+    if prefix != "":
+        encode_name("prefix", prefix)
+
+
 def check_placement_key(key: str) -> None:
     if not isinstance(key, str):
         raise TypeError(f"placement_key is {key!r}; expected a str")

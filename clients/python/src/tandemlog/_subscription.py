@@ -53,7 +53,6 @@ class Subscription:
         "_caught_up_offset",
         "_is_caught_up_reported",
         "_is_opened_reported",
-        "_start",
         "byte_credit",
         "consumer",
         "end_offset",
@@ -61,6 +60,7 @@ class Subscription:
         "follow_id",
         "is_closed",
         "is_continued_read",
+        "is_end_reported",
         "is_in_ready_queue",
         "is_open_answered",
         "is_prefetch",
@@ -72,6 +72,7 @@ class Subscription:
         "receive_offset",
         "record_credit",
         "records",
+        "start",
         "starvation_count",
         "stream",
         "taken_checksum",
@@ -103,6 +104,7 @@ class Subscription:
         self.window = INITIAL_WINDOW
         self.error: TandemError | None = None
         self.is_closed = False
+        self.is_end_reported = False
         self.is_in_ready_queue = False
         # Whether records were dropped. It gets no credit until its consumer has taken the others.
         self.is_rewound = False
@@ -114,7 +116,7 @@ class Subscription:
         self.is_prefetch = False
         # Whether it continues a read, and so waits at its token's limit instead of failing.
         self.is_continued_read = False
-        self._start = start
+        self.start = start
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
 
@@ -169,8 +171,8 @@ class Subscription:
         position = self.records[-1][0].next_position if self.records else self.get_next_position()
         if position and self.end_offset != MAX_INT64:
             # The history of a read's start ends where the read does.
-            return Position(StartKind.OFFSET, position.value, history=self._start.history)
-        return position or self._start
+            return Position(StartKind.OFFSET, position.value, history=self.start.history)
+        return position or self.start
 
     def on_opened(self, timestamp: int, ordinal: int, checksum: int, history: History) -> None:
         """Takes the fields of FOLLOW_OPENED that follow its offset."""
@@ -231,7 +233,7 @@ class Subscription:
     def _get_record_grant(self) -> int:
         if self.is_rewound:
             return 0
-        start_offset = self._start.value if self._start.kind == StartKind.OFFSET else 0
+        start_offset = self.start.value if self.start.kind == StartKind.OFFSET else 0
         is_resolved = self.next_offset != UNRESOLVED_OFFSET
         demand = self.end_offset - (self.next_offset if is_resolved else start_offset)
         queued_count = self.receive_offset - self.next_offset
@@ -273,7 +275,7 @@ class Consumer:
             self.on_start_resolved()
         del self.subscriptions[subscription.stream]
         self.table.close_subscription(subscription)
-        self._wake_waiters()
+        self.wake_waiters()
 
     def check_caller(self) -> None:
         """Raises RuntimeError for a call from another thread, event loop or process."""
@@ -288,7 +290,7 @@ class Consumer:
                 self.remove_subscription(subscription)
             self._ready.clear()
             self.table.consumers.discard(self)
-            self._wake_waiters()
+            self.wake_waiters()
 
     def raise_close_reason(self) -> None:
         if self.close_reason:
@@ -303,7 +305,7 @@ class Consumer:
             subscription.is_in_ready_queue = True
             self._ready.append(subscription)
         if self._waiters:
-            self._wake_waiters()
+            self.wake_waiters()
 
     def take_event(self) -> FollowEvent | None:
         ready = self._ready
@@ -312,6 +314,7 @@ class Consumer:
             event = subscription.take_event()
             if event is not None:
                 if type(event) is Ended:
+                    subscription.is_end_reported = True
                     self.remove_subscription(subscription)
                 else:
                     ready.rotate(-1)
@@ -352,7 +355,7 @@ class Consumer:
         """Returns those with queued records, in the order of their turns."""
         return [subscription for subscription in self._ready if subscription.records]
 
-    def _wake_waiters(self) -> None:
+    def wake_waiters(self) -> None:
         for future in self._waiters:
             if not future.done():
                 future.set_result(None)

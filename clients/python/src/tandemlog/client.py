@@ -20,6 +20,7 @@ from ._stat import encode_stat_request, stat_streams
 from ._wire import Reader, encode_bytes, encode_string, encode_varint
 from .errors import ErrorCode, TandemError, copy_error
 from .follow import Follow, FollowSet, list_stream_names
+from .prefix_follow import PrefixFollow
 from .settings import Settings, SettingsArguments
 from .transaction import Transaction
 from .values import (
@@ -144,6 +145,25 @@ class Client:
             follow_set.close()
             raise
         return follow_set
+
+    def follow_prefix(
+        self,
+        prefix: str,
+        start: Position | int = EARLIEST,
+        *,
+        positions: Mapping[str, Position | int] | None = None,
+        headers_only: bool = False,
+    ) -> PrefixFollow:
+        """Follows every readable stream whose name starts with `prefix`, later ones included.
+
+        From the tail or the last records, a later stream starts at its first record. `positions`
+        resumes from `PrefixFollow.get_positions`, and `start` then applies to the other streams.
+        """
+        starts = {stream: convert_position(value) for stream, value in (positions or {}).items()}
+        core = self._core
+        return PrefixFollow(
+            core.follows, core.watches, prefix, convert_position(start), starts, headers_only
+        )
 
     def read(
         self,

@@ -57,6 +57,10 @@ _RETRYABLE_CODES = frozenset(
 )
 
 
+# They end a follow that has had the stream's last record.
+END_OF_STREAM_CODES = (ErrorCode.STREAM_DELETED,)
+
+
 class TandemError(Exception):
     """A failed operation.
 

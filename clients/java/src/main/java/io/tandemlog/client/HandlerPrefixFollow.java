@@ -145,6 +145,11 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
   }
 
   @Override
+  public synchronized int getKnownStreamCount() {
+    return members.size() + idleStreams.size();
+  }
+
+  @Override
   public synchronized Map<String, Position> getPositions() {
     Map<String, Position> positions = new LinkedHashMap<>();
     idleStreams.forEach(

@@ -18,6 +18,9 @@ public interface PrefixFollow extends AutoCloseable {
   /** Returns the number of streams that it follows now. */
   int size();
 
+  /** Also counts the ended streams that it remembers, so that it does not follow them again. */
+  int getKnownStreamCount();
+
   /**
    * Returns the position after the records that were passed to the handler, for each stream so far.
    * Another prefix follow can resume from them. It also works after {@link #close}.

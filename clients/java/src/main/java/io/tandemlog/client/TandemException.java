@@ -93,7 +93,7 @@ public final class TandemException extends RuntimeException {
   }
 
   /** Returns whether it ends a follow that has had the stream's last record. */
-  boolean isEndOfStream() {
+  public boolean isEndOfStream() {
     return code == ErrorCode.STREAM_DELETED;
   }
 

@@ -21,13 +21,16 @@ import tools.jackson.core.JsonGenerator;
 
 /**
  * One follow as server-sent events. An event's id is {@code OFFSET@HISTORY}, with the offset of the
- * last record so far.
+ * last record so far. No id can hold the positions of a prefix follow, which has a constant one.
  */
 final class EventStream extends FollowEvents {
   static final String PATH = "/v1/follow";
   static final String CONTENT_TYPE = "text/event-stream";
 
+  private static final String PREFIX_EVENT_ID = "prefix";
+
   private final BatchedOutput output;
+  private @Nullable PrefixEvents prefixFollow;
   private @Nullable Follow follow;
 
   private EventStream(HttpCall call) {
@@ -36,8 +39,14 @@ final class EventStream extends FollowEvents {
   }
 
   static void start(HttpCall call) {
-    Parameters parameters = call.getQuery().checkNames("streams", "from", "headers_only");
+    Parameters parameters = call.getParameters();
     String lastEventId = call.request.headers().get("last-event-id", "");
+    if (parameters.hasValue("prefix")) {
+      openPrefixFollow(
+          call, parameters.checkNames("prefix", "from", "offsets", "headers_only"), lastEventId);
+      return;
+    }
+    parameters.checkNames("streams", "prefix", "from", "headers_only");
     Position start = lastEventId.isEmpty() ? parameters.getStart() : parseEventId(lastEventId);
     String stream = parameters.getSingleStream();
     openFollow(call, stream, createOptions(start, parameters));
@@ -75,8 +84,35 @@ final class EventStream extends FollowEvents {
     events.follow = client.follow(stream, options, events);
   }
 
+  /** A reconnecting EventSource repeats its URL, and would get repeated records or a gap. */
+  private static void openPrefixFollow(HttpCall call, Parameters parameters, String lastEventId) {
+    if (!lastEventId.isEmpty() && !parameters.hasValue("offsets")) {
+      throw HttpError.ofInvalidRequest(
+          "Last-Event-ID cannot resume a prefix follow; POST its prefix and offsets, or use the WebSocket");
+    }
+    EventStream events = new EventStream(call);
+    PrefixEvents follow =
+        new PrefixEvents(parameters.getString("prefix", ""), events, events::endPrefixFollow);
+    events.prefixFollow = follow;
+    call.addEndListener(follow::close);
+    events.startEvents();
+    follow.open(parameters);
+  }
+
+  private void endPrefixFollow(HttpError error) {
+    if (!isStopped()) {
+      if (call.isResponseStarted()) {
+        requireNonNull(prefixFollow).writeEnded(error);
+      }
+      finishResponse(error);
+    }
+  }
+
   /** An event before the first record has an id too, so a follow from the tail misses none. */
   private String formatEventId() {
+    if (prefixFollow != null) {
+      return PREFIX_EVENT_ID;
+    }
     Follow opened = requireNonNull(follow);
     String position = requireNonNull(opened.getNextPosition()).toString();
     return (opened.getNextOffset() - 1) + position.substring(position.indexOf('@'));
@@ -89,15 +125,7 @@ final class EventStream extends FollowEvents {
 
   @Override
   Follow getFollow(String stream) {
-    return requireNonNull(follow);
-  }
-
-  @Override
-  public void onOpened(String stream, long offset) {
-    if (!isStopped() && !call.isResponseStarted()) {
-      call.beginChunkedResponse(CONTENT_TYPE);
-    }
-    super.onOpened(stream, offset);
+    return requireNonNull(prefixFollow == null ? follow : prefixFollow.findFollow(stream));
   }
 
   @Override
@@ -113,6 +141,9 @@ final class EventStream extends FollowEvents {
   @Override
   void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
     if (!isStopped()) {
+      if (!call.isResponseStarted()) {
+        call.beginChunkedResponse(CONTENT_TYPE);
+      }
       output.writeItem(buffer -> formatEvent(buffer, type, formatEventId(), fieldWriter));
     }
   }

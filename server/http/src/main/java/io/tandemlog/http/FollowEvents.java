@@ -65,6 +65,10 @@ abstract class FollowEvents implements FollowHandler {
 
   @Override
   public void onError(String stream, TandemException error) {
+    writeEnded(stream, error);
+  }
+
+  final void writeEnded(String stream, TandemException error) {
     writeEvent(
         "ended",
         json -> {

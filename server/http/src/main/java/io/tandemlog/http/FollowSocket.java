@@ -38,9 +38,12 @@ import io.tandemlog.server.kernel.security.Right;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -56,6 +59,7 @@ final class FollowSocket extends FollowEvents {
   private final Quota quota;
   private final BatchedOutput output;
   private final Map<String, OpenFollow> follows = new HashMap<>();
+  private final NavigableMap<String, PrefixEvents> prefixFollows = new TreeMap<>();
   private long messageCount;
 
   /** A follow, and the number of the message that opened it. */
@@ -136,7 +140,22 @@ final class FollowSocket extends FollowEvents {
 
   @Override
   Follow getFollow(String stream) {
-    return requireNonNull(follows.get(stream)).follow;
+    return requireNonNull(findFollow(stream));
+  }
+
+  private @Nullable Follow findFollow(String stream) {
+    OpenFollow open = follows.get(stream);
+    if (open != null) {
+      return open.follow;
+    }
+    PrefixEvents prefixFollow = findPrefixFollow(stream);
+    return prefixFollow == null ? null : prefixFollow.findFollow(stream);
+  }
+
+  /** No followed prefix starts with another, so only the greatest one up to the name can match. */
+  private @Nullable PrefixEvents findPrefixFollow(String name) {
+    Map.Entry<String, PrefixEvents> entry = prefixFollows.floorEntry(name);
+    return entry != null && name.startsWith(entry.getKey()) ? entry.getValue() : null;
   }
 
   @Override
@@ -180,13 +199,23 @@ final class FollowSocket extends FollowEvents {
 
   private void handleMessage(Parameters message) {
     String type = message.getString("type", "");
+    if (message.hasValue("prefix") && type.equals("follow")) {
+      openPrefixFollow(
+          message.checkNames("type", "prefix", "from", "offsets", "credit", "headers_only"));
+      return;
+    } else if (message.hasValue("prefix") && type.equals("unfollow")) {
+      closePrefixFollow(message.checkNames("type", "prefix").getString("prefix", ""));
+      return;
+    }
     switch (type) {
       case "follow" ->
           openFollows(
               message.checkNames("type", "streams", "from", "offsets", "credit", "headers_only"));
       case "credit" -> grantCredit(message.checkNames("type", "streams", "credit"));
       case "unfollow" -> {
-        for (String stream : message.checkNames("type", "streams").getStreams()) {
+        List<String> streams = message.checkNames("type", "streams").getStreams();
+        streams.forEach(this::checkOutsidePrefixes);
+        for (String stream : streams) {
           closeFollow(stream);
           writeEvent("unfollowed", json -> json.writeStringProperty("stream", stream));
         }
@@ -208,6 +237,7 @@ final class FollowSocket extends FollowEvents {
       if (follows.containsKey(stream)) {
         throw HttpError.ofInvalidRequest("stream \"" + stream + "\" is already followed");
       }
+      checkOutsidePrefixes(stream);
     }
     ErrorDetail refusal = findRefusal(starts.keySet());
     if (refusal != null) {
@@ -228,6 +258,45 @@ final class FollowSocket extends FollowEvents {
           follows.put(
               stream, new OpenFollow(client.follow(stream, streamOptions, this), messageNumber));
         });
+  }
+
+  private void openPrefixFollow(Parameters message) {
+    String prefix = message.getString("prefix", "");
+    checkOutsidePrefixes(prefix);
+    Stream.concat(prefixFollows.keySet().stream(), follows.keySet().stream())
+        .filter(name -> name.startsWith(prefix))
+        .findAny()
+        .ifPresent(
+            name -> {
+              throw HttpError.ofInvalidRequest(
+                  "prefix \"%s\" covers \"%s\", which is already followed".formatted(prefix, name));
+            });
+    PrefixEvents events =
+        new PrefixEvents(
+            prefix, this, error -> requireNonNull(prefixFollows.remove(prefix)).writeEnded(error));
+    prefixFollows.put(prefix, events);
+    try {
+      events.open(message);
+    } catch (HttpError e) {
+      prefixFollows.remove(prefix);
+      throw e;
+    }
+  }
+
+  private void closePrefixFollow(String prefix) {
+    PrefixEvents events = prefixFollows.remove(prefix);
+    if (events != null) {
+      events.close();
+    }
+    writeEvent("unfollowed", json -> json.writeStringProperty("prefix", prefix));
+  }
+
+  private void checkOutsidePrefixes(String name) {
+    PrefixEvents events = findPrefixFollow(name);
+    if (events != null) {
+      throw HttpError.ofInvalidRequest(
+          "\"%s\" belongs to the followed prefix \"%s\"".formatted(name, events.prefix));
+    }
   }
 
   /** Returns the error with which the gateway would refuse one of {@code streams}, or null. */
@@ -258,9 +327,9 @@ final class FollowSocket extends FollowEvents {
         Parameters.parseLong("credit", message.getString("credit", ""), 0, Long.MAX_VALUE);
     for (String stream : message.getStreams()) {
       // The follow may have ended while this message was in transit.
-      OpenFollow open = follows.get(stream);
-      if (open != null) {
-        open.follow.request(recordCount);
+      Follow follow = findFollow(stream);
+      if (follow != null) {
+        follow.request(recordCount);
       }
     }
   }
@@ -313,6 +382,8 @@ final class FollowSocket extends FollowEvents {
     public void channelInactive(ChannelHandlerContext context) {
       quota.release(follows.size());
       follows.clear();
+      prefixFollows.values().forEach(PrefixEvents::close);
+      prefixFollows.clear();
     }
 
     @Override

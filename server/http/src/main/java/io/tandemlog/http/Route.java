@@ -43,7 +43,8 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           Map.entry("/v1/streams", new Route(GET, ClientUse.SHARED, StreamEndpoints::listStreams)),
           Map.entry(
               "/v1/explain", new Route(GET, ClientUse.SHARED, StreamEndpoints::explainStream)),
-          Map.entry(EventStream.PATH, new Route(GET, ClientUse.EXCLUSIVE, EventStream::start)),
+          Map.entry(
+              EventStream.PATH, new Route(GET_OR_POST, ClientUse.EXCLUSIVE, EventStream::start)),
           Map.entry("/v1/websocket", new Route(GET, ClientUse.EXCLUSIVE, FollowSocket::start)),
           Map.entry("/v1/status", new Route(GET, ClientUse.SHARED, MonitorEndpoints::sendStatus)),
           Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),

@@ -131,22 +131,40 @@ paths:
   /v1/follow:
     get:
       operationId: follow
-      summary: Follow one stream as server-sent events
+      summary: Follow one stream, or every stream with a prefix, as server-sent events
       parameters:
-        - $ref: "#/components/parameters/Stream"
+        - { name: stream, in: query, schema: { type: string } }
+        - { name: prefix, in: query, description: Replaces stream., schema: { type: string } }
         - $ref: "#/components/parameters/From"
         - { name: headers_only, in: query, schema: { type: boolean, default: false } }
         - name: Last-Event-ID
           in: header
           description: The id of the last event, OFFSET@HISTORY, or a bare offset. Resumes after it, and overrides from.
           schema: { type: string, pattern: "^-?[0-9]+(@[0-9a-f]{18}([0-9a-f]{16})?)?$" }
-      responses:
+      responses: &events
         "200":
-          description: The events opened, record (a Record), caught_up, ended and closed (each an Error).
+          description: The events opened, record (a Record), caught_up, prefix_opened, and ended, prefix_ended and closed (each an Error).
           content:
             text/event-stream:
               schema: { type: string }
         default: *error
+    post:
+      operationId: resumePrefixFollow
+      summary: Follow every stream with a prefix, from the positions so far
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [prefix]
+              additionalProperties: false
+              properties:
+                prefix: { type: string }
+                from: { $ref: "#/components/schemas/Position" }
+                offsets: { $ref: "#/components/schemas/SocketRequest/properties/offsets" }
+                headers_only: { type: boolean }
+      responses: *events
   /v1/websocket:
     get:
       operationId: openWebSocket
@@ -306,6 +324,7 @@ components:
       additionalProperties: false
       properties:
         type: { enum: [follow, credit, unfollow] }
+        prefix: { type: string, description: Replaces streams in follow and unfollow. }
         streams: { $ref: "#/components/schemas/StreamNames" }
         from: { $ref: "#/components/schemas/Position" }
         offsets:

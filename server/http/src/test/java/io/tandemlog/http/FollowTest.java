@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.security.Tokens;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -83,6 +84,75 @@ class FollowTest {
       assertNextEvents(socket, "unfollowed", "opened 3", "record 3");
       cluster.client.delete("limited").join();
       assertNextEvents(socket, "ended STREAM_DELETED");
+    }
+  }
+
+  @Test
+  void socketFollowsAPrefixWithCreditAndResumes() throws Exception {
+    cluster.append("job/a", "0", "1");
+    try (JsonSocket socket = openSocket()) {
+      socket.send("{'type':'follow','prefix':'job/','from':'tail','credit':1}");
+      assertNextEvents(socket, "opened 2", "prefix_opened");
+      cluster.append("job/b", "0", "1");
+      assertNextEvents(socket, "opened 0", "record 0");
+      socket.send("{'type':'credit','streams':['job/b'],'credit':1}");
+      assertNextEvents(socket, "record 1");
+      socket.send("{'type':'follow','prefix':'j'}").send("{'type':'follow','streams':['job/c']}");
+      assertNextEvents(socket, "error INVALID_REQUEST", "error INVALID_REQUEST");
+
+      socket.send("{'type':'unfollow','prefix':'job/'}");
+      assertNextEvents(socket, "unfollowed");
+      socket.send("{'type':'follow','prefix':'job/','from':'tail','offsets':{'job/a':2}}");
+      assertNextEvents(socket, "prefix_ended INVALID_REQUEST");
+      socket.send("{'type':'follow','prefix':'job/b','offsets':{'job/b':2}}");
+      assertNextEvents(socket, "opened 2", "prefix_opened");
+      cluster.client.delete("job/b").join();
+      assertNextEvents(socket, "ended STREAM_DELETED");
+    }
+  }
+
+  @Test
+  void prefixWithMoreStreamsThanTheNodeAllowsEndsAndReleasesThem() throws Exception {
+    for (int batch = 0; batch < 13; batch++) {
+      Transaction.Builder builder = Transaction.builder();
+      for (int index = 0; index < 1000; index++) {
+        builder.append("many/" + batch + "/" + index, "");
+      }
+      cluster.client.commit(builder.build()).join();
+    }
+    try (JsonSocket socket = openSocket()) {
+      socket.send("{'type':'follow','prefix':'many/','credit':0}");
+      String summary = socket.takeSummary();
+      while (summary.equals("opened 0")) {
+        summary = socket.takeSummary();
+      }
+      assertThat(summary).isEqualTo("prefix_ended OVERLOADED");
+      assertThat(cluster.getMetric("tandem_http_used{resource=\"follows\"}")).isZero();
+    }
+  }
+
+  @Test
+  void eventStreamOfAPrefixResumesFromOffsetsButNotFromAnEventId() throws Exception {
+    cluster.append("feed/a", "0", "1");
+    assertThat(readEventHeads("/v1/follow?prefix=feed/", 2))
+        .containsExactly("event: opened", "id: prefix");
+    HttpResponse<String> refusal =
+        cluster.send("/v1/follow?prefix=feed/", null, "Last-Event-ID", "prefix");
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(refusal.body()).contains("POST its prefix and offsets");
+
+    var request =
+        cluster.createRequest("/v1/follow", "{\"prefix\":\"feed/\",\"offsets\":{\"feed/a\":1}}");
+    try (Stream<String> lines =
+        cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+      cluster.append("feed/b", "2");
+      assertThat(
+              lines
+                  .filter(line -> line.contains("next_position"))
+                  .limit(2)
+                  .map(line -> HttpCluster.JSON.readTree(line.substring("data:".length())))
+                  .map(record -> record.get("data").asString()))
+          .containsExactlyInAnyOrder("1", "2");
     }
   }
 

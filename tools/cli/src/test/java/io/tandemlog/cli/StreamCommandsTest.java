@@ -183,6 +183,30 @@ class StreamCommandsTest {
   }
 
   @Test
+  void followOfAPrefixResumesAfterItsEarlierOutput(@TempDir Path directory) throws Exception {
+    cluster.runSuccessfully("append", "job/a", "first", "jobs", "other");
+    Path file = directory.resolve("records.jsonl");
+    Files.writeString(
+        file,
+        cluster.runSuccessfully("follow", "--prefix=job/", "--max-records=1", "--json").output());
+    cluster.runSuccessfully("append", "job/a", "second", "job/b", "third");
+
+    assertThat(
+            cluster
+                .runSuccessfully("follow", "--prefix=job/", "--max-records=2", "--resume=" + file)
+                .getLines())
+        .containsExactlyInAnyOrder("job/a\t1\tsecond", "job/b\t0\tthird");
+    Files.writeString(file, "{\"stream\":\"job/a\"}");
+    assertThat(
+            cluster
+                .runCommand("follow", "--prefix=job/", "--resume=" + file)
+                .assertExitCode(2)
+                .error())
+        .contains("record 1", "next_position");
+    cluster.runCommand("follow", "--prefix=job/", "job/a").assertExitCode(2);
+  }
+
+  @Test
   void followResumesOnlyInTheHistoryThatItPrinted() {
     appendRecords("resumed", 2);
     String notices = cluster.runSuccessfully("follow", "resumed", "--max-records=1").error();

@@ -37,6 +37,10 @@ public final class StreamNames {
     return name;
   }
 
+  public boolean isGiven() {
+    return !arguments.isEmpty() || file != null;
+  }
+
   /** Returns the distinct names in order. Only an empty file makes the list empty. */
   public List<String> readNames(Console console) throws IOException {
     if (arguments.isEmpty() && file == null) {

@@ -12,10 +12,14 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.FollowSet;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -42,6 +46,18 @@ public final class FollowCommand implements Callable<Integer> {
       description = "Exit after this many records of all streams together.")
   private long maxRecordCount = Long.MAX_VALUE;
 
+  @Option(
+      names = "--prefix",
+      paramLabel = "PREFIX",
+      description = "Follow every stream with this prefix, later ones included.")
+  private @Nullable String prefix;
+
+  @Option(
+      names = "--resume",
+      paramLabel = "FILE",
+      description = "With --prefix: continue after the records in this earlier --json output.")
+  private @Nullable Path resumeFile;
+
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final CompressionOption compression = new CompressionOption();
 
@@ -55,23 +71,46 @@ public final class FollowCommand implements Callable<Integer> {
       throw new BadInputException("--max-records is " + maxRecordCount + "; expected at least 1");
     }
     Position start = recordOptions.parsePosition();
-    List<String> streams = streamNames.readNames(console);
-    if (streams.isEmpty()) {
-      throw new BadInputException("--streams-file names no stream");
-    }
+    BiConsumer<TandemClient, RecordPrinter> source =
+        prefix == null ? createStreamSource(start) : createPrefixSource(prefix, start);
     RecordPrinter.printRecords(
         console,
         clientOptions.createBuilder(compression),
         recordOptions,
         maxRecordCount,
         (client, printer) -> {
-          PrintingHandler handler = new PrintingHandler(printer, streams.size());
-          FollowSet follows = client.createFollowSet(handler);
-          handler.follows = follows;
-          follows.add(streams, FollowOptions.from(start));
+          source.accept(client, printer);
           ClosedPipeWatcher.startWatching(console, () -> printer.finishPrinting(null));
         });
     return ExitCode.OK;
+  }
+
+  private BiConsumer<TandemClient, RecordPrinter> createStreamSource(Position start)
+      throws IOException {
+    if (resumeFile != null) {
+      throw new BadInputException("--resume needs --prefix");
+    }
+    List<String> streams = streamNames.readNames(console);
+    if (streams.isEmpty()) {
+      throw new BadInputException("--streams-file names no stream");
+    }
+    return (client, printer) -> {
+      PrintingHandler handler = new PrintingHandler(printer, streams.size());
+      FollowSet follows = client.createFollowSet(handler);
+      handler.follows = follows;
+      follows.add(streams, FollowOptions.from(start));
+    };
+  }
+
+  private BiConsumer<TandemClient, RecordPrinter> createPrefixSource(
+      String namePrefix, Position start) throws IOException {
+    if (streamNames.isGiven()) {
+      throw new BadInputException("--prefix cannot be combined with STREAM or --streams-file");
+    }
+    Map<String, Position> positions =
+        resumeFile == null ? Map.of() : ResumeFile.readPositions(console, resumeFile);
+    var query = new PrefixPrinter.Query(namePrefix, start, positions);
+    return (client, printer) -> PrefixPrinter.startFollow(console, client, printer, query);
   }
 
   private final class PrintingHandler implements FollowHandler {

@@ -1,0 +1,144 @@
+"""An asynchronous iterator over every stream with a prefix."""
+
+from collections.abc import Mapping
+
+from ._follows import FollowTable
+from ._limits import check_prefix, encode_stream_name
+from ._subscription import UNRESOLVED_OFFSET, Subscription
+from ._watches import NO_END_OFFSET, NameWatch, WatchTable
+from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError
+from .follow import _RecordIterator
+from .values import EARLIEST, Position, StartKind, StreamSummary
+
+_TAIL_KINDS = (StartKind.TAIL, StartKind.LAST)
+
+
+class PrefixFollow(_RecordIterator):
+    """The records of every stream with a prefix, later ones included, in order within each stream.
+
+    The iteration raises the `TandemError` of a stream that does not end normally; iterating again
+    continues. After OFFSET_TRIMMED that stream continues too, at its first offset.
+    """
+
+    def __init__(
+        self,
+        follows: FollowTable,
+        watches: WatchTable,
+        prefix: str,
+        start: Position,
+        positions: Mapping[str, Position],
+        is_headers_only: bool,
+    ) -> None:
+        _check_arguments(prefix, start, positions)
+        super().__init__(follows, is_headers_only)
+        self._watches = watches
+        self._watch = NameWatch(prefix, self)
+        self._start = start
+        # The latest follow of each stream. It stays after its end, until the stream is gone.
+        self._members: dict[str, Subscription] = {}
+        self._unopened_members: list[Subscription] = []
+        # A stream that has been deleted or lost since must report that, and is not announced.
+        for stream, position in positions.items():
+            self._add_member(stream, position, is_initial=True)
+        if not self._consumer.is_closed:
+            watches.add_watch(self._watch)
+
+    def __len__(self) -> int:
+        return len(self._consumer.subscriptions)
+
+    def __contains__(self, stream: str) -> bool:
+        return stream in self._consumer.subscriptions
+
+    def get_positions(self) -> dict[str, Position]:
+        """Returns the position after each stream's yielded records, for `Client.follow_prefix`."""
+        return {
+            stream: member.get_next_position() or member.start
+            for stream, member in self._members.items()
+            if not (member.is_end_reported and _has_code(member, ErrorCode.STREAM_DELETED))
+        }
+
+    async def wait_opened(self) -> None:
+        """Waits for the streams that existed at the start. Every later commit is then yielded."""
+        consumer, members = self._consumer, self._unopened_members
+        consumer.check_caller()
+        while not consumer.is_closed and (members or not self._watch.has_caught_up):
+            if members and (members[-1].next_offset != UNRESOLVED_OFFSET or members[-1].error):
+                members.pop()
+            else:
+                await consumer.wait_for_change()
+        consumer.raise_close_reason()
+
+    def close(self) -> None:
+        super().close()
+        self._watches.remove_watch(self._watch)
+
+    def on_stream_found(self, stream: StreamSummary, is_initial: bool) -> None:
+        member = self._members.get(stream.name)
+        if member and not member.is_end_reported:
+            return
+        # A resumed follow can end before the watch finds its stream.
+        if member and stream.next_offset <= _get_end_offset(member):
+            self._watch.mark_ended(stream.name, _get_end_offset(member))
+            return
+        start = self._start
+        # Resolved by each follow, it would skip what a new stream gets until that follow opens.
+        if start.kind in _TAIL_KINDS:
+            offset = max(stream.first_offset, stream.next_offset - start.value)
+            start = Position.offset(offset) if is_initial else EARLIEST
+        self._add_member(stream.name, start, is_initial)
+
+    def on_stream_forgotten(self, stream: str) -> None:
+        if stream not in self:
+            self._members.pop(stream, None)
+
+    def on_listed(self) -> None:
+        self._consumer.wake_waiters()
+
+    def on_watch_failed(self, error: TandemError) -> None:
+        self._consumer.close(error)
+        self._watches.remove_watch(self._watch)
+
+    def _add_member(self, stream: str, start: Position, is_initial: bool) -> None:
+        if self._consumer.is_closed:
+            return
+        member = Subscription(self._consumer, stream, start)
+        try:
+            self._consumer.add_subscription(member)
+        except TandemError as error:
+            self.on_watch_failed(error)
+            return
+        self._members[stream] = member
+        if is_initial:
+            self._unopened_members.append(member)
+
+    def _on_ended(self, error: TandemError) -> None:
+        if error.code == ErrorCode.OFFSET_TRIMMED:
+            self._add_member(error.stream, EARLIEST, is_initial=False)
+        else:
+            self._watch.mark_ended(error.stream, _get_end_offset(self._members[error.stream]))
+
+
+def _has_code(member: Subscription, *codes: ErrorCode) -> bool:
+    return member.error is not None and member.error.code in codes
+
+
+def _get_end_offset(member: Subscription) -> int:
+    return member.next_offset if _has_code(member, *END_OF_STREAM_CODES) else NO_END_OFFSET
+
+
+def _check_arguments(prefix: str, start: Position, positions: Mapping[str, Position]) -> None:
+    check_prefix(prefix)
+    if start.history:
+        message = "the start of a prefix follow has a history, which belongs to one stream"
+        raise TandemError(ErrorCode.INVALID_REQUEST, message)
+    if positions and start.kind in _TAIL_KINDS:
+        message = (
+            f"a prefix follow with positions cannot start at {start},"
+            " which would skip records of new streams"
+        )
+        raise TandemError(ErrorCode.INVALID_REQUEST, message)
+    for stream in positions:
+        encode_stream_name(stream)
+        if not stream.startswith(prefix):
+            message = f'stream "{stream}" lacks the prefix "{prefix}"'
+            raise TandemError(ErrorCode.INVALID_REQUEST, message)

@@ -1,0 +1,79 @@
+"""Prefix follows against real node processes."""
+
+import asyncio
+
+import pytest
+
+from assertions import assert_error
+from tandemlog import ErrorCode, Position, TandemError, Transaction, _watches
+
+
+async def append_records(client, *streams):
+    transaction = Transaction()
+    for stream in streams:
+        transaction.append(stream, "x")
+    await client.commit(transaction)
+
+
+async def take_records(follow, count):
+    async with asyncio.timeout(30):
+        records = [await anext(follow) for _ in range(count)]
+    return sorted(f"{record.stream}@{record.offset}" for record in records)
+
+
+async def test_yields_earlier_and_later_streams_across_a_reconnect(real_client):
+    await append_records(real_client, "job", "job/a", "job0")
+    with real_client.follow_prefix("job/") as follow:
+        assert await take_records(follow, 1) == ["job/a@0"]
+        await follow.wait_opened()
+        real_client._core.gateway._attempt.transport.abort()
+        await append_records(real_client, "job/a", "job/b", "job/b")
+        assert await take_records(follow, 3) == ["job/a@1", "job/b@0", "job/b@1"]
+        assert len(follow) == 2
+
+
+async def test_later_stream_starts_at_its_first_record_from_the_tail(real_client):
+    await append_records(real_client, "tail/a")
+    with real_client.follow_prefix("tail/", Position.tail()) as follow:
+        await follow.wait_opened()
+        await append_records(real_client, "tail/a", "tail/b", "tail/b")
+        assert await take_records(follow, 3) == ["tail/a@1", "tail/b@0", "tail/b@1"]
+
+
+async def test_resumes_reports_a_trim_and_continues(real_client):
+    await append_records(real_client, "resumed/a", "resumed/b")
+    with real_client.follow_prefix("resumed/") as follow:
+        await take_records(follow, 2)
+    await append_records(real_client, "resumed/a", "resumed/a")
+    await real_client.trim("resumed/a", 2)
+
+    with real_client.follow_prefix("resumed/", positions=follow.get_positions()) as resumed:
+        await assert_error(anext(resumed), ErrorCode.OFFSET_TRIMMED)
+        await append_records(real_client, "resumed/b", "resumed/c")
+        assert await take_records(resumed, 3) == ["resumed/a@2", "resumed/b@1", "resumed/c@0"]
+
+
+async def test_forgets_deleted_streams(real_client, monkeypatch):
+    monkeypatch.setattr(_watches, "_MIN_REOPEN_NAME_COUNT", 4)
+    with real_client.follow_prefix("short/") as follow:
+        await follow.wait_opened()
+        for index in range(30):
+            await append_records(real_client, f"short/{index}")
+            assert await take_records(follow, 1) == [f"short/{index}@0"]
+            await real_client.delete(f"short/{index}")
+        assert len(follow._members) < 15
+        assert len(follow._watch.entries) < 15
+
+
+async def test_refuses_invalid_arguments(real_client):
+    with pytest.raises(TandemError, match="would skip records"):
+        real_client.follow_prefix("a/", Position.tail(), positions={"a/b": 0})
+    with pytest.raises(TandemError, match="lacks the prefix"):
+        real_client.follow_prefix("a/", positions={"b": 0})
+
+
+async def test_closing_the_client_ends_it(real_client):
+    follow = real_client.follow_prefix("none/")
+    await real_client.close()
+    await assert_error(anext(follow), ErrorCode.CLIENT_CLOSED)
+    await assert_error(real_client.follow_prefix("none/").wait_opened(), ErrorCode.CLIENT_CLOSED)

@@ -1,0 +1,55 @@
+package io.tandemlog.cli.stream;
+
+import io.tandemlog.cli.io.Console;
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.PrefixFollow;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import java.util.Map;
+
+/** Feeds a printer from a prefix follow. A stream that ends normally does not end the command. */
+final class PrefixPrinter implements FollowHandler {
+  private final RecordPrinter printer;
+
+  private PrefixPrinter(RecordPrinter printer) {
+    this.printer = printer;
+  }
+
+  /** The query of a prefix follow. {@code positions} is empty unless it resumes. */
+  record Query(String prefix, Position start, Map<String, Position> positions) {}
+
+  static void startFollow(
+      Console console, TandemClient client, RecordPrinter printer, Query query) {
+    PrefixFollow follow =
+        client.followPrefix(
+            query.prefix,
+            FollowOptions.from(query.start),
+            query.positions,
+            new PrefixPrinter(printer));
+    // A script that follows from the tail can wait for this line before it writes.
+    var _ =
+        follow
+            .whenOpened()
+            .thenRun(
+                () ->
+                    console.printNotice(
+                        "following %d stream%s with the prefix \"%s\", and later ones"
+                            .formatted(
+                                follow.size(), follow.size() == 1 ? "" : "s", query.prefix)));
+  }
+
+  @Override
+  public void onRecord(StreamRecord record) {
+    printer.printRecord(record);
+  }
+
+  @Override
+  public void onError(String stream, TandemException error) {
+    if (!error.isEndOfStream()) {
+      printer.finishPrinting(error);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.tandemlog.cli.stream;
+
+import io.tandemlog.cli.io.BadInputException;
+import io.tandemlog.cli.io.Console;
+import io.tandemlog.client.Position;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads where a follow resumes from the JSON records that it has printed. */
+final class ResumeFile {
+  private ResumeFile() {}
+
+  /** Returns the {@code next_position} of each stream's last record in {@code file}. */
+  static Map<String, Position> readPositions(Console console, Path file) throws IOException {
+    Map<String, Position> positions = new LinkedHashMap<>();
+    long recordNumber = 1;
+    try (InputStream input = console.openInput(file);
+        MappingIterator<JsonNode> records =
+            JsonMapper.shared().readerFor(JsonNode.class).readValues(input)) {
+      for (; records.hasNextValue(); recordNumber++) {
+        JsonNode record = records.nextValue();
+        positions.put(
+            record.required("stream").stringValue(),
+            Position.parse(record.required("next_position").stringValue()));
+      }
+    } catch (JacksonException | IllegalArgumentException e) {
+      String cause =
+          e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
+      throw new BadInputException(
+          "%s, record %d: %s; expected the output of follow --json"
+              .formatted(file, recordNumber, cause));
+    }
+    return positions;
+  }
+}
