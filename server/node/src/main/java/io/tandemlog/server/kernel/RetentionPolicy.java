@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.schema.RetentionPolicyProto;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,21 +35,6 @@ public record RetentionPolicy(
   /** Returns the first version of a policy. */
   public static RetentionPolicy ofRules(List<RetentionRule> rules) {
     return new RetentionPolicy(1, rules, List.of(), List.of());
-  }
-
-  public static RetentionPolicy read(ByteBuf input) {
-    return new RetentionPolicy(
-        Wire.readVarint(input),
-        readRules(input),
-        readRules(input),
-        Arrays.stream(Wire.readVarints(input)).boxed().toList());
-  }
-
-  public void write(ByteBuf output) {
-    Wire.writeVarint(output, version);
-    writeRules(output, rules);
-    writeRules(output, supersededRules);
-    Wire.writeVarints(output, recentChangeIds.stream().mapToLong(Long::longValue).toArray());
   }
 
   public static RetentionPolicy fromProto(RetentionPolicyProto proto) {

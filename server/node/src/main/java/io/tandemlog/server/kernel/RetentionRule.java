@@ -9,13 +9,26 @@ import io.tandemlog.server.kernel.schema.RetentionRuleProto;
  *
  * @param maxBytes the limit for all those streams together, over all partitions, for one replica
  * @param maxStreamBytes the limit for each of those streams
+ * @param maxIdleMicros the time without a change after which a whole stream expires
+ * @param archiveAfterMicros the age at which records move to the archive. It trims nothing.
  */
-public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, long maxStreamBytes) {
+public record RetentionRule(
+    String prefix,
+    long maxAgeMicros,
+    long maxBytes,
+    long maxStreamBytes,
+    long maxIdleMicros,
+    long archiveAfterMicros) {
+  public RetentionRule(String prefix, long maxAgeMicros, long maxBytes, long maxStreamBytes) {
+    this(prefix, maxAgeMicros, maxBytes, maxStreamBytes, 0, 0);
+  }
+
   /** Returns the change that removes the rule for {@code prefix}. */
   public static RetentionRule createRemoval(String prefix) {
     return new RetentionRule(prefix, -1, 0, 0);
   }
 
+  /** Reads the layout of data formats 1 to 5, which has only the first three limits. */
   public static RetentionRule read(ByteBuf input) {
     return new RetentionRule(
         Wire.readString(input), input.readLong(), input.readLong(), input.readLong());
@@ -28,7 +41,12 @@ public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, lon
 
   public static RetentionRule fromProto(RetentionRuleProto proto) {
     return new RetentionRule(
-        proto.getPrefix(), proto.getMaxAgeMicros(), proto.getMaxBytes(), proto.getMaxStreamBytes());
+        proto.getPrefix(),
+        proto.getMaxAgeMicros(),
+        proto.getMaxBytes(),
+        proto.getMaxStreamBytes(),
+        proto.getMaxIdleMicros(),
+        proto.getArchiveAfterMicros());
   }
 
   public RetentionRuleProto toProto() {
@@ -37,6 +55,8 @@ public record RetentionRule(String prefix, long maxAgeMicros, long maxBytes, lon
         .setMaxAgeMicros(maxAgeMicros)
         .setMaxBytes(maxBytes)
         .setMaxStreamBytes(maxStreamBytes)
+        .setMaxIdleMicros(maxIdleMicros)
+        .setArchiveAfterMicros(archiveAfterMicros)
         .build();
   }
 

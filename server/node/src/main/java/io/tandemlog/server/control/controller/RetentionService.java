@@ -11,8 +11,11 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.kernel.schema.RetentionPolicyProto;
+import io.tandemlog.server.kernel.schema.RetentionRuleProto;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -38,11 +41,14 @@ public final class RetentionService implements PolicyStore {
             MessageId.RETENTION_POLICY, Lane.CONTROL, PolicyAnswer::read, PolicyAnswer::write);
 
     private static PolicyAnswer read(ByteBuf input) {
-      return new PolicyAnswer(input.readLong(), RetentionPolicy.read(input));
+      return new PolicyAnswer(
+          input.readLong(),
+          RetentionPolicy.fromProto(
+              Protos.parse(RetentionPolicyProto.parser(), Wire.readBytes(input), 0)));
     }
 
     private void write(ByteBuf output) {
-      policy.write(output.writeLong(token));
+      Wire.writeBytes(output.writeLong(token), policy.toProto().toByteArray());
     }
   }
 
@@ -56,13 +62,16 @@ public final class RetentionService implements PolicyStore {
           input.readLong(),
           input.readLong(),
           Wire.readString(input),
-          input.isReadable() ? RetentionRule.read(input) : null);
+          input.isReadable()
+              ? RetentionRule.fromProto(
+                  Protos.parse(RetentionRuleProto.parser(), Wire.readBytes(input), 0))
+              : null);
     }
 
     private void write(ByteBuf output) {
       Wire.writeString(output.writeLong(baseVersion).writeLong(changeId), prefix);
       if (rule != null) {
-        rule.write(output);
+        Wire.writeBytes(output, rule.toProto().toByteArray());
       }
     }
   }
