@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits one transaction, or with the media type of JSON lines, one per line. */
 final class CommitEndpoint {
   static final String PATH = "/v1/commit";
+  static final String FAIL_FAST = "fail_fast";
 
   private static final String KEY_HEADER = "idempotency-key";
   private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
@@ -42,7 +43,7 @@ final class CommitEndpoint {
   private record Line(int number, int startIndex, int endIndex) {}
 
   private CommitEndpoint(HttpCall call) {
-    Parameters query = call.getQuery().checkNames("timeout_ms", SeenTimestamp.PARAMETER);
+    Parameters query = call.getQuery().checkNames("timeout_ms", FAIL_FAST, SeenTimestamp.PARAMETER);
     timeout =
         Duration.ofMillis(
             query.getLong("timeout_ms", DEFAULT_TIMEOUT_MILLIS, 1, MAX_TIMEOUT_MILLIS));

@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.http.bridge.BridgedClient;
+import io.tandemlog.http.bridge.ClientPool;
 import io.tandemlog.http.bridge.Quota;
 import io.tandemlog.json.FailureOutcome;
 import io.tandemlog.protocol.ErrorCode;
@@ -114,7 +115,11 @@ final class HttpCall {
   }
 
   private void acquireClient(boolean isExclusive) {
-    client = connection.pool.acquire(RequestChecks.findCredential(request.headers()), isExclusive);
+    var caller =
+        new ClientPool.Caller(
+            RequestChecks.findCredential(request.headers()),
+            path.equals(CommitEndpoint.PATH) && getQuery().getBoolean(CommitEndpoint.FAIL_FAST));
+    client = connection.pool.acquire(caller, isExclusive);
     if (client == null) {
       throw new HttpError(connection.pool.getQuota(isExclusive).createError());
     }

@@ -25,6 +25,10 @@ paths:
         - name: timeout_ms
           in: query
           schema: { type: integer, minimum: 1, maximum: 600000, default: 30000 }
+        - name: fail_fast
+          in: query
+          description: Answers UNAVAILABLE or DISK_FULL at once if a partition of the transaction accepts no writes.
+          schema: { type: boolean, default: false }
       requestBody:
         required: true
         content:

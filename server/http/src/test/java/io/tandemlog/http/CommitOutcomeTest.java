@@ -47,7 +47,7 @@ class CommitOutcomeTest {
   }
 
   @Test
-  void commitThatAFullDiskRefusesUntilItsTimeoutNamesTheDisk() throws Exception {
+  void commitThatAFullDiskRefusesNamesTheDisk() throws Exception {
     UnaryOperator<StorageSettings> limitLog =
         storage ->
             new StorageSettings(
@@ -66,6 +66,12 @@ class CommitOutcomeTest {
       } while (!response.body().contains("nearly full"));
 
       assertThat(describeError(response)).isEqualTo("503 unknown DISK_FULL true");
+
+      // Without fail_fast, this would wait behind the sender's earlier commit for 10 minutes.
+      String path = "/v1/commit?fail_fast=true&timeout_ms=600000";
+      assertThat(describeError(cluster.send(path, FIRST))).isEqualTo("503 unknown DISK_FULL true");
+      assertThat(describeError(cluster.send("/v1/commit?fail_fast=1", FIRST)))
+          .isEqualTo("400 unknown INVALID_REQUEST false");
     }
   }
 

@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +90,26 @@ class ClusterCommandsTest {
     CommandResult.runCommand("cluster", "stop", "--dir", directory.toString()).assertExitCode(0);
     assertThat(IntStream.range(0, 4).filter(nodes::isRunning)).isEmpty();
     assertThat(nodes.getDataDirectory(0)).isNotEmptyDirectory();
+  }
+
+  @Test
+  void failFastEndsOnlyTheLinesOfAnUnavailablePartition() throws Exception {
+    startCluster(3, "--base-port=" + basePort, "--partitions=3", "--replicas=1").assertExitCode(0);
+    String lines =
+        IntStream.range(0, 30)
+            .mapToObj(index -> "{\"appends\":[{\"stream\":\"s" + index + "\",\"data\":\"x\"}]}\n")
+            .collect(Collectors.joining());
+    String file = Files.writeString(directory.resolve("lines"), lines).toString();
+    nodes.killNode(2);
+
+    CommandResult result =
+        CommandResult.runCommand(
+            "commit", file, "--fail-fast", "--timeout=1h", "--servers", nodes.getAddress(0));
+
+    assertThat(result.assertExitCode(1).getLines())
+        .hasSize(30)
+        .anyMatch(line -> line.contains("\"committed\""))
+        .anyMatch(line -> line.contains("\"error\":\"UNAVAILABLE\",\"retryable\":true"));
   }
 
   @Test

@@ -59,7 +59,7 @@ public final class BridgedClient {
   BridgedClient(
       Server server,
       ScheduledExecutorService executor,
-      String credential,
+      ClientPool.Caller caller,
       AtomicLong seenTimestamp,
       Quota commitQuota,
       Quota recordQuota,
@@ -75,7 +75,8 @@ public final class BridgedClient {
             .servers(NOMINAL_ADDRESS)
             .allowPlaintextCredential(true)
             .pinGateway(true)
-            .token(credential)
+            .token(caller.credential())
+            .failFast(caller.failsFast())
             .sharedTimestamp(seenTimestamp)
             .silenceTimeout(SILENCE_TIMEOUT)
             .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The clients of one HTTP thread. Requests with the same credential share one, so that their
+ * The clients of one HTTP thread. Requests of equal {@link Caller}s share one, so that their
  * commits are batched. A read or a follow has its own, whose flow control is that of its socket.
  */
 public final class ClientPool {
@@ -32,13 +32,16 @@ public final class ClientPool {
   private final AtomicLong seenTimestamp;
   private final Quota commitQuota;
   private final Compression compression;
-  private final Map<String, BridgedClient> sharedClients = new HashMap<>();
+  private final Map<Caller, BridgedClient> sharedClients = new HashMap<>();
   private final Set<BridgedClient> openClients = new HashSet<>();
 
   /** The exclusive clients whose response has not started, oldest first. */
   private final Set<BridgedClient> preemptibleClients = new LinkedHashSet<>();
 
   private boolean isIdleCheckScheduled;
+
+  /** The settings of a client that a request chooses. */
+  public record Caller(String credential, boolean failsFast) {}
 
   public ClientPool(
       Server server,
@@ -60,8 +63,8 @@ public final class ClientPool {
   }
 
   /** Returns a client for a later {@link #release} call, or null if the quota is used up. */
-  public @Nullable BridgedClient acquire(String credential, boolean isExclusive) {
-    BridgedClient client = isExclusive ? null : sharedClients.get(credential);
+  public @Nullable BridgedClient acquire(Caller caller, boolean isExclusive) {
+    BridgedClient client = isExclusive ? null : sharedClients.get(caller);
     if (client == null) {
       Quota quota = getQuota(isExclusive);
       if (quota.getUsedAmount() >= quota.getLimit()) {
@@ -74,7 +77,7 @@ public final class ClientPool {
       if (!quota.tryAcquire(1)) {
         return null;
       }
-      client = createClient(credential, isExclusive);
+      client = createClient(caller, isExclusive);
     }
     client.userCount++;
     return client;
@@ -116,12 +119,12 @@ public final class ClientPool {
     List.copyOf(openClients).forEach(client -> client.close(reason));
   }
 
-  private BridgedClient createClient(String credential, boolean isExclusive) {
+  private BridgedClient createClient(Caller caller, boolean isExclusive) {
     BridgedClient client =
         new BridgedClient(
             server,
             executor,
-            credential,
+            caller,
             seenTimestamp,
             commitQuota,
             recordQuota,
@@ -131,13 +134,13 @@ public final class ClientPool {
     if (isExclusive) {
       preemptibleClients.add(client);
     } else {
-      sharedClients.put(credential, client);
+      sharedClients.put(caller, client);
     }
     client.whenClosed(
         _ -> {
           openClients.remove(client);
           preemptibleClients.remove(client);
-          sharedClients.remove(credential, client);
+          sharedClients.remove(caller, client);
           getQuota(isExclusive).release(1);
         });
     return client;

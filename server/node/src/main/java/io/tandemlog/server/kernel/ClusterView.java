@@ -70,6 +70,11 @@ public interface ClusterView {
     return getPartitions().getIds().intStream().map(this::getRecoveryNumber).max().orElse(0);
   }
 
+  /** Returns whether the partition has had no reachable leader for longer than an election. */
+  default boolean hasOutage(int partitionId) {
+    return getLeader(partitionId) == NO_NODE;
+  }
+
   /** Returns whether the node was removed, replaced or declared lost. */
   default boolean isRetired(int nodeId) {
     return false;

@@ -22,6 +22,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedClient;
@@ -129,7 +130,11 @@ public final class RecordingClient {
           finisher.accept(toOutcome(result));
         },
         error -> {
-          if (!error.isRetryable()) {
+          boolean hasFailedFast = hasFailedFast(error) && !transaction.isPending();
+          if (hasFailedFast) {
+            counts.merge("client.failed_fast", 1L, Long::sum);
+          }
+          if (!error.isRetryable() || hasFailedFast) {
             backlog.transactions.remove(transaction);
             submission.markFinalError();
           } else if (error.getCondition().equals(TandemException.STOPPED_SENDER_CONDITION)) {
@@ -137,6 +142,12 @@ public final class RecordingClient {
           }
           finisher.accept(toOutcome(error));
         });
+  }
+
+  /** Only such an error passes a node's refusal on. A drop's error has the client's message. */
+  private static boolean hasFailedFast(TandemException error) {
+    return error.getCondition().equals(ErrorDetail.OUTAGE_CONDITION)
+        || (error.getCode() == ErrorCode.DISK_FULL && error.getMessage().startsWith("partition "));
   }
 
   SenderBacklog getBacklog(String sender) {

@@ -293,6 +293,7 @@ public final class Workload {
     if (generator.isChosen(Feature.COMPRESSION, 2)) {
       builder.compression(Compression.ZSTD);
     }
+    builder.failFast(generator.isChosen(Feature.FAIL_FAST, 2));
     if (generator.isChosen(Feature.SMALL_BUFFERS, 2)) {
       builder.submissionBufferBytes(8 << 10).deliveryBudgetBytes(1 << 10 << random.nextInt(5));
     }

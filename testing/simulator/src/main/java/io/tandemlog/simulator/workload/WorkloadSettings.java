@@ -49,6 +49,7 @@ public record WorkloadSettings(
     EXPECTED_OFFSETS(50),
     CURSORS(50),
     SHORT_TIMEOUTS(35),
+    FAIL_FAST(25),
     SMALL_BUFFERS(30),
     READS(80),
     FOLLOWS(80),

@@ -169,6 +169,18 @@ class PartitionOutageTest extends TwoPartitionFixture {
   }
 
   @Test
+  void senderThatFailsFastWaitsForASlowElection() {
+    TandemClient failing =
+        cluster.addClient(builder -> builder.servers(gateway.getAddress()).failFast(true)).client();
+    participant.kill();
+    var commit = failing.commit(appendToAll("first", sender, receiver).build());
+    scenario.runFor(3 * Scenario.STEP_NANOS);
+    participant.start();
+
+    assertThat(cluster.waitFor(commit).getOffsets()).containsExactly(0, 0);
+  }
+
+  @Test
   void participantRefusesBehindATransactionThatWaitsForAThirdPartition() {
     TandemClient failing =
         cluster.addClient(builder -> builder.servers(gateway.getAddress()).failFast(true)).client();

@@ -54,6 +54,7 @@ public final class AppendCommand implements Callable<Integer> {
 
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final CompressionOption compression = new CompressionOption();
+  @Mixin private final FailFastOption failFast = new FailFastOption();
 
   AppendCommand(Console console) {
     this.console = console;
@@ -62,7 +63,8 @@ public final class AppendCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Transaction transaction = createTransaction();
-    try (TandemClient client = clientOptions.createBuilder(compression).connect();
+    try (TandemClient client =
+            failFast.configureBuilder(clientOptions.createBuilder(compression)).connect();
         var _ = new InterruptHook(console, client, () -> {});
         ResultWriter writer = new ResultWriter(console)) {
       try {

@@ -43,6 +43,7 @@ public final class CommitCommand implements Callable<Integer> {
 
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final CompressionOption compression = new CompressionOption();
+  @Mixin private final FailFastOption failFast = new FailFastOption();
 
   CommitCommand(Console console) {
     this.console = console;
@@ -51,8 +52,8 @@ public final class CommitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClientBuilder builder =
-        clientOptions
-            .createBuilder(compression)
+        failFast
+            .configureBuilder(clientOptions.createBuilder(compression))
             .connectTimeout(Duration.ofSeconds(3))
             .restartCommitTimeoutOnProgress(true);
     // Completions only enqueue their result, so they can run on the client's event loop.

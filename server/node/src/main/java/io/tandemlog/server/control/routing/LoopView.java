@@ -14,10 +14,9 @@ import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.kernel.security.TokenVersions;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -32,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** One loop's copy of what the control plane knows. Every method is called on that loop. */
 public final class LoopView implements ClusterView {
   private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeLoop loop;
@@ -43,7 +43,10 @@ public final class LoopView implements ClusterView {
   private final Int2IntOpenHashMap recoveryNumbers = new Int2IntOpenHashMap();
   private final BitSet alivePeers = new BitSet();
   private final BitSet suspectPeers = new BitSet();
-  private final IntSet lostRoutes = new IntOpenHashSet();
+
+  /** When each group that has no route lost it. */
+  private final Int2LongOpenHashMap lostRoutes = new Int2LongOpenHashMap();
+
   private final BitSet retiredIds = new BitSet();
 
   private final BitSet misrouteSenders = new BitSet();
@@ -223,6 +226,13 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
+  public boolean hasOutage(int partitionId) {
+    return getLeader(partitionId) == NO_NODE
+        && (!lostRoutes.containsKey(partitionId)
+            || loop.getNanos() - lostRoutes.get(partitionId) >= OUTAGE_NANOS);
+  }
+
+  @Override
   public boolean isPeerSuspect(int nodeId) {
     return suspectPeers.get(nodeId);
   }
@@ -316,7 +326,7 @@ public final class LoopView implements ClusterView {
   public void setRoutes(int[] routes) {
     for (int i = 0; i < routes.length; i += 3) {
       if (routes[i + 1] == NO_NODE) {
-        lostRoutes.add(routes[i]);
+        lostRoutes.put(routes[i], loop.getNanos());
         electionEndNanos = loop.getNanos() + ELECTION_NANOS;
       } else {
         lostRoutes.remove(routes[i]);
@@ -388,7 +398,7 @@ public final class LoopView implements ClusterView {
     if (retiredIds.isEmpty()) {
       return;
     }
-    lostRoutes.removeAll(retiredIds);
+    lostRoutes.keySet().removeAll(retiredIds);
     notifyListeners(listener -> listener.onPartitionsRetired(retiredIds));
     for (int partitionId : getPartitions().getIds()) {
       if (!previous.containsId(partitionId) && getLeader(partitionId) != NO_NODE) {

@@ -356,10 +356,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       if (!hasLeader(partitionId)) {
         awaitedPartitions.set(partitionId);
         String message = "partition " + partitionId + " has no reachable leader";
-        boolean isOutage =
-            cluster.getLeader(partitionId) == ClusterView.NO_NODE
-                && !cluster.isElectionInProgress();
-        String condition = isOutage ? ErrorDetail.OUTAGE_CONDITION : "";
+        String condition = cluster.hasOutage(partitionId) ? ErrorDetail.OUTAGE_CONDITION : "";
         throw new InvalidRequestException(
             new ErrorDetail(ErrorCode.UNAVAILABLE, message, "", condition, partitionId));
       }
