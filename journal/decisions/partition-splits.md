@@ -94,7 +94,7 @@ The two models do not run together. Neither has the controller, moves, the store
 | Pause the cleaner, copy the tables, and copy the changes at `SPLIT`. | The store mirrors each write of the parent's tables to the children's. | The pause does not grow with the changes, and a split that waits for an hour does not stop the cleaner. A cleaner run that overlaps the end of a mirror releases nothing, and repeats. |
 | The `PREPARE` names the assumed coordinator (rule 7). | A last voter votes at once when its peer retires, when the `PREPARE` is repeated without the flag, or when an undecided coordinator asks. | No message changes. |
 | Each child gets its own keys (rule 3). | Both get all keys. | A key page is not ordered by stream. The copies expire with the key window. |
-| A recovery reinstates a retired parent (rule 9). | Only while the split is pending. | See [below](#what-is-missing). |
+| A recovery reinstates a retired parent (rule 9). | Only while the split is pending. Afterwards it builds each lost child from the parent. | See [splits-after-recovery.md](splits-after-recovery.md). |
 | The controller starts no split during a backup (rule 8). | It has no such state, and [backups need none](online-backups.md#splits). | |
 
 The gateway ends the follows of a retired id retryably, and the client opens them again at their positions. That reuses the check of a position, in every client.
@@ -127,9 +127,5 @@ per core, and before a replica checkpointed ahead of the drain, it took 7.5 s.
 
 ## What is missing
 
-- **A replica of a retired parent is of no use to `partition recover`.** That matters if a node was lost or restored to an old disk during a split, and both other replicas
-  are destroyed before it has got its snapshots. The children are then reported as unrecoverable. The node keeps the parent's data. A remedy would log `SPLIT` in that replica by force, and abort its live transactions.
-- A recovery of the controller from metadata that lacks a split could use the children's ids again. That needs every node that knew of the split to be lost.
-- A node stops if it cannot extend its continuity file for new ids.
 - Nothing splits a partition because of its load, and nothing merges two.
 - The models still have the notices. The sealed parent is checked only by the simulator.

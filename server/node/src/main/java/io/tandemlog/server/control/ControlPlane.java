@@ -28,6 +28,7 @@ import io.tandemlog.server.control.controller.MetadataFreshness;
 import io.tandemlog.server.control.controller.MovePermit;
 import io.tandemlog.server.control.controller.RestoredTokenVerifier;
 import io.tandemlog.server.control.controller.RetentionService;
+import io.tandemlog.server.control.controller.SplitComparison;
 import io.tandemlog.server.control.controller.WindowService;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.DiskRollbackDetector;
@@ -103,6 +104,7 @@ public final class ControlPlane {
   private final ControllerService controller;
   private final RetentionService retention;
   private final WindowService windows;
+  private final SplitComparison splitComparison;
   private final RestoredTokenVerifier tokenVerifier;
   private final LocalReplicas replicas;
   private final StatusCollector collector;
@@ -193,6 +195,7 @@ public final class ControlPlane {
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
     windows = new WindowService(context, windowSettings, metadata, controller);
+    splitComparison = new SplitComparison(context, routes, controller);
     MetadataFreshness freshness = new MetadataFreshness(context, routes, metadata, controller);
     services.authenticator().setFreshnessCheck(freshness);
     tokenVerifier = new RestoredTokenVerifier(context, services, metadata, controller, freshness);
@@ -408,6 +411,7 @@ public final class ControlPlane {
     updateOwnState();
     if (isServing) {
       windows.onTick();
+      splitComparison.onTick();
       tokenVerifier.onTick(sessions::isConnected);
       controller.onTick();
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +106,7 @@ public final class PartitionMap {
     return newRule == hashRule ? this : new PartitionMap(copyRanges(), newRule, splits);
   }
 
-  /** Returns the same partitions, with those of {@code addedSplits} that this map does not know. */
+  /** Returns the same partitions, with {@code addedSplits}; see {@link SplitTable#withSplits}. */
   public PartitionMap withSplits(List<PartitionSplit> addedSplits) {
     SplitTable merged = splits.withSplits(addedSplits);
     return merged.equals(splits) ? this : new PartitionMap(copyRanges(), hashRule, merged);
@@ -127,6 +128,29 @@ public final class PartitionMap {
 
   public SplitTable getSplits() {
     return splits;
+  }
+
+  /**
+   * Returns the id that the lower child of {@code parentId} has, or would get. Ids number a binary
+   * tree, so they do not depend on the order of the splits, and a controller that has lost its last
+   * entries cannot give an id to another range.
+   */
+  public int computeLowerChildId(int parentId) {
+    int baseId =
+        1
+            + IntStream.concat(
+                    ids.intStream(),
+                    splits.listSplits().stream().mapToInt(PartitionSplit::parentId))
+                .filter(id -> splits.findOrigin(id) == null)
+                .max()
+                .orElseThrow();
+    for (PartitionSplit split : splits.listSplits()) {
+      if (split.lowerId() != baseId + 2 * split.parentId()) {
+        // Data format 6 has assigned consecutive ids, so the tree starts above those.
+        baseId = split.upperId() + 1;
+      }
+    }
+    return baseId + 2 * parentId;
   }
 
   /** Returns the splits whose parent is still in this map. */
@@ -206,9 +230,8 @@ public final class PartitionMap {
   }
 
   /**
-   * Returns the highest id, with those that splits have reserved, plus 1. Ids are assigned in
-   * ascending order, so it is also above every id of an earlier version, of which a store may still
-   * have tables.
+   * Returns the highest id, with those that splits have reserved, plus 1. No version drops a split,
+   * so it is also above every id of an earlier version, of which a store may still have tables.
    */
   public int getIdLimit() {
     return Math.max(indexesById.length, splits.getIdLimit());

@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
  *
  * @param lowerId the child with the hashes below {@code boundary}. The other has the next id.
  * @param range the parent's
- * @param version the metadata version that has started the split
+ * @param version the metadata version that has started or renewed the split
  */
 public record PartitionSplit(
     int parentId, int lowerId, HashRange range, long boundary, long version) {
@@ -23,6 +23,10 @@ public record PartitionSplit(
           "partition %d with the range %s cannot split at %d into the ids from %d"
               .formatted(parentId, range, boundary, lowerId));
     }
+  }
+
+  public PartitionSplit withVersion(long newVersion) {
+    return new PartitionSplit(parentId, lowerId, range, boundary, newVersion);
   }
 
   public int upperId() {

@@ -3,8 +3,9 @@ package io.tandemlog.server.kernel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Every split that a cluster has started, finished or not. It is immutable. */
@@ -20,8 +21,11 @@ public final class SplitTable {
       new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<PartitionSplit> splitsByChild = new Int2ObjectOpenHashMap<>();
 
+  private final int idLimit;
+
   private SplitTable(List<PartitionSplit> splits) {
     this.splits = splits;
+    idLimit = splits.stream().mapToInt(split -> split.upperId() + 1).max().orElse(0);
     for (PartitionSplit split : splits) {
       splitsByParent.put(split.parentId(), split);
       splitsByChild.put(split.lowerId(), split);
@@ -29,11 +33,15 @@ public final class SplitTable {
     }
   }
 
-  /** Returns a table that also has those of {@code addedSplits} that this one lacks. */
+  /** Returns a table that also has {@code addedSplits}, which replace those of the same parents. */
   public SplitTable withSplits(List<PartitionSplit> addedSplits) {
-    List<PartitionSplit> merged = new ArrayList<>(splits);
-    addedSplits.stream().filter(split -> findSplit(split.parentId()) == null).forEach(merged::add);
-    return merged.size() == splits.size() ? this : new SplitTable(List.copyOf(merged));
+    if (addedSplits.isEmpty()) {
+      return this;
+    }
+    Map<Integer, PartitionSplit> merged = new LinkedHashMap<>();
+    splits.forEach(split -> merged.put(split.parentId(), split));
+    addedSplits.forEach(split -> merged.put(split.parentId(), split));
+    return new SplitTable(List.copyOf(merged.values()));
   }
 
   public List<PartitionSplit> listSplits() {
@@ -51,7 +59,7 @@ public final class SplitTable {
 
   /** Returns a number above every id that a split has reserved. */
   public int getIdLimit() {
-    return splits.isEmpty() ? 0 : splits.getLast().upperId() + 1;
+    return idLimit;
   }
 
   /** Returns the parent of {@code partitionId}, then its parent, and so on. */

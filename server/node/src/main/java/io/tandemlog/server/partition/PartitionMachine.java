@@ -123,15 +123,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
     if (starter == null || !starter.advanceStart()) {
       return false;
     }
-    leader =
-        new PartitionLeader(
-            host.context,
-            replica,
-            state,
-            host.leaderServices,
-            host.undoQueue,
-            host.subscriptionBudget,
-            host.listingPages);
+    leader = createLeader();
     host.setLeader(state.getPartitionId(), leader);
     leader.start();
     return true;
@@ -145,6 +137,26 @@ public final class PartitionMachine implements StateMachine, BackupSource {
     return leader == null || !state.getTimelines().isVerified()
         ? "the comparison with all other partitions that follows a reboot"
         : leader.getCommits().requestSplit(split, this::onLeaderStop);
+  }
+
+  @Override
+  public void sealRetiredGroup(PartitionSplit split) {
+    if (leader == null) {
+      leader = createLeader();
+      leader.start();
+    }
+    leader.getCommits().sealRetiredPartition(split, this::onLeaderStop);
+  }
+
+  private PartitionLeader createLeader() {
+    return new PartitionLeader(
+        host.context,
+        replica,
+        state,
+        host.leaderServices,
+        host.undoQueue,
+        host.subscriptionBudget,
+        host.listingPages);
   }
 
   public TimelineStatus getTimelineStatus() {

@@ -1,7 +1,8 @@
 package io.tandemlog.server.replication;
 
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.RaftLog;
-import io.tandemlog.server.kernel.PartitionSplit;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.state.SnapshotHeader;
@@ -22,33 +23,39 @@ final class ChildBuilder {
   private final HostServices host;
   private final HostServices childHost;
   private final GroupMember parent;
-  private final PartitionSplit split;
   private final int childId;
+  private final boolean isChildLost;
   private final MirroringStore store;
   private final TableMirror mirror;
   private boolean isCopied;
   private boolean isFinishing;
 
-  ChildBuilder(
-      HostServices host,
-      HostServices childHost,
-      GroupMember parent,
-      PartitionSplit split,
-      int childId) {
+  /**
+   * The group to build, which may be any descendant of the parent.
+   *
+   * @param isLost whether the group has run elsewhere, and lost all its replicas. The new replica
+   *     then replaces an empty one, and has no voters until {@code recover} restarts it.
+   */
+  record Target(int id, HashRange range, boolean isLost) {}
+
+  ChildBuilder(HostServices host, HostServices childHost, GroupMember parent, Target child) {
     this.host = host;
     this.childHost = childHost;
     this.parent = parent;
-    this.split = split;
-    this.childId = childId;
+    childId = child.id();
+    isChildLost = child.isLost();
     store = host.node.getStore();
     mirror =
         new TableMirror(
-            split.parentId(),
+            parent.group.state.groupId,
             childId,
-            host.factories.apply(childId).createKeyFilter(split.getChildRange(childId)));
+            host.factories.apply(childId).createKeyFilter(child.range()));
   }
 
   void start() {
+    if (isChildLost) {
+      host.counters.increment("split.lost_child_rebuilt");
+    }
     childHost.loop.execute(this::reserveChild);
   }
 
@@ -70,7 +77,7 @@ final class ChildBuilder {
   /** Installs the child, if its tables are copied and the parent has applied its split. */
   void finishIfSealed() {
     SplitPoint point = parent.replica.getSplitPoint();
-    if (isReady() && !isFinishing && point != null && point.split().equals(split)) {
+    if (isReady() && !isFinishing && point != null) {
       isFinishing = true;
       host.checkpointer.checkpointGroup(parent.group, () -> finishMirror(point));
     }
@@ -82,6 +89,7 @@ final class ChildBuilder {
         .getOrAddGroup(childId)
         .reserveTables(
             mirror,
+            /* replacesEmptyReplica= */ isChildLost,
             () ->
                 host.loop.execute(
                     () ->
@@ -122,16 +130,15 @@ final class ChildBuilder {
     }
     SnapshotHeader header =
         new SnapshotHeader(
-            RaftLog.Image.ofSnapshot(point.base(), point.configuration()), state.ageMarks);
+            RaftLog.Image.ofSnapshot(
+                point.base(), isChildLost ? Configuration.EMPTY : point.configuration()),
+            state.ageMarks);
     host.loop.runInStoreOrder(
         () -> store.finishMirror(mirror),
         isComplete -> {
           if (isComplete) {
             childHost.loop.execute(
-                () ->
-                    childHost
-                        .getOrAddGroup(childId)
-                        .installChild(mirror, split.parentId(), header));
+                () -> childHost.getOrAddGroup(childId).installChild(mirror, state.groupId, header));
           }
         });
   }

@@ -68,6 +68,10 @@ final class LocalReplica implements Replica {
   private long nextBurstNanos;
   private boolean isBurstScheduled;
   private boolean isServing;
+
+  /** Whether this replica of a retired group may lead, only to log the split that it has missed. */
+  private boolean isSealingRetiredGroup;
+
   private boolean isApplyPaused;
   private boolean isReloading;
   private boolean isProposerWaiting;
@@ -179,6 +183,15 @@ final class LocalReplica implements Replica {
 
   String requestSplit(PartitionSplit split) {
     return requireNonNull(machine).requestSplit(split);
+  }
+
+  /** See {@link StateMachine#sealRetiredGroup}. The caller repeats the call. */
+  void sealRetiredGroup(PartitionSplit split) {
+    isSealingRetiredGroup = true;
+    member.scheduleUpdate();
+    if (isActiveLeader()) {
+      requireNonNull(machine).sealRetiredGroup(split);
+    }
   }
 
   /** Ignores the window of unapplied bytes, which an overloaded state machine keeps full. */
@@ -340,10 +353,10 @@ final class LocalReplica implements Replica {
         && raft.isLeader()
         && state.appliedIndex >= raft.getFirstLeaderIndex()
         && !isSealed()
-        && host.cluster.admitLeader(state.groupId, raft.getTerm())) {
+        && (isSealingRetiredGroup || host.cluster.admitLeader(state.groupId, raft.getTerm()))) {
       startLeading(loaded);
     }
-    if (!isServing && isActiveLeader() && loaded.tryStartServing()) {
+    if (!isServing && !isSealingRetiredGroup && isActiveLeader() && loaded.tryStartServing()) {
       isServing = true;
       long term = activeTerm;
       host.loop.deferWork(() -> host.listener.onLeaderStart(state.groupId, term));

@@ -194,10 +194,11 @@ final class ReplicaGroup {
 
   /**
    * Empties the tables for {@code mirror} and runs {@code onEmpty}, or cancels it if there is a
-   * replica.
+   * replica that must stay.
    */
-  void reserveTables(TableMirror mirror, Runnable onEmpty) {
-    if (hasReplica() || mirror.isCancelled()) {
+  void reserveTables(TableMirror mirror, boolean replacesEmptyReplica, Runnable onEmpty) {
+    boolean isReplaceable = replacesEmptyReplica && state.raftLog.getLastIndex() == 0;
+    if ((hasReplica() && !isReplaceable) || mirror.isCancelled()) {
       mirror.cancel();
       return;
     }

@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionSplit;
 import java.util.List;
@@ -25,35 +26,31 @@ public final class ReplicaSplits {
    * that is sealed. Returns whether their tables are ready. The caller repeats the call.
    */
   public boolean prepareChildren(PartitionSplit split) {
-    GroupMember parent = findMember(split.parentId());
-    List<HostServices> hosts = host.node.getStartedHosts();
-    if (parent == null
-        || !parent.replica.isLoaded()
-        || parent.group.state.appliedIndex == 0
-        || hosts.size() < host.node.getLoopCount()) {
+    GroupMember parent = findParent(split);
+    if (parent == null) {
       return false;
     }
     boolean isReady = true;
     for (int childId : split.listChildIds()) {
-      if (hasEntries(childId)) {
-        continue;
-      }
-      ChildBuilder builder = parent.childBuilders.get(childId);
-      if (builder == null || builder.isCancelled()) {
-        builder =
-            new ChildBuilder(
-                host,
-                hosts.get(MessageTargets.getLoopIndex(childId, hosts.size())),
-                parent,
-                split,
-                childId);
-        parent.childBuilders.put(childId, builder);
-        builder.start();
-      }
-      builder.finishIfSealed();
-      isReady &= builder.isReady();
+      isReady &=
+          buildChild(
+              parent,
+              new ChildBuilder.Target(childId, split.getChildRange(childId), /* isLost= */ false));
     }
     return isReady;
+  }
+
+  /**
+   * Builds a descendant that has no other replica from the retired parent of {@code split}, whose
+   * only voter must be this node. It seals that parent first. The caller repeats the call.
+   */
+  public void recoverDescendant(PartitionSplit split, int descendantId, HashRange range) {
+    GroupMember ancestor = findParent(split);
+    if (ancestor != null && ancestor.replica.getSplitPoint() == null) {
+      ancestor.replica.sealRetiredGroup(split);
+    } else if (ancestor != null) {
+      buildChild(ancestor, new ChildBuilder.Target(descendantId, range, /* isLost= */ true));
+    }
   }
 
   /** See {@link StateMachine#requestSplit}. */
@@ -61,9 +58,48 @@ public final class ReplicaSplits {
     return requireNonNull(findMember(split.parentId())).replica.requestSplit(split);
   }
 
+  /** Returns the groups whose replica has applied its split. */
+  public List<Integer> listSealedIds() {
+    return host.groups.values().stream()
+        .map(ReplicaGroup::getMember)
+        .filter(member -> member != null && member.replica.getSplitPoint() != null)
+        .map(member -> member.group.state.groupId)
+        .toList();
+  }
+
   /** Returns whether this node has a replica of the group, on any loop, that is not empty. */
   public boolean hasEntries(int groupId) {
     return host.node.populatedGroupIds.contains(groupId);
+  }
+
+  /** Returns null unless the parent's replica has tables, and all loops have started. */
+  private @Nullable GroupMember findParent(PartitionSplit split) {
+    GroupMember parent = findMember(split.parentId());
+    return parent != null
+            && parent.replica.isLoaded()
+            && parent.group.state.appliedIndex > 0
+            && host.node.getStartedHosts().size() == host.node.getLoopCount()
+        ? parent
+        : null;
+  }
+
+  /** Returns whether the child's tables are ready. */
+  private boolean buildChild(GroupMember parent, ChildBuilder.Target child) {
+    if (hasEntries(child.id())) {
+      return true;
+    } else if (!host.continuity.reserveSlot(child.id())) {
+      return false;
+    }
+    ChildBuilder builder = parent.childBuilders.get(child.id());
+    if (builder == null || builder.isCancelled()) {
+      List<HostServices> hosts = host.node.getStartedHosts();
+      HostServices childHost = hosts.get(MessageTargets.getLoopIndex(child.id(), hosts.size()));
+      builder = new ChildBuilder(host, childHost, parent, child);
+      parent.childBuilders.put(child.id(), builder);
+      builder.start();
+    }
+    builder.finishIfSealed();
+    return builder.isReady();
   }
 
   private @Nullable GroupMember findMember(int groupId) {

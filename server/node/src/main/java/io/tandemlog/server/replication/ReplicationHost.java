@@ -81,11 +81,15 @@ public final class ReplicationHost {
     }
   }
 
-  /** Creates an empty replica that waits for its leader, unless there is a replica. */
-  public void createLearner(int groupId) {
-    if (!hasReplica(groupId)) {
+  /**
+   * Creates an empty replica that waits for its leader, unless there is a replica. Returns false if
+   * the continuity memory has no room for it.
+   */
+  public boolean createLearner(int groupId) {
+    if (!hasReplica(groupId) && host.continuity.reserveSlot(groupId)) {
       host.getOrAddGroup(groupId).reset();
     }
+    return hasReplica(groupId);
   }
 
   /**

@@ -55,6 +55,10 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
 
   @Override
   public synchronized ByteBuffer mapBytes(long diskId, int byteCount) throws IOException {
+    if (channel != null && channel.isOpen() && path != null) {
+      // The path may have been deleted, and a new file would lack the earlier bytes.
+      return extendAndMap(channel, byteCount);
+    }
     close();
     String type = Files.getFileStore(directory).type();
     if (!MEMORY_FILE_SYSTEMS.contains(type)) {
@@ -64,8 +68,8 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
     String pathHash = hashPath(dataDirectory.toRealPath());
     Path filePath = directory.resolve("tandem-%016x-%s".formatted(diskId, pathHash));
     FileChannel file = openFile(filePath);
-    ByteBuffer blank =
-        ByteBuffer.allocate(HEADER_BYTES + byteCount)
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_BYTES)
             .put(0, Files.readAllBytes(BOOT_ID_FILE))
             .put(LAYOUT_INDEX, LAYOUT)
             .putLong(
@@ -73,19 +77,28 @@ public final class ContinuityFile implements ContinuityMemory, AutoCloseable {
                 (Long) Files.getAttribute(filePath, "unix:ino", NOFOLLOW_LINKS));
     ByteBuffer storedHeader = ByteBuffer.allocate(HEADER_BYTES);
     file.read(storedHeader, 0);
-    if (file.size() == blank.capacity() && storedHeader.get(LAYOUT_INDEX) == 0) {
+    if (file.size() == HEADER_BYTES + byteCount && storedHeader.get(LAYOUT_INDEX) == 0) {
       storedHeader.put(LAYOUT_INDEX, LAYOUT);
-      file.write(blank.slice(LAYOUT_INDEX, 1), LAYOUT_INDEX);
+      file.write(header.slice(LAYOUT_INDEX, 1), LAYOUT_INDEX);
     }
-    if (!storedHeader.flip().equals(blank.slice(0, HEADER_BYTES))) {
-      file.truncate(0);
+    if (!storedHeader.flip().equals(header)) {
+      writeFully(file.truncate(0), header, 0);
     }
+    return extendAndMap(file, byteCount);
+  }
+
+  private static ByteBuffer extendAndMap(FileChannel file, int byteCount) throws IOException {
     // Writing allocates the pages. On a full file system, a store to a sparse mapping would fault.
-    blank.position((int) Math.min(file.size(), blank.capacity()));
-    while (blank.hasRemaining()) {
-      file.write(blank, blank.position());
-    }
+    int missingBytes = (int) Math.max(0, HEADER_BYTES + byteCount - file.size());
+    writeFully(file, ByteBuffer.allocate(missingBytes), file.size());
     return file.map(FileChannel.MapMode.READ_WRITE, HEADER_BYTES, file.size() - HEADER_BYTES);
+  }
+
+  private static void writeFully(FileChannel file, ByteBuffer bytes, long position)
+      throws IOException {
+    while (bytes.hasRemaining()) {
+      file.write(bytes, position + bytes.position());
+    }
   }
 
   @Override

@@ -70,6 +70,16 @@ class ContinuityFileTest {
   }
 
   @Test
+  void extensionOfADeletedFileKeepsItsBytes() throws IOException {
+    try (ContinuityFile file = new ContinuityFile(directory, dataDirectory)) {
+      file.mapBytes(1, Long.BYTES);
+      file.deleteFile();
+      assertThat(file.mapBytes(1, 2 * Long.BYTES).getLong(0)).isEqualTo(7);
+      assertThat(file.isRetained()).isFalse();
+    }
+  }
+
+  @Test
   void directoryThatIsNotInMemoryIsRefused() {
     assertThatThrownBy(() -> new ContinuityFile(Path.of("/proc"), dataDirectory).mapBytes(1, 8))
         .hasMessageContaining("expected tmpfs");

@@ -389,7 +389,9 @@ public final class SimulatedCluster {
           && view.getCommittedMetadata().version() > partitionsVersion) {
         partitionsVersion = view.getCommittedMetadata().version();
         PartitionMap latest = view.getCommittedMetadata().partitions();
-        if (!latest.getSplits().listSplits().isEmpty()) {
+        // A recovery can lose every node that knew of a split.
+        if (!latest.getSplits().listSplits().isEmpty()
+            || !partitions.getSplits().listSplits().isEmpty()) {
           partitions = latest;
         }
       }

@@ -26,6 +26,7 @@ import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.memory.MemoryStorage;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ public final class SimulatedNode {
   private ClusterIdentity intendedCluster = ClusterIdentity.NONE;
   private @Nullable CompletableFuture<String> startRefusal;
   private int diskGeneration;
+  private boolean isContinuityDirectoryFull;
   private boolean isRetired;
   private boolean isQuarantineAllowed;
   private boolean isSyncFailureExpected;
@@ -86,6 +88,7 @@ public final class SimulatedNode {
       process.setTaskListener(() -> traceCounters(tracedCounts));
     }
     disk.attach(process);
+    isContinuityDirectoryFull = false;
     Node startedNode =
         new Node(process.getLoops(), disk.getStorage(), this::mapContinuityFile, nodeSettings);
     node = startedNode;
@@ -108,6 +111,11 @@ public final class SimulatedNode {
     getProcess().powerOff();
     continuityFiles.clear();
     disk.getStorage().crash();
+  }
+
+  /** While the directory is full, no continuity file can grow. A restart frees its space. */
+  public void setContinuityDirectoryFull(boolean isFull) {
+    isContinuityDirectoryFull = isFull;
   }
 
   /** A copy of the disk and of the continuity files. */
@@ -439,9 +447,12 @@ public final class SimulatedNode {
   }
 
   /** With one thread, a copy can stand for a second mapping of the extended file. */
-  private ByteBuffer mapContinuityFile(long diskId, int byteCount) {
+  private ByteBuffer mapContinuityFile(long diskId, int byteCount) throws IOException {
     ByteBuffer file = continuityFiles.getOrDefault(diskId, ByteBuffer.allocate(0));
     if (file.capacity() < byteCount) {
+      if (isContinuityDirectoryFull) {
+        throw new IOException("No space left on device");
+      }
       continuityFiles.put(diskId, ByteBuffer.wrap(Arrays.copyOf(file.array(), byteCount)));
     }
     return requireNonNull(continuityFiles.get(diskId));

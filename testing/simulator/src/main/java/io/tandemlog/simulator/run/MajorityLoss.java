@@ -8,6 +8,7 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.simulator.workload.RecoveryWorkload;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,8 +48,8 @@ final class MajorityLoss {
   boolean run() {
     cluster.waitUntilReplicated();
     ReplicaStatuses replicaStatuses = new ReplicaStatuses(cluster);
-    List<SimulatedNode> voters =
-        new ArrayList<>(replicaStatuses.getVoterNodes(cluster.pickPartitionId(random)));
+    int partitionId = cluster.pickPartitionId(random);
+    List<SimulatedNode> voters = new ArrayList<>(replicaStatuses.getVoterNodes(partitionId));
     Collections.shuffle(voters, random);
     List<SimulatedNode> lostNodes = voters.subList(0, voters.size() / 2 + 1);
     if (replicaStatuses.hasGroupOnlyOn(lostNodes) || !cluster.hasJoinNodeOutside(lostNodes)) {
@@ -60,6 +61,9 @@ final class MajorityLoss {
 
     RecoveryWorkload workload = new RecoveryWorkload(cluster, random, commitNanos);
     workload.commitDurably();
+    if (random.nextInt(3) == 0 && SplitFaults.canSplit(cluster, partitionId)) {
+      splitAndRestoreDisks(partitionId, voters.subList(lostNodes.size(), voters.size()), workload);
+    }
     List<SimulatedNode> staleNodes =
         random.nextInt(4) == 0 ? List.of() : voters.subList(lostNodes.size(), voters.size());
     staleNodes.forEach(SimulatedNode::kill);
@@ -90,6 +94,27 @@ final class MajorityLoss {
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     workload.checkAndClose();
     return true;
+  }
+
+  /**
+   * Gives the nodes their disks from before a split, and returns before they can have caught up.
+   */
+  private void splitAndRestoreDisks(
+      int partitionId, List<SimulatedNode> nodes, RecoveryWorkload workload) {
+    workload.submitCommits(random.nextInt(1, 20));
+    List<MemoryStorage> disks =
+        nodes.stream().map(node -> node.getDisk().getStorage().copy()).toList();
+    String arguments = "{\"partition\":" + partitionId + "}";
+    cluster.waitUntil(
+        "the split",
+        () -> administrator.executeAndWait("split", arguments).path("done").asBoolean(false));
+    scheduler.trace(() -> "FAULT disks from before the split on " + nodes);
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).powerOff();
+      nodes.get(i).getDisk().getStorage().restore(disks.get(i));
+      nodes.get(i).start();
+    }
+    scheduler.runFor(random.nextLong(commitNanos));
   }
 
   /**

@@ -41,6 +41,8 @@ final class RecoveryCounters {
           "InconsistentReplicaTest.wrongMemoryIsReplacedByTheCheckpoint",
           "replication.replica_halted",
           "InconsistentReplicaTest.followerWithAWrongOffsetIsRebuiltFromASnapshot",
+          "controller.splits_merged",
+          "SplitRecoveryTest.controllerThatHasLostASplitAdoptsIt",
           "raft.fork_detected",
           "LogForkTest.forkWaitsForTheOperatorWhoChoosesASide",
           "replication.forked_replica_rebuilt",

@@ -1,7 +1,9 @@
 package io.tandemlog.simulator.run;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -45,6 +47,12 @@ final class SplitFaults {
     administrator = new Administrator(cluster);
   }
 
+  static boolean canSplit(SimulatedCluster cluster, int partitionId) {
+    PartitionMap partitions = cluster.getPartitions();
+    return partitions.getRange(partitionId).getWidth() >= 2
+        && partitions.computeLowerChildId(partitionId) + 2 <= PartitionMap.MAX_ID_LIMIT;
+  }
+
   @Nullable String findPendingSplit() {
     List<PartitionSplit> started = cluster.getPartitions().listPendingSplits();
     return pendingIds.isEmpty() && started.isEmpty()
@@ -58,12 +66,17 @@ final class SplitFaults {
   void startSplit() {
     int partitionId = cluster.pickPartitionId(random);
     if (splitCount == MAX_SPLIT_COUNT
-        || cluster.getPartitions().getRange(partitionId).getWidth() < 2
+        || !canSplit(cluster, partitionId)
         || !pendingIds.add(partitionId)) {
       return;
     }
     splitCount++;
     repeatCommand(partitionId);
+    if (random.nextInt(8) == 0) {
+      SimulatedNode node = cluster.getNode(random.nextInt(cluster.getNodes().size()));
+      node.setContinuityDirectoryFull(true);
+      scheduler.schedule(random.nextLong(3 * SECOND), () -> node.setContinuityDirectoryFull(false));
+    }
     if (random.nextInt(3) == 0) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.checker.history.Content;
@@ -25,6 +26,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -380,11 +382,20 @@ public final class RecordingClient {
     } else if (call instanceof Content content) {
       Map<Integer, Integer> epochs = requireNonNull(initialEpochs.get(content));
       return !error.isOutcomeKnown()
-          && (epochs.size() > 1 || !epochs.containsKey(cluster.getPartitionId(content.sender())))
+          && hasSeveralPartitions(content)
           && epochs.entrySet().stream()
               .anyMatch(entry -> cluster.isRecoveredSince(entry.getKey(), entry.getValue()));
     }
     return !error.getStream().isEmpty() && cluster.isHistoryChangeAllowed(error.getStream());
+  }
+
+  /** The children of a pending split serve before the committed map has them. */
+  private boolean hasSeveralPartitions(Content content) {
+    PartitionMap committed = cluster.getPartitions();
+    PartitionMap active = committed.withFinishedSplits(committed.listPendingSplits());
+    int senderId = active.getPartitionId(content.sender().getBytes(UTF_8));
+    return content.getStreams().stream()
+        .anyMatch(stream -> active.getPartitionId(stream.getBytes(UTF_8)) != senderId);
   }
 
   private long countHistoryChanges() {

@@ -149,6 +149,50 @@ class SplitReplicaTest {
   }
 
   @Test
+  void splitWaitsWhileAContinuityFileCannotGrow() {
+    SplitScenario split = new SplitScenario(1, SETTINGS);
+    SimulatedNode node = split.scenario.listOtherNodes(split.cluster.findLeader(0)).getLast();
+    node.setContinuityDirectoryFull(true);
+    split.startSplit(0);
+    split.scenario.runFor(5 * SECOND);
+    split.appendToEach("second");
+
+    assertThat(split.cluster.waitFor(split.client.admin("status", "{}")))
+        .contains(
+            "the split of partition 0 waits for space in continuity-dir on node "
+                + node.readNodeId());
+    node.setContinuityDirectoryFull(false);
+    split.awaitSplit(0);
+    split.assertDataOn(node, "second");
+  }
+
+  @Test
+  void moveOfAChildWaitsWhileTheContinuityFileOfItsTargetCannotGrow() {
+    SplitScenario split = new SplitScenario(1, ClusterSettings.createDefault(4, 1));
+    SimulatedNode target =
+        split.cluster.getNodes().stream()
+            .filter(node -> !SplitScenario.hasReplica(node, 0))
+            .findFirst()
+            .orElseThrow();
+    target.setContinuityDirectoryFull(true);
+    split.startSplit(0);
+    split.scenario.runFor(5 * SECOND);
+
+    assertThat(split.cluster.waitFor(split.client.admin("status", "{}")))
+        .contains("no room for new partitions in continuity-dir");
+    target.setContinuityDirectoryFull(false);
+    split.cluster.waitUntil(
+        "a healthy status",
+        () ->
+            split
+                .cluster
+                .waitFor(split.client.admin("status", "{}"))
+                .contains("\"state\":\"healthy\""));
+    assertThat(target.getReplicaStatuses())
+        .anyMatch(status -> status.groupId() == 1 || status.groupId() == 2, "a child");
+  }
+
+  @Test
   void cleanerThatRunsAcrossASplitKeepsTheChildrensRecords() {
     for (int delayMillis = 0; delayMillis < 2400; delayMillis += 200) {
       SplitScenario split =

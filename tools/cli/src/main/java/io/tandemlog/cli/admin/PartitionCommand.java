@@ -153,6 +153,9 @@ public final class PartitionCommand {
       boolean isHalted = group.path("halted").asBoolean(false);
       String source =
           (isHalted ? "the halted replica on node " : "node ") + group.path("survivor").asInt(0);
+      if (group.hasNonNull("ancestor")) {
+        source += ", which has partition " + group.path("ancestor") + " from before a split";
+      }
       if (group.has("controller")) {
         return "The controller restarts from " + source + ".";
       }

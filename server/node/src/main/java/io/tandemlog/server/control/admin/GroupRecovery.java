@@ -45,7 +45,8 @@ import java.util.stream.IntStream;
  *
  * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
  * repeats it: retire the lost nodes, discard the replicas that oppose a halted {@link Survivor},
- * and then restart the groups. See {@code journal/decisions/recovery.md}.
+ * and then restart the groups. A partition without a replica first gets one from a replica of an
+ * ancestor that has missed its split. See {@code journal/decisions/recovery.md}.
  */
 public final class GroupRecovery {
   private final ControlContext context;
@@ -90,6 +91,20 @@ public final class GroupRecovery {
     }
   }
 
+  /** See {@link LocalReplicas#recoverDescendant}. */
+  private record RecoverDescendant(int ancestorId, long term, int descendantId) {
+    static final MessageType<RecoverDescendant> TYPE =
+        MessageType.of(
+            MessageId.RECOVER_DESCENDANT,
+            Lane.CONTROL,
+            input -> new RecoverDescendant(input.readInt(), input.readLong(), input.readInt()),
+            (request, output) ->
+                output
+                    .writeInt(request.ancestorId)
+                    .writeLong(request.term)
+                    .writeInt(request.descendantId));
+  }
+
   public GroupRecovery(
       ControlContext context,
       RouteTable routes,
@@ -105,6 +120,12 @@ public final class GroupRecovery {
             (_, _, restart) ->
                 replicas.restartGroup(
                     restart.groupId, restart.lostMemberIds, restart.term, restart.minEpoch));
+    context
+        .messenger()
+        .register(
+            RecoverDescendant.TYPE,
+            (_, _, request) ->
+                replicas.recoverDescendant(request.ancestorId, request.term, request.descendantId));
     context
         .messenger()
         .register(
@@ -170,9 +191,13 @@ public final class GroupRecovery {
       boolean isController = groupId == MessageTargets.CONTROLLER_GROUP;
       checkNodesAnswer(
           status, isController ? streamStartedNodes(metadata) : placement.streamHosts(), isLost);
+      if (best == null) {
+        choice = chooseAncestor(status, groupId, isLost, request.keptIds());
+        best = choice.best();
+      }
       if (best != null) {
         choice.checkUnambiguous();
-        survivors.add(best);
+        survivors.add(best.withRecoveredId(groupId));
       } else if (isController) {
         hasControllerReplica = false;
         electingIds.add(groupId);
@@ -232,6 +257,21 @@ public final class GroupRecovery {
     return !hasControllerReplica || includesController(survivors)
         ? new TokenSuspension(controller).suspendBefore(status, step)
         : step;
+  }
+
+  /** Chooses among the replicas of the nearest ancestor that has one with entries. */
+  private static Survivor.Choice chooseAncestor(
+      ClusterStatus status, int groupId, IntPredicate isLost, List<Integer> keptIds) {
+    for (int ancestorId : status.getMetadata().partitions().getSplits().listAncestors(groupId)) {
+      Map<Integer, ReplicaReport> replicas = findSurvivingReplicas(status, ancestorId, isLost);
+      // Only an empty replica of the group itself can be replaced.
+      replicas.keySet().removeIf(nodeId -> status.hasEntries(groupId, nodeId));
+      Survivor.Choice choice = Survivor.chooseSurvivor(replicas, keptIds);
+      if (choice.best() != null) {
+        return choice;
+      }
+    }
+    return new Survivor.Choice(null, null);
   }
 
   private static boolean includesController(List<Survivor> survivors) {
@@ -295,6 +335,14 @@ public final class GroupRecovery {
 
   private void requestRestart(
       ClusterStatus status, Survivor survivor, IntPredicate isLost, int reportedEpoch) {
+    if (survivor.isAncestor() && survivor.canLeadAlone()) {
+      context.sendMessage(
+          survivor.nodeId(),
+          RecoverDescendant.TYPE,
+          new RecoverDescendant(
+              survivor.getGroupId(), survivor.replica().term(), survivor.recoveredId()));
+      return;
+    }
     // An opponent could win an election of the old configuration, in which halted replicas vote.
     List<Survivor> opponents =
         survivor.listOpponents(findSurvivingReplicas(status, survivor.getGroupId(), isLost));
@@ -371,7 +419,8 @@ public final class GroupRecovery {
     return survivor.getGroupId() == MessageTargets.CONTROLLER_GROUP
         ? description.put("controller", true)
         : description
-            .put("partition", survivor.getGroupId())
+            .put("partition", survivor.recoveredId())
+            .put("ancestor", survivor.isAncestor() ? survivor.getGroupId() : null)
             .put("applied_timestamp", survivor.replica().clockMicros())
             .put("in_doubt", survivor.replica().inDoubtCount());
   }

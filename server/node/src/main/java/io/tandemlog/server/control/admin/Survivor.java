@@ -3,6 +3,7 @@ package io.tandemlog.server.control.admin;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Terms;
 import io.tandemlog.server.control.command.CommandException;
+import io.tandemlog.server.control.status.Electability;
 import io.tandemlog.server.control.status.ReplicaReport;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.Collection;
@@ -11,8 +12,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A replica from which {@link GroupRecovery} can restart its group. */
-record Survivor(int nodeId, ReplicaReport replica) {
+/**
+ * A replica from which {@link GroupRecovery} can restart a group.
+ *
+ * @param recoveredId the replica's own group, or a descendant of it that has no replica
+ */
+record Survivor(int nodeId, ReplicaReport replica, int recoveredId) {
   /** Compares logs as an election does, so the highest has all that the others have committed. */
   private static final Comparator<Survivor> LOG_ORDER =
       Comparator.comparing(Survivor::getLastKeptEntry)
@@ -65,6 +70,24 @@ record Survivor(int nodeId, ReplicaReport replica) {
       return new Choice(running, null);
     }
     return new Choice(halted, supporterCount == opponents.size() ? running : null);
+  }
+
+  Survivor(int nodeId, ReplicaReport replica) {
+    this(nodeId, replica, replica.groupId());
+  }
+
+  Survivor withRecoveredId(int groupId) {
+    return new Survivor(nodeId, replica, groupId);
+  }
+
+  boolean isAncestor() {
+    return recoveredId != getGroupId();
+  }
+
+  /** Returns whether the replica elects itself, as it does after a restart. */
+  boolean canLeadAlone() {
+    return replica.configuration().getMembers().equals(List.of(nodeId))
+        && Electability.canElectLeader(Map.of(nodeId, replica));
   }
 
   int getGroupId() {

@@ -11,6 +11,8 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicationListener;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,10 @@ public final class LocalReplicas {
   private final LeadershipRequester requester;
   private final Runnable memberListener;
   private final Map<Integer, Configuration> configurations = new TreeMap<>();
+  private final IntSet ledGroupIds = new IntOpenHashSet();
+
+  /** The groups of the last {@link #addMembers}. */
+  private final IntSet memberGroupIds = new IntOpenHashSet();
 
   /** Each element is read and written only on its own loop. */
   private final @Nullable ReplicaManager[] managers;
@@ -56,12 +62,23 @@ public final class LocalReplicas {
     return new ReplicationListener() {
       @Override
       public void onLeaderStart(int groupId, long term) {
-        controlLoop.execute(() -> probes.onLeaderStart(groupId, term));
+        controlLoop.execute(
+            () -> {
+              probes.onLeaderStart(groupId, term);
+              ledGroupIds.add(groupId);
+              if (!memberGroupIds.contains(groupId)) {
+                memberListener.run();
+              }
+            });
       }
 
       @Override
       public void onLeaderStop(int groupId, long term) {
-        controlLoop.execute(() -> probes.onLeaderStop(groupId));
+        controlLoop.execute(
+            () -> {
+              probes.onLeaderStop(groupId);
+              ledGroupIds.remove(groupId);
+            });
       }
 
       @Override
@@ -89,17 +106,22 @@ public final class LocalReplicas {
             services.getControlLoop().execute(() -> requester.setSummary(loopIndex, summary)));
   }
 
-  /** Adds the members of the groups hosted here, by the placement and by their configurations. */
+  /**
+   * Adds the members of the groups that this node hosts or leads, by the placement and by their
+   * configurations. After a recovery, a leader can be outside its group's placement.
+   */
   public void addMembers(ClusterMetadata metadata, int localNodeId, BitSet memberIds) {
-    configurations.keySet().removeIf(groupId -> !metadata.isHostedBy(groupId, localNodeId));
-    configurations
-        .values()
-        .forEach(configuration -> configuration.getMembers().forEach(memberIds::set));
+    memberGroupIds.clear();
     for (Placement placement : metadata.placements()) {
-      if (placement.isHostedBy(localNodeId)) {
+      if (placement.isHostedBy(localNodeId) || ledGroupIds.contains(placement.groupId())) {
+        memberGroupIds.add(placement.groupId());
         placement.streamHosts().forEach(memberIds::set);
       }
     }
+    configurations.keySet().retainAll(memberGroupIds);
+    configurations
+        .values()
+        .forEach(configuration -> configuration.getMembers().forEach(memberIds::set));
   }
 
   public void reconcileReplicas() {
@@ -122,6 +144,14 @@ public final class LocalReplicas {
     visitManager(
         MessageTargets.getLoopIndex(groupId, managers.length),
         (manager, _) -> manager.restartGroup(groupId, lostIds, term, minEpoch),
+        () -> {});
+  }
+
+  /** See {@link SplitDriver#recoverDescendant}. */
+  public void recoverDescendant(int ancestorId, long term, int descendantId) {
+    visitManager(
+        MessageTargets.getLoopIndex(ancestorId, managers.length),
+        (manager, _) -> manager.getSplits().recoverDescendant(ancestorId, term, descendantId),
         () -> {});
   }
 

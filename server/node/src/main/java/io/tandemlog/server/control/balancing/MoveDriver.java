@@ -63,7 +63,7 @@ public final class MoveDriver {
 
   /** Takes an active leader's next step, if the group needs one. */
   void advanceMove(ReplicaStatus status) {
-    if (!status.isConfigurationCommitted()) {
+    if (!status.isConfigurationCommitted() || !view.getMetadata().containsGroup(status.groupId())) {
       return;
     }
     int groupId = status.groupId();

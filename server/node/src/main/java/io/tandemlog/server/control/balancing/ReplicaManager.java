@@ -47,6 +47,7 @@ public final class ReplicaManager {
   private Consumer<ReplicaSummary> summaryListener = _ -> {};
   private Int2LongMap commitIndexes = Int2LongMaps.EMPTY_MAP;
   private long reconciledVersion;
+  private boolean isReplicaMissing;
 
   public ReplicaManager(
       LoopView view,
@@ -84,6 +85,7 @@ public final class ReplicaManager {
   void reconcileReplicas() {
     // A replica of a parent builds the children of a pending split itself.
     ClusterMetadata metadata = view.getCommittedMetadata();
+    isReplicaMissing = false;
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
       if (placement.version() <= reconciledVersion
@@ -94,12 +96,18 @@ public final class ReplicaManager {
         if (placement.initialVoters().contains(nodeId)) {
           host.createGroup(groupId, placement.initialVoters().toIntArray());
         }
-        host.createLearner(groupId);
+        isReplicaMissing |= !host.createLearner(groupId);
       } else if (host.hasReplica(groupId)) {
         remover.checkReplica(groupId);
       }
     }
-    reconciledVersion = metadata.version();
+    if (!isReplicaMissing) {
+      reconciledVersion = metadata.version();
+    }
+  }
+
+  SplitDriver getSplits() {
+    return splits;
   }
 
   MoveDriver getMoves() {
@@ -167,6 +175,9 @@ public final class ReplicaManager {
 
   private void onTick() {
     view.getLoop().schedule(TICK_NANOS, this::onTick);
+    if (isReplicaMissing) {
+      reconcileReplicas();
+    }
     List<ReplicaStatus> statuses = listPlacedStatuses();
     if (!view.getCondition(nodeId).isStopping()) {
       handover.startTransfers(statuses);

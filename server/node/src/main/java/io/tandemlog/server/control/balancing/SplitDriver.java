@@ -74,11 +74,33 @@ public final class SplitDriver {
     return new TreeMap<>(obstacles);
   }
 
+  /**
+   * See {@link ReplicaSplits#recoverDescendant}. Does nothing if the ancestor has left {@code
+   * term}.
+   */
+  void recoverDescendant(int ancestorId, long term, int descendantId) {
+    PartitionMap partitions = view.getCommittedMetadata().partitions();
+    ReplicaStatus status = host.getStatus(ancestorId);
+    PartitionSplit split = partitions.getSplits().findSplit(ancestorId);
+    if (status != null
+        && status.term() == term
+        && split != null
+        && partitions.containsId(descendantId)) {
+      splits.recoverDescendant(split, descendantId, partitions.getRange(descendantId));
+    }
+  }
+
   private void onTick() {
     start();
     obstacles.clear();
     readyNanos.values().removeIf(nanos -> view.getLoop().getNanos() - nanos > READY_TIMEOUT_NANOS);
     PartitionMap partitions = view.getCommittedMetadata().partitions();
+    for (int parentId : splits.listSealedIds()) {
+      if (partitions.getSplits().findSplit(parentId) == null) {
+        // The controller may have lost the entry that has started this split.
+        reporter.accept(new SplitReport(parentId, List.of(), /* isParentStalled= */ false));
+      }
+    }
     if (partitions.getSplits().listSplits().isEmpty()) {
       return;
     }

@@ -6,6 +6,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.metadata.SplitHistory;
 import io.tandemlog.server.control.placement.NodeHealth;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -179,9 +180,21 @@ public final class Controller implements StateMachine {
     addEdit("split " + partitionId, editor -> editor.startSplit(partitionId));
   }
 
+  /** Adds the splits that only the node has, and sends all splits to every node again. */
+  void mergeSplits(int nodeId, SplitHistory history) {
+    addEdit(
+        "merge splits " + nodeId,
+        editor -> {
+          editor.addSplits(history);
+          editor.renewSplits();
+        });
+  }
+
   void onSplitReport(int nodeId, SplitReport report) {
     int parentId = report.parentId();
-    if (metadata.partitions().containsId(parentId)) {
+    if (metadata.partitions().getSplits().findSplit(parentId) == null) {
+      startSplit(parentId);
+    } else if (metadata.partitions().containsId(parentId)) {
       IntSet reporterIds = splitReporterIds.computeIfAbsent(parentId, _ -> new IntArraySet());
       reporterIds.add(nodeId);
       if (report.canFinish(reporterIds, metadata, environment)) {

@@ -2,6 +2,7 @@ package io.tandemlog.server.control.controller;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataEditor;
+import io.tandemlog.server.control.metadata.SplitHistory;
 import io.tandemlog.server.control.placement.Rebalancer;
 import java.util.Arrays;
 import java.util.List;
@@ -74,6 +75,7 @@ final class Plan {
     }
     MetadataEditor editor = new MetadataEditor(known);
     editor.resolveRetentionFork(base.retention());
+    editor.addSplits(SplitHistory.of(base.partitions()));
     return editor.getResult().encodeDelta(0);
   }
 

@@ -13,9 +13,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /**
- * Tells the controller that its sender has replicas of both children of a pending split.
+ * Tells the controller that its sender has a sealed parent, and replicas of both children.
  *
- * @param voterIds those of the sealed parent
+ * @param voterIds those of the sealed parent, or none if the sender's metadata lacks the split, so
+ *     that it has built no children
  * @param isParentStalled whether only the children have had leaders for a while, so that no voter
  *     can catch up in the parent
  */

@@ -7,10 +7,13 @@ import io.netty.buffer.ByteBuf;
  *
  * @param isOld whether the disk has lost synced data, and some replica has not caught up since
  * @param hasContinuityMemory whether a restart of the process would keep the proofs
+ * @param isMemoryFull whether a new replica waits, because that memory cannot be extended
  */
-public record DiskReport(long startId, boolean isOld, boolean hasContinuityMemory) {
+public record DiskReport(
+    long startId, boolean isOld, boolean hasContinuityMemory, boolean isMemoryFull) {
   public static DiskReport read(ByteBuf input) {
-    return new DiskReport(input.readLong(), input.readBoolean(), input.readBoolean());
+    return new DiskReport(
+        input.readLong(), input.readBoolean(), input.readBoolean(), input.readBoolean());
   }
 
   /** Returns the value of {@code continuity} in {@code status}. */
@@ -20,5 +23,6 @@ public record DiskReport(long startId, boolean isOld, boolean hasContinuityMemor
 
   public void write(ByteBuf output) {
     output.writeLong(startId).writeBoolean(isOld).writeBoolean(hasContinuityMemory);
+    output.writeBoolean(isMemoryFull);
   }
 }

@@ -75,7 +75,8 @@ public final class DiskRollbackDetector {
     return new DiskReport(
         membership.startId(),
         membership.continuity().isDiskOld(),
-        membership.hasContinuityMemory().getAsBoolean());
+        membership.hasContinuityMemory().getAsBoolean(),
+        membership.continuity().isMemoryFull());
   }
 
   public DiskStamp getStamp(int nodeId) {

@@ -110,12 +110,23 @@ public record ClusterMetadata(
     return editor.getResult();
   }
 
+  /**
+   * Returns this version with every split that {@code earlier} has started or finished. They are
+   * missing only if the controller has lost entries, but the partitions have split regardless.
+   */
+  public ClusterMetadata retainSplits(ClusterMetadata earlier) {
+    MetadataEditor editor = new MetadataEditor(this, version);
+    editor.addSplits(SplitHistory.of(earlier.partitions));
+    return editor.getResult();
+  }
+
   /** Returns why {@code partitionId}, which is in the map, cannot start to split, or null. */
   public @Nullable String findSplitError(int partitionId) {
     if (partitions.getRange(partitionId).getWidth() < 2) {
       return "partition " + partitionId + " has only one hash";
-    } else if (partitions.getIdLimit() + 2 > PartitionMap.MAX_ID_LIMIT) {
-      return "the cluster has used all " + PartitionMap.MAX_ID_LIMIT + " partition ids";
+    } else if (partitions.computeLowerChildId(partitionId) + 2 > PartitionMap.MAX_ID_LIMIT) {
+      return "partition %d is too narrow: its halves would need ids above %d"
+          .formatted(partitionId, PartitionMap.MAX_ID_LIMIT - 1);
     } else if (!retention.isMigrated() || partitions.getHashRule() == HashRule.UNDECIDED) {
       return "the cluster is still converting the data of an earlier release";
     }

@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import io.tandemlog.server.kernel.security.TokenTable;
@@ -236,17 +237,36 @@ public final class MetadataEditor {
 
   /** Reserves two ids for the halves of a partition, unless it has them or cannot split. */
   public void startSplit(int parentId) {
-    if (partitions.containsId(parentId)
-        && partitions.getSplits().findSplit(parentId) == null
-        && getResult().findSplitError(parentId) == null) {
-      HashRange range = partitions.getRange(parentId);
-      long boundary = (range.start() + range.end()) / 2;
-      partitions =
-          partitions.withSplits(
-              List.of(
-                  new PartitionSplit(parentId, partitions.getIdLimit(), range, boundary, version)));
-      isChanged = true;
+    if (isUnsplit(parentId) && getResult().findSplitError(parentId) == null) {
+      putSplit(parentId);
     }
+  }
+
+  /** Starts and finishes the splits of {@code history} that this metadata lacks. */
+  public void addSplits(SplitHistory history) {
+    // A parent's id is below those of its children.
+    for (int parentId : history.startedIds().stream().toArray()) {
+      if (isUnsplit(parentId)) {
+        putSplit(parentId);
+      }
+      if (history.finishedIds().get(parentId)) {
+        finishSplit(parentId);
+      }
+    }
+  }
+
+  /** Gives this version to all splits and their children, so that the next delta has them. */
+  public void renewSplits() {
+    SplitTable splits = partitions.getSplits();
+    partitions =
+        partitions.withSplits(
+            splits.listSplits().stream().map(split -> split.withVersion(version)).toList());
+    placements.replaceAll(
+        placement ->
+            splits.findOrigin(placement.groupId()) == null
+                ? placement
+                : placement.withTarget(version, placement.target()));
+    isChanged = true;
   }
 
   /** Gives both children of a pending split the placement of their parent, which is retired. */
@@ -279,6 +299,21 @@ public final class MetadataEditor {
                 node ->
                     (node.state() == NodeState.REMOVING || node.state().isDiskLost())
                         && !hostIds.get(node.id()));
+  }
+
+  private boolean isUnsplit(int partitionId) {
+    return partitions.containsId(partitionId)
+        && partitions.getSplits().findSplit(partitionId) == null;
+  }
+
+  private void putSplit(int parentId) {
+    HashRange range = partitions.getRange(parentId);
+    long boundary = (range.start() + range.end()) / 2;
+    int lowerId = partitions.computeLowerChildId(parentId);
+    partitions =
+        partitions.withSplits(
+            List.of(new PartitionSplit(parentId, lowerId, range, boundary, version)));
+    isChanged = true;
   }
 
   private void displaceNodeAt(String address) {

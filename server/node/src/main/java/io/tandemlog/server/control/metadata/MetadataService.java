@@ -90,10 +90,10 @@ public final class MetadataService {
     }
   }
 
-  /** Adopts committed metadata, unless it is older than this node's. */
+  /** Adopts committed metadata, unless it is older than this node's. It never undoes a split. */
   public void offerMetadata(ClusterMetadata metadata) {
     if (metadata.version() > latest.version()) {
-      latest = metadata;
+      latest = metadata.retainSplits(latest);
       // A revocation must not wait for the disk, which may have stalled.
       authenticator.updateTokens(metadata.tokens(), metadata.version());
       saveLatest();

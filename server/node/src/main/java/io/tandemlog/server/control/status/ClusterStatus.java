@@ -59,7 +59,13 @@ public final class ClusterStatus {
             .boxed()
             .toList();
     NodeReport leader = reports.get(getLeader(split.parentId()));
-    if (leader != null) {
+    List<Integer> fullIds =
+        missingIds.stream()
+            .filter(id -> hasReport(id, report -> report.continuity().isMemoryFull()))
+            .toList();
+    if (!fullIds.isEmpty()) {
+      return "space in continuity-dir on " + ProblemList.formatIds("node", fullIds);
+    } else if (leader != null) {
       return leader
           .loops()
           .splitObstacles()
@@ -105,6 +111,11 @@ public final class ClusterStatus {
     return getReplicas(groupId).get(nodeId);
   }
 
+  public boolean hasEntries(int groupId, int nodeId) {
+    ReplicaReport replica = getReplica(groupId, nodeId);
+    return replica != null && replica.getLastEntry().index() > 0;
+  }
+
   /** Returns the active leader, unless some replica has seen a later term, or no node. */
   public int getLeader(int groupId) {
     Map<Integer, ReplicaReport> replicas = getReplicas(groupId);
@@ -131,10 +142,19 @@ public final class ClusterStatus {
         : List.of();
   }
 
-  /** Returns whether the group is a partition whose hosts are all retired or have no entry. */
+  /**
+   * Returns whether the group is a partition whose hosts are all retired or have no entry, also of
+   * an ancestor.
+   */
   boolean hasNoSurvivor(int groupId) {
     return groupId != MessageTargets.CONTROLLER_GROUP
         && Electability.areAllEmpty(getReplicas(groupId))
+        && metadata
+            .partitions()
+            .getSplits()
+            .listAncestors(groupId)
+            .intStream()
+            .allMatch(ancestorId -> Electability.areAllEmpty(getReplicas(ancestorId)))
         && metadata
             .getPlacement(groupId)
             .streamHosts()

@@ -291,6 +291,9 @@ final class HealthCheck {
           "a leader that refuses writes (starting, stopping or cut off)", CHECK_NODE_STEP);
     } else if (report.isDiskStalled()) {
       return Problem.ofDegraded("a stalled disk", "check or replace the device");
+    } else if (report.continuity().isMemoryFull()) {
+      return Problem.ofDegraded(
+          "no room for new partitions in continuity-dir", "free space on that file system");
     } else if (report.continuity().isOld()) {
       return Problem.ofDegraded(
           "a disk that has lost synced data and is catching up", "keep the other nodes running");

@@ -137,10 +137,20 @@ public final class CommitDriver {
 
   /** Returns what {@code split} waits for. {@code onSealed} must close this leader. */
   public String requestSplit(PartitionSplit split, Runnable onSealed) {
+    return getOrCreateDrain(split, onSealed).startIfPossible();
+  }
+
+  /** Finishes all transactions without their peers, and then logs {@code split}. */
+  public void sealRetiredPartition(PartitionSplit split, Runnable onSealed) {
+    resolver.abandonPeers();
+    getOrCreateDrain(split, onSealed).start();
+  }
+
+  private SplitDrain getOrCreateDrain(PartitionSplit split, Runnable onSealed) {
     if (drain == null) {
       drain = new SplitDrain(overlay, admission, resolver, split, onSealed);
     }
-    return drain.startIfPossible();
+    return drain;
   }
 
   public void onPeerReset(int nodeId) {

@@ -7,11 +7,14 @@ import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.Prepare;
+import io.tandemlog.server.messages.operation.Vote;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Finishes the transactions whose messages are late or lost, by asking the other partitions. Its
@@ -115,6 +118,32 @@ final class InDoubtResolver {
         }
         releaseLastVote(attempt);
         requestQuery(attempt);
+      }
+    }
+  }
+
+  /**
+   * Gives each attempt of a retired partition the answer of peers that have forgotten it, which is
+   * a durable no. The other replicas have settled every attempt before they split, and no peer
+   * answers a retired id. The partition's own descendants are not peers.
+   */
+  void abandonPeers() {
+    PartitionMap partitions = overlay.context.cluster().getPartitions();
+    IntList ownIds = partitions.listOwnerIds(overlay.state.getPartitionId());
+    int recoveryNumber = overlay.entries.getRecoveryNumber();
+    for (Attempt attempt : overlay.listAttempts()) {
+      int[] peers =
+          IntStream.range(0, attempt.votes.getCount())
+              .map(attempt.votes::getPartition)
+              .filter(id -> !ownIds.contains(id))
+              .toArray();
+      attempt.votes = new PeerVotes(peers);
+      for (int i = 0; i < attempt.votes.getCount(); i++) {
+        attempt.votes.addVote(i, Vote.ofAbort(recoveryNumber, AbortReason.UNKNOWN), recoveryNumber);
+        attempt.votes.setFlag(i, PeerVotes.DURABLE);
+      }
+      if (attempt.stage == Attempt.Stage.PREPARED) {
+        driver.advanceAttempt(attempt);
       }
     }
   }

@@ -50,13 +50,19 @@ final class SplitDrain {
       return obstacle;
     } else if (overlay.getNanos() - nextStartNanos < 0) {
       return "another attempt, because its transactions did not finish within a second";
-    } else if (!admission.isDraining) {
+    }
+    start();
+    return "its transactions to finish";
+  }
+
+  /** Starts a drain, unless one is running. */
+  void start() {
+    if (!admission.isDraining) {
       overlay.countEvent("split.drain_started");
       admission.isDraining = true;
       deadlineNanos = overlay.getNanos() + TIMEOUT_NANOS;
       stepTimer.scheduleWithin(0);
     }
-    return "its transactions to finish";
   }
 
   private @Nullable String findObstacle() {

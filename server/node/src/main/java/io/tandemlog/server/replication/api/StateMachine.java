@@ -47,6 +47,14 @@ public interface StateMachine {
     throw new UnsupportedOperationException("group " + split.parentId() + " cannot split");
   }
 
+  /**
+   * Like {@link #requestSplit}, for a group whose other replicas have finished {@code split}. This
+   * leader never serves, and no other group answers it.
+   */
+  default void sealRetiredGroup(PartitionSplit split) {
+    throw new UnsupportedOperationException("group " + split.parentId() + " cannot split");
+  }
+
   /** Captures the state at the applied index. At most one checkpoint is in progress. */
   Checkpoint startCheckpoint();
 

@@ -8,6 +8,7 @@ import io.tandemlog.raft.ReplicaProof;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PartitionMap;
+import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -23,6 +24,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The proofs of a node's replicas, in {@link io.tandemlog.storage.ContinuityMemory}. A start keeps
@@ -33,6 +36,8 @@ import java.util.stream.IntStream;
  * killed between any two stores, so their order never leaves a proof that does not hold.
  */
 public final class Continuity {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Continuity.class);
+
   private static final int START_ID = 0;
 
   /** A start id that may or may not have reached the disk. */
@@ -82,6 +87,7 @@ public final class Continuity {
   private final Set<Integer> openSlots = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastStartId;
   private volatile EntryLoss diskLoss;
+  private volatile boolean isMemoryFull;
 
   /**
    * What a start has found on its disk.
@@ -101,7 +107,7 @@ public final class Continuity {
    * Begins the start {@code startId}, which the caller then stores on the disk.
    *
    * @param memoryMapper extends {@code bytes} to a byte count. Both views must show the same
-   *     memory. It must be thread-safe.
+   *     memory. It must be thread-safe, and may throw an {@link UncheckedIOException}.
    */
   public Continuity(
       ByteBuffer bytes, IntFunction<ByteBuffer> memoryMapper, DiskState disk, long startId) {
@@ -320,6 +326,28 @@ public final class Continuity {
     return slot;
   }
 
+  /**
+   * Returns whether the memory has a slot for the group, which a new replica needs. It tries to
+   * extend the memory.
+   */
+  public boolean reserveSlot(int groupId) {
+    try {
+      getSlot(groupId);
+      return true;
+    } catch (UncheckedIOException e) {
+      if (!isMemoryFull) {
+        LOGGER.warn("Group {} waits for continuity-dir: {}", groupId, String.valueOf(e.getCause()));
+      }
+      isMemoryFull = true;
+      return false;
+    }
+  }
+
+  /** Returns whether the last attempt to extend the memory has failed. */
+  public boolean isMemoryFull() {
+    return isMemoryFull;
+  }
+
   /** Several loops can call this at once. {@code slotCount} rises last. */
   private void addSlots(int partitionIdLimit) {
     memory.accumulateAndGet(
@@ -330,6 +358,7 @@ public final class Continuity {
           slot, null, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
     }
     slotCount.accumulateAndGet(partitionIdLimit + 1, Math::max);
+    isMemoryFull = false;
   }
 
   private static int getIndex(int slot, int field) {

@@ -9,19 +9,24 @@ import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.kernel.PartitionSplit;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.GenerationMode;
@@ -210,12 +215,52 @@ class PlacementTest {
       editMetadata(editor -> editor.startSplit(parentId));
       editMetadata(editor -> editor.finishSplit(parentId));
     }
-    editMetadata(editor -> editor.startSplit(5));
+    editMetadata(editor -> editor.startSplit(7));
 
-    assertThat(metadata.partitions().getIds().toIntArray()).containsExactly(1, 4, 5, 6, 7);
-    assertThat(metadata.partitions().getIdLimit()).isEqualTo(10);
+    assertThat(metadata.partitions().getIds().toIntArray()).containsExactly(1, 6, 7, 8, 9);
+    assertThat(metadata.partitions().getIdLimit()).isEqualTo(18);
     assertThat(first.applyDelta(metadata.encodeDelta(1))).isEqualTo(metadata);
     assertThat(ClusterMetadata.decode(metadata.encodeDelta(0))).isEqualTo(metadata);
+  }
+
+  @Test
+  void idsDoNotDependOnTheOrderOfSplits() {
+    formCluster(3, 4, 3, _ -> "");
+    ClusterMetadata first = metadata;
+    List<Map<Integer, HashRange>> results = new ArrayList<>();
+    for (int[] parentIds : new int[][] {{0, 3, 1}, {1, 0, 3}}) {
+      metadata = first;
+      for (int parentId : parentIds) {
+        editMetadata(editor -> editor.startSplit(parentId));
+        editMetadata(editor -> editor.finishSplit(parentId));
+      }
+      PartitionMap partitions = metadata.partitions();
+      results.add(
+          partitions
+              .getIds()
+              .intStream()
+              .boxed()
+              .collect(Collectors.toMap(id -> id, partitions::getRange)));
+    }
+
+    assertThat(results.getFirst()).hasSize(7).isEqualTo(results.getLast());
+  }
+
+  @Test
+  void newIdsAreAboveTheConsecutiveIdsOfDataFormat6() {
+    PartitionMap uniform = PartitionMap.createUniform(4);
+    List<PartitionSplit> splits =
+        List.of(
+            new PartitionSplit(2, 4, uniform.getRange(2), uniform.getRange(2).start() + 1, 2),
+            new PartitionSplit(0, 6, uniform.getRange(0), 1, 3),
+            new PartitionSplit(3, 8, uniform.getRange(3), uniform.getRange(3).start() + 1, 4));
+    PartitionMap partitions = uniform.withSplits(splits).withFinishedSplits(splits);
+    PartitionSplit added =
+        new PartitionSplit(1, 12, uniform.getRange(1), uniform.getRange(1).start() + 1, 5);
+
+    assertThat(partitions.computeLowerChildId(1)).isEqualTo(12);
+    assertThat(partitions.computeLowerChildId(4)).isEqualTo(18);
+    assertThat(partitions.withSplits(List.of(added)).computeLowerChildId(4)).isEqualTo(18);
   }
 
   @Test
