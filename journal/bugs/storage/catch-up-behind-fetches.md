@@ -29,7 +29,7 @@ There a single fetch of 35 KB exceeds the whole budget of 21 KB, and a disk job 
 
 ## Test
 
-`LargeReadFairnessTest` has production limits and the largest `client-buffers`. During 10 catch-up reads, 40 fetches ran without the fix and 8 with it.
+`LargeReadFairnessTest` has production limits and the largest `client-buffers`. During 10 catch-up reads, 40 fetches ran without the fix and 8 with it. On other seeds that count ranged from 8 to 25 with the fix, because it included the time in which the follower asked for nothing. `DiskFetchQueueTest` has replaced it, and counts the fetches that precede one read.
 
 ## Cost
 
