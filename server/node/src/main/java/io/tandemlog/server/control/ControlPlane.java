@@ -186,7 +186,7 @@ public final class ControlPlane {
     minority = new MinorityDetector(context, probes);
 
     progress = new ProgressMonitor(context, services, settings.diskTimeout());
-    delays = new DelayMonitor(context, peers, progress);
+    delays = new DelayMonitor(context, peers, progress, services.cpuWaitShare());
     slowNodeDetector = new SlowNodeDetector(nodeId, this::findZone, this::isUp);
     probes.setDelayListener(slowNodeDetector::recordDelay);
     requester =
@@ -396,7 +396,7 @@ public final class ControlPlane {
   private void onTick() {
     progress.onTick();
     peers.onTick();
-    updateDelay();
+    boolean hasBecomeSlow = updateDelay();
     requester.onTick();
     long newStepNanos = requester.getStepNanos();
     if (newStepNanos != handoverStepNanos) {
@@ -409,6 +409,9 @@ public final class ControlPlane {
       onReachabilityChanged();
     }
     updateOwnState();
+    if (hasBecomeSlow) {
+      replicas.startTransfers();
+    }
     if (isServing) {
       windows.onTick();
       splitComparison.onTick();
@@ -417,7 +420,8 @@ public final class ControlPlane {
     }
   }
 
-  private void updateDelay() {
+  /** Returns whether this node has just become slow. */
+  private boolean updateDelay() {
     NodeDelay delay =
         delays.measureDelay(
             requester.hasRejoined() && localCondition.isHealthy() && !localCondition.isAvoided());
@@ -427,13 +431,16 @@ public final class ControlPlane {
     if (slowNodeDetector.isSlow() && !wasSlow) {
       context.counters().increment("cluster.node_became_slow");
       LOGGER.warn(
-          "Node {} is slow, and sheds its leaderships and clients: its delay is {} us, and the median is {} us",
+          "Node {} is slow, and sheds its leaderships and clients: its delay is {} us against a median of {} us, and its CPU wait is {}% against {}%",
           context.nodeId(),
           delay.delayMicros(),
-          slowNodeDetector.getBaselineMicros());
+          slowNodeDetector.getBaselineMicros(),
+          delay.cpuWaitPercent(),
+          slowNodeDetector.getMedianCpuWaitPercent());
     } else if (wasSlow && !slowNodeDetector.isSlow()) {
       LOGGER.info("Node {} is no longer slow", context.nodeId());
     }
+    return slowNodeDetector.isSlow() && !wasSlow;
   }
 
   private @Nullable String findZone(int nodeId) {
@@ -570,7 +577,8 @@ public final class ControlPlane {
                     windows.getSettings(),
                     services.authenticator().getTokenVersions().isUnverified(),
                     new DelayReport(
-                        slowNodeDetector.getDelayMicros(),
+                        slowNodeDetector.getOwnDelay().delayMicros(),
+                        slowNodeDetector.getOwnDelay().cpuWaitPercent(),
                         slowNodeDetector.isSlow(),
                         requester.hasRejoined()))));
   }

@@ -48,6 +48,7 @@ import io.tandemlog.storage.ReadOutageException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -73,6 +74,7 @@ public final class Node {
   private final NodeLoop controlLoop;
   private final NodeStorage storage;
   private final ContinuityMemory continuityMemory;
+  private final DoubleSupplier cpuWaitShare;
   private final NodeSettings settings;
   private final List<Counters> counters;
   private final List<DataPlane> dataPlanes;
@@ -96,7 +98,9 @@ public final class Node {
       List<? extends NodeLoop> loops,
       NodeStorage storage,
       ContinuityMemory continuityMemory,
+      DoubleSupplier cpuWaitShare,
       NodeSettings settings) {
+    this.cpuWaitShare = cpuWaitShare;
     this.continuityMemory = continuityMemory;
     this.loops = List.copyOf(loops);
     this.storage = storage;
@@ -345,7 +349,8 @@ public final class Node {
         controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
         authenticator,
         this::getScrubStatus,
-        followMemory::getFreeBytes);
+        followMemory::getFreeBytes,
+        cpuWaitShare);
   }
 
   /** Joins {@code cluster}, or founds a new one if that is {@link ClusterIdentity#NONE}. */

@@ -90,7 +90,12 @@ public final class SimulatedNode {
     disk.attach(process);
     isContinuityDirectoryFull = false;
     Node startedNode =
-        new Node(process.getLoops(), disk.getStorage(), this::mapContinuityFile, nodeSettings);
+        new Node(
+            process.getLoops(),
+            disk.getStorage(),
+            this::mapContinuityFile,
+            host::getCpuWaitShare,
+            nodeSettings);
     node = startedNode;
     startedNode.start();
     process.listen(PORT, loop -> startedNode.createConnectionHandler(loop.getIndex()));

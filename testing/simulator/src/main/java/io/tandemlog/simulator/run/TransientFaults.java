@@ -12,6 +12,7 @@ import io.tandemlog.simulator.runtime.SimulatedProcess;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleConsumer;
 import java.util.random.RandomGenerator;
 
 /** Faults that destroy no synced data. Any number may overlap, and each ends by itself. */
@@ -64,8 +65,10 @@ final class TransientFaults {
   }
 
   void starve(SimulatedProcess process) {
-    process.setStoppedShare(random.nextDouble(0.3, 0.9));
-    scheduleRepair("starved CPU of " + process.getHost(), () -> process.setStoppedShare(0));
+    DoubleConsumer setShare =
+        ((DoubleConsumer) process::setStoppedShare).andThen(process.getHost()::setCpuWaitShare);
+    setShare.accept(random.nextDouble(0.3, 0.9));
+    scheduleRepair("starved CPU of " + process.getHost(), () -> setShare.accept(0));
   }
 
   void delayNetwork(SimulatedHost host) {

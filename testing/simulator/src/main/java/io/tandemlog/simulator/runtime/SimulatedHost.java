@@ -15,6 +15,7 @@ public final class SimulatedHost {
   boolean areReplicaFailuresAllowed;
   boolean isPoweredOn = true;
   double loopUtilization;
+  private double cpuWaitShare;
 
   /** A scripted test holds nothing back unless it asks for that. */
   CycleSettings cycleSettings = new CycleSettings(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1);
@@ -59,6 +60,15 @@ public final class SimulatedHost {
   /** Sets the utilization that the host's loops report. Their tasks still take no time. */
   public void setLoopUtilization(double loopUtilization) {
     this.loopUtilization = loopUtilization;
+  }
+
+  public double getCpuWaitShare() {
+    return cpuWaitShare;
+  }
+
+  /** Sets the wait for processors that the kernel reports. It delays no task. */
+  public void setCpuWaitShare(double cpuWaitShare) {
+    this.cpuWaitShare = cpuWaitShare;
   }
 
   /** Sets the intervals of the processes that start later. */

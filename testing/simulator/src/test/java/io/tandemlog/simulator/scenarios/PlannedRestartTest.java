@@ -23,10 +23,8 @@ class PlannedRestartTest {
     for (SimulatedNode node : nodes) {
       node.stop();
       load.runUntil(() -> !node.isRunning(), 3 * SECOND);
-      // Each loop chooses successors from routes that can lack the other loop's latest transfer.
-      List<Long> counts =
-          scenario.listOtherNodes(node).stream().map(SteadyLoad::countLeaderships).toList();
-      assertThat(counts).isIn(List.of(12L, 12L), List.of(11L, 13L), List.of(13L, 11L));
+      assertThat(scenario.listOtherNodes(node)).allMatch(each -> countLeaderships(each) == 12);
+
       node.start();
       load.runUntil(() -> node.getNode().hasRejoined(), 15 * SECOND);
       assertThat(nodes).allMatch(each -> countLeaderships(each) == 8);

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.scenarios;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.SteadyLoad.countLeaderships;
@@ -193,6 +194,53 @@ class SlowNodeTest {
 
     assertThat(idleNanos.getFirst()).isBetween(15 * SECOND, 20 * SECOND);
     assertThat(idleNanos.getLast()).isBetween(60 * SECOND, 65 * SECOND);
+  }
+
+  @Test
+  void starvedNodeThatIsFastWithoutWorkGetsNoneUntilItHasProcessors() {
+    startCluster(3, 0);
+    SimulatedNode node = nodes.get(1);
+    node.getHost().setCpuWaitShare(0.6);
+    setSlow(node, Cause.CPU, true);
+    load.runUntil(() -> countLeaderships(node) == 0, 1400 * MILLISECOND);
+    setSlow(node, Cause.CPU, false);
+
+    load.runFor(25 * SECOND);
+    assertThat(countLeaderships(node) + load.countClients(node)).isZero();
+    assertThat(getStatus()).contains("\"cpu_wait_percent\":60");
+
+    node.getHost().setCpuWaitShare(0);
+    load.runFor(15 * SECOND);
+    assertThat(countLeaderships(node)).isZero();
+    load.runUntil(() -> countLeaderships(node) > 0, 8 * SECOND);
+    assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(1);
+  }
+
+  @Test
+  void cpuWaitAloneMovesNothingButLowersTheLimitOfTheDelay() {
+    startCluster(6, 0);
+    nodes.forEach(node -> node.getHost().setCpuWaitShare(0.3));
+    nodes.get(1).getHost().setCpuWaitShare(0.6);
+    scenario.network.setExtraDelay(nodes.get(4).getHost(), 2500 * MICROSECOND);
+    load.runFor(8 * SECOND);
+    assertNothingMoved();
+
+    nodes.get(4).getHost().setCpuWaitShare(0.6);
+
+    load.runUntil(() -> countLeaderships(nodes.get(4)) == 0, 5 * SECOND);
+  }
+
+  @Test
+  void starvedNodeOfABusyClusterShedsItsWorkToNodesWithProcessors() {
+    startCluster(6, 0);
+    nodes.forEach(node -> node.getHost().setLoopUtilization(0.9));
+    nodes.subList(1, 3).forEach(node -> node.getHost().setCpuWaitShare(0.6));
+    load.runFor(3 * SECOND);
+    setSlow(nodes.get(1), Cause.CPU, true);
+
+    load.runUntil(() -> countLeaderships(nodes.get(1)) == 0, 4 * SECOND);
+
+    assertThat(countLeaderships(nodes.get(2))).isEqualTo(PARTITIONS_PER_NODE);
   }
 
   private void startCluster(int nodeCount, int zoneCount) {

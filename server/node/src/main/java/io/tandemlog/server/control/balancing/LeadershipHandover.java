@@ -11,9 +11,6 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicaStatus;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,13 +29,9 @@ final class LeadershipHandover {
   private static final long RESIGNATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final LoopView view;
-  private final int loopCount;
   private final ReplicationHost host;
   private final Counters counters;
   private final Map<Integer, Long> resignationNanosByGroup = new HashMap<>();
-
-  /** By node id, the latest transfers, which the routes do not show yet. */
-  private final Int2IntOpenHashMap transferCounts = new Int2IntOpenHashMap();
 
   private int transfersPerStep = 1;
   private int remainingTransferCount;
@@ -52,9 +45,8 @@ final class LeadershipHandover {
     UNAVAILABLE
   }
 
-  LeadershipHandover(LoopView view, int loopCount, ReplicationHost host, Counters counters) {
+  LeadershipHandover(LoopView view, ReplicationHost host, Counters counters) {
     this.view = view;
-    this.loopCount = loopCount;
     this.host = host;
     this.counters = counters;
     lastStepNanos = view.getLoop().getNanos();
@@ -69,7 +61,6 @@ final class LeadershipHandover {
     boolean isFaulty = condition.isDiskStalled() || condition.readiness().isSlow();
     Rank ownRank = getRank(view.getLocalNodeId());
     long nowNanos = view.getLoop().getNanos();
-    transferCounts.clear();
     if (isFaulty) {
       remainingTransferCount = statuses.size();
     } else {
@@ -121,13 +112,14 @@ final class LeadershipHandover {
     if (voterIds.isEmpty() || remainingTransferCount == 0) {
       return ChangeResult.UNCHANGED;
     }
-    List<Integer> candidateIds = new ArrayList<>(voterIds);
-    // Breaks ties differently for each group.
-    Collections.rotate(candidateIds, status.groupId());
+    Comparator<Integer> nodeOrder =
+        Comparator.comparing(this::getRank)
+            .thenComparing(id -> view.getCondition(id).readiness().isStarved());
+    int plannedId = SuccessorPlan.planSuccessors(view, nodeOrder).get(status.groupId());
     int successorId =
-        candidateIds.stream()
+        voterIds.stream()
             .filter(id -> canServeAtOnce(id, status))
-            .min(Comparator.comparing(this::getRank).thenComparingInt(this::estimateLeaderCount))
+            .min(nodeOrder.thenComparing(id -> id != plannedId))
             .orElse(NO_NODE);
     ChangeResult result =
         successorId == NO_NODE ? ChangeResult.NOT_CAUGHT_UP : transferTo(status, successorId);
@@ -142,7 +134,6 @@ final class LeadershipHandover {
     ChangeResult result = host.transferLeadership(status.groupId(), successorId);
     if (result == ChangeResult.STARTED) {
       counters.increment("cluster.leader_transfer_started");
-      transferCounts.addTo(successorId, 1);
     }
     return result;
   }
@@ -170,11 +161,6 @@ final class LeadershipHandover {
                     && getRank(id).compareTo(rank) < 0)
         .boxed()
         .toList();
-  }
-
-  /** This node's other loops see the same routes, and are likely to make the same choices. */
-  private int estimateLeaderCount(int nodeId) {
-    return view.getLeaderCount(nodeId) + loopCount * transferCounts.get(nodeId);
   }
 
   private boolean canServeAtOnce(int nodeId, ReplicaStatus status) {

@@ -101,6 +101,7 @@ public final class LeadershipRequester {
         new LeaderReadiness(
             detector.isSlow(),
             detector.isDelayed(),
+            detector.isStarved(),
             new IntImmutableList(total.laggingGroupIds),
             requestedIds);
 

@@ -174,6 +174,11 @@ public final class LocalReplicas {
         () -> consumer.accept(total));
   }
 
+  /** Starts the transfers that are due, without waiting for the loops' next ticks. */
+  public void startTransfers() {
+    visitManagers((manager, _) -> manager.startTransfers(), () -> {});
+  }
+
   /** Hands over a stopping node's leaderships that others can take, then runs {@code onDone}. */
   public void handOverLeaderships(Runnable onDone) {
     long stepNanos = Math.max(HANDOVER_POLL_NANOS, requester.getStepNanos());

@@ -62,7 +62,7 @@ public final class ReplicaManager {
     this.host = host;
     this.partitionMetrics = partitionMetrics;
     counters = context.counters();
-    handover = new LeadershipHandover(view, loopCount, host, counters);
+    handover = new LeadershipHandover(view, host, counters);
     moves = new MoveDriver(view, host, counters, moveReporter, handover::transferForMove);
     remover = new ReplicaRemover(view, host, context.messenger(), counters);
     splits = new SplitDriver(view, host, context, splitReporter);

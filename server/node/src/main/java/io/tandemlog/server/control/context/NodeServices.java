@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  * @param cluster the cluster that the node belongs to or may join, or {@link ClusterIdentity#NONE}
  * @param startId a random number, never 0, that tells this start of the node from all others
  * @param authenticator knows the tokens, and what this node presents to other nodes
+ * @param cpuWaitShare the share of the demand for processors that has waited since the last call
  */
 public record NodeServices(
     List<? extends NodeLoop> loops,
@@ -28,7 +30,8 @@ public record NodeServices(
     long startId,
     TokenAuthenticator authenticator,
     Supplier<ScrubStatus> scrubStatus,
-    LongSupplier freeFollowBytes) {
+    LongSupplier freeFollowBytes,
+    DoubleSupplier cpuWaitShare) {
 
   public NodeLoop getControlLoop() {
     return loops.getFirst();

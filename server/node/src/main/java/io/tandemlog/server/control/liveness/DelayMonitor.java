@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.MessageType;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
  * Measures how much this node delays commit messages: the round trip on the commit lane to its
@@ -19,6 +20,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class DelayMonitor {
   private static final int UTILIZATION_TICK_COUNT = 10;
+  private static final int TICKS_PER_CPU_SAMPLE = 2;
+  private static final int CPU_SAMPLE_COUNT = 5;
   private static final long NO_ECHO = -1;
 
   private static final int TICKS_PER_PROBE = 2;
@@ -31,6 +34,8 @@ public final class DelayMonitor {
   private final ProgressMonitor progress;
   private final Map<Integer, Link> linksByNode = new TreeMap<>();
   private final DelayWindow localDelays = new DelayWindow();
+  private final DoubleSupplier cpuWaitMeter;
+  private double cpuWaitShare;
   private double utilization;
   private long lastTickNanos;
   private long tickCount;
@@ -73,7 +78,12 @@ public final class DelayMonitor {
     }
   }
 
-  public DelayMonitor(ControlContext context, PeerMonitor peers, ProgressMonitor progress) {
+  public DelayMonitor(
+      ControlContext context,
+      PeerMonitor peers,
+      ProgressMonitor progress,
+      DoubleSupplier cpuWaitMeter) {
+    this.cpuWaitMeter = cpuWaitMeter;
     this.context = context;
     this.peers = peers;
     this.progress = progress;
@@ -87,6 +97,9 @@ public final class DelayMonitor {
     localDelays.addSample(nowNanos - lastTickNanos - INTERVAL_NANOS + progress.getWaitNanos());
     lastTickNanos = nowNanos;
     utilization += (progress.getUtilization() - utilization) / UTILIZATION_TICK_COUNT;
+    if (tickCount % TICKS_PER_CPU_SAMPLE == 0) {
+      cpuWaitShare += (cpuWaitMeter.getAsDouble() - cpuWaitShare) / CPU_SAMPLE_COUNT;
+    }
     linksByNode.keySet().retainAll(peers.getPeerIds());
     boolean isProbeDue = tickCount++ % TICKS_PER_PROBE == 0;
     long minRoundTripNanos = Long.MAX_VALUE;
@@ -113,6 +126,7 @@ public final class DelayMonitor {
     return new NodeDelay(
         Math.clamp(TimeUnit.NANOSECONDS.toMicros(delayNanos), 0, Integer.MAX_VALUE),
         Math.clamp(Math.round(100 * utilization), 0, 100),
+        (int) Math.round(100 * cpuWaitShare),
         isAvailable);
   }
 

@@ -26,7 +26,10 @@ public final class SlowNodeDetector {
   private static final double FAST_FACTOR = 1.5;
   private static final int FAST_MARGIN_MICROS = 3000;
 
-  /** Above this median utilization, the other nodes cannot take this node's work. */
+  /** A node is starved from this far above the median CPU wait, until it is within half of that. */
+  private static final int STARVED_MARGIN_PERCENT = 20;
+
+  /** Above this median utilization, only a starved node limits the rate more than its absence. */
   private static final int MAX_UTILIZATION_PERCENT = 75;
 
   /** Lets the reports of the other nodes arrive if all have become slow together. */
@@ -36,7 +39,7 @@ public final class SlowNodeDetector {
 
   /**
    * The minimum duration of a slow period. It grows if the node is slow again within {@link
-   * #REPEAT_NANOS}, because a host that withholds the CPU hardly delays a node without work.
+   * #REPEAT_NANOS}, because not every cause shows on a node without work.
    */
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -56,6 +59,9 @@ public final class SlowNodeDetector {
 
   private int baselineMicros;
   private int medianUtilizationPercent;
+  private int medianCpuWaitPercent;
+  private boolean isStarved;
+  private @Nullable Long lastStarvedNanos;
 
   /** The baseline when {@link #slowTickCount} started. */
   private int firstBaselineMicros;
@@ -84,7 +90,7 @@ public final class SlowNodeDetector {
 
   /** Returns whether this node has been close to the median for a second, and may get more work. */
   public boolean isFast() {
-    return !isSlow && fastTickCount >= FAST_TICK_COUNT;
+    return !isSlow && !isStarved && fastTickCount >= FAST_TICK_COUNT;
   }
 
   /** Returns whether this node's delay is above the limit now, however briefly. */
@@ -92,22 +98,31 @@ public final class SlowNodeDetector {
     return slowTickCount > 0;
   }
 
+  /** Returns whether this node waits for processors far more than the median node. */
+  public boolean isStarved() {
+    return isStarved;
+  }
+
   /** Returns whether this node is likely to be slow again once it has work. */
   public boolean wasRecentlySlow(long nowNanos) {
     return backoffNanos > 0 && nowNanos - changeNanos < REPEAT_NANOS;
   }
 
-  public int getDelayMicros() {
-    return delaysByNode.getOrDefault(localNodeId, NodeDelay.NONE).delayMicros();
+  public NodeDelay getOwnDelay() {
+    return delaysByNode.getOrDefault(localNodeId, NodeDelay.NONE);
   }
 
-  /** Returns the delay with which {@link #getDelayMicros} was last compared. */
+  /** Returns the delay with which {@link #getOwnDelay} was last compared. */
   public int getBaselineMicros() {
     return baselineMicros;
   }
 
   public int getMedianUtilizationPercent() {
     return medianUtilizationPercent;
+  }
+
+  public int getMedianCpuWaitPercent() {
+    return medianCpuWaitPercent;
   }
 
   public void recordDelay(int nodeId, NodeDelay delay) {
@@ -134,26 +149,37 @@ public final class SlowNodeDetector {
       baselineMicros = Math.max(baselineMicros, computeMedian(zoneDelays, NodeDelay::delayMicros));
     }
     medianUtilizationPercent = computeMedian(clusterDelays, NodeDelay::utilizationPercent);
+    medianCpuWaitPercent = computeMedian(clusterDelays, NodeDelay::cpuWaitPercent);
+    isStarved =
+        ownDelay.cpuWaitPercent() - medianCpuWaitPercent
+            > STARVED_MARGIN_PERCENT / (isStarved ? 2 : 1);
+    if (isStarved) {
+      lastStarvedNanos = nowNanos;
+    }
+    boolean isNearBaseline =
+        ownDelay.delayMicros() <= FAST_FACTOR * baselineMicros + FAST_MARGIN_MICROS;
     boolean isAboveLimit = exceedsLimit(ownDelay.delayMicros(), baselineMicros);
     // A baseline that rises like this is an overload, which has reached this node first.
     if (slowTickCount == 0 || exceedsLimit(baselineMicros, firstBaselineMicros)) {
       slowTickCount = 0;
       firstBaselineMicros = baselineMicros;
     }
-    boolean isNearBaseline =
-        ownDelay.delayMicros() <= FAST_FACTOR * baselineMicros + FAST_MARGIN_MICROS;
-    slowTickCount = isAboveLimit ? Math.min(slowTickCount + 1, SLOW_TICK_COUNT) : 0;
+    slowTickCount =
+        isAboveLimit || (isStarved && !isNearBaseline)
+            ? Math.min(slowTickCount + 1, SLOW_TICK_COUNT)
+            : 0;
     fastTickCount = isNearBaseline ? Math.min(fastTickCount + 1, FAST_TICK_COUNT) : 0;
     wasAvailable |= ownDelay.isAvailable();
-    updateState(nowNanos);
+    // A starved node accumulates a backlog, which a second of waiting would double.
+    updateState(slowTickCount == SLOW_TICK_COUNT || (isStarved && isAboveLimit), nowNanos);
   }
 
   private static boolean exceedsLimit(int delayMicros, int referenceMicros) {
     return delayMicros > SLOW_FACTOR * referenceMicros + SLOW_MARGIN_MICROS;
   }
 
-  private void updateState(long nowNanos) {
-    if (!isSlow && slowTickCount == SLOW_TICK_COUNT && canOthersTakeOver()) {
+  private void updateState(boolean hasEvidence, long nowNanos) {
+    if (!isSlow && hasEvidence && canOthersTakeOver()) {
       if (wasAvailable) {
         backoffNanos =
             Math.clamp(
@@ -165,10 +191,16 @@ public final class SlowNodeDetector {
       changeNanos = nowNanos;
     } else if (isSlow
         && fastTickCount == FAST_TICK_COUNT
-        && nowNanos - changeNanos >= Math.max(backoffNanos, START_BACKOFF_NANOS)) {
+        && nowNanos - changeNanos >= Math.max(backoffNanos, START_BACKOFF_NANOS)
+        && !wasRecentlyStarved(nowNanos)) {
       isSlow = false;
       changeNanos = nowNanos;
     }
+  }
+
+  private boolean wasRecentlyStarved(long nowNanos) {
+    return lastStarvedNanos != null
+        && nowNanos - lastStarvedNanos < (wasAvailable ? MIN_BACKOFF_NANOS : START_BACKOFF_NANOS);
   }
 
   /** Returns whether at least half of the nodes would remain, and have spare capacity. */
@@ -182,7 +214,7 @@ public final class SlowNodeDetector {
                         && reachabilityTest.test(entry.getKey()))
             .count();
     return 2 * availableCount >= delaysByNode.size()
-        && medianUtilizationPercent <= MAX_UTILIZATION_PERCENT;
+        && (isStarved || medianUtilizationPercent <= MAX_UTILIZATION_PERCENT);
   }
 
   /** Of two middle values it returns the higher, so under half of the nodes are above it. */

@@ -8,21 +8,32 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * Which leaderships a node can take now. Both lists are usually empty.
  *
  * @param isDelayed whether its delay is above the limit now, so that it may soon be slow
+ * @param isStarved whether it waits for processors far more than the median node
  * @param laggingGroupIds its replicas that have a backlog of entries to fetch or to apply
  * @param requestedGroupIds the groups that prefer this node, and whose leaders should hand over now
  */
 public record LeaderReadiness(
-    boolean isSlow, boolean isDelayed, IntList laggingGroupIds, IntList requestedGroupIds) {
+    boolean isSlow,
+    boolean isDelayed,
+    boolean isStarved,
+    IntList laggingGroupIds,
+    IntList requestedGroupIds) {
   public static final LeaderReadiness INITIAL =
-      new LeaderReadiness(false, false, IntList.of(), IntList.of());
+      new LeaderReadiness(false, false, false, IntList.of(), IntList.of());
 
   static LeaderReadiness read(ByteBuf input) {
     return new LeaderReadiness(
-        input.readBoolean(), input.readBoolean(), NodeIds.read(input), NodeIds.read(input));
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        NodeIds.read(input),
+        NodeIds.read(input));
   }
 
   void write(ByteBuf output) {
-    NodeIds.write(output.writeBoolean(isSlow).writeBoolean(isDelayed), laggingGroupIds);
+    NodeIds.write(
+        output.writeBoolean(isSlow).writeBoolean(isDelayed).writeBoolean(isStarved),
+        laggingGroupIds);
     NodeIds.write(output, requestedGroupIds);
   }
 }

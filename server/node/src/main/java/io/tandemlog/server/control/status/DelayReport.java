@@ -8,13 +8,18 @@ import io.tandemlog.protocol.Wire;
  *
  * @param hasRejoined whether its replicas have voted and led again since its start
  */
-public record DelayReport(int delayMicros, boolean isSlow, boolean hasRejoined) {
+public record DelayReport(
+    int delayMicros, int cpuWaitPercent, boolean isSlow, boolean hasRejoined) {
   static DelayReport read(ByteBuf input) {
-    return new DelayReport(Wire.readVarintAsInt(input), input.readBoolean(), input.readBoolean());
+    return new DelayReport(
+        Wire.readVarintAsInt(input),
+        input.readUnsignedByte(),
+        input.readBoolean(),
+        input.readBoolean());
   }
 
   void write(ByteBuf output) {
     Wire.writeVarint(output, delayMicros);
-    output.writeBoolean(isSlow).writeBoolean(hasRejoined);
+    output.writeByte(cpuWaitPercent).writeBoolean(isSlow).writeBoolean(hasRejoined);
   }
 }

@@ -150,6 +150,7 @@ public final class StatusDocument {
     if (report != null) {
       node.put("continuity", report.continuity().getLabel())
           .put("delay_micros", report.delay().delayMicros())
+          .put("cpu_wait_percent", report.delay().cpuWaitPercent())
           .put("slow", report.delay().isSlow());
     }
     if (includesCounters && report != null) {

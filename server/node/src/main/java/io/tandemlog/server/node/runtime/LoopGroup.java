@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +22,7 @@ public final class LoopGroup implements AutoCloseable {
   private final List<ThreadedLoop> loops = new ArrayList<>();
   private final DescriptorBudget descriptors = DescriptorBudget.ofProcess();
   private final Workers workers;
+  private final LoopScheduler scheduler;
   private final Consumer<Throwable> failureHandler;
   private final AtomicBoolean isAborted = new AtomicBoolean();
   private final NettyListener listener;
@@ -50,7 +52,7 @@ public final class LoopGroup implements AutoCloseable {
     this.failureHandler = failureHandler;
     this.workers = new Workers(loopCount, this::fail);
     long nowNanos = System.nanoTime();
-    LoopScheduler scheduler =
+    scheduler =
         new LoopScheduler(
             new Cycle(cycleSettings, nowNanos),
             loopCount,
@@ -86,6 +88,11 @@ public final class LoopGroup implements AutoCloseable {
     workers.abort();
     loops.forEach(ThreadedLoop::abort);
     return !isAborted.getAndSet(true);
+  }
+
+  /** Returns a meter that only loop 0 may call. */
+  CpuWaitMeter createCpuWaitMeter() {
+    return new CpuWaitMeter(Path.of("/proc"), System::nanoTime, scheduler::getFirstThreadWorkNanos);
   }
 
   /** Closes all sockets, and waits until every thread has ended. */

@@ -15,6 +15,7 @@ final class LoopLoad {
 
   private final Thread thread;
   private final AtomicLong workNanos = new AtomicLong();
+  private long totalWorkNanos;
   private long sampledCpuNanos;
   private double usedCores;
   private volatile double utilization;
@@ -25,6 +26,12 @@ final class LoopLoad {
 
   void recordWork(long nanos) {
     workNanos.addAndGet(nanos);
+    totalWorkNanos += nanos;
+  }
+
+  /** Returns the duration of all finished iterations. Called on the loop thread. */
+  long getTotalWorkNanos() {
+    return totalWorkNanos;
   }
 
   /** Includes the {@code elapsedNanos} since the last call in the averages. */

@@ -61,6 +61,11 @@ final class LoopScheduler {
     return cycle;
   }
 
+  /** Returns the duration of the iterations on the thread of loop 0. Called on that thread. */
+  long getFirstThreadWorkNanos() {
+    return threads.getFirst().load.getTotalWorkNanos();
+  }
+
   /** Returns a loop's even share of the utilization of the thread that runs it. */
   double getUtilization(int loopIndex) {
     int count = threadCount;

@@ -162,7 +162,13 @@ public final class Server implements AutoCloseable {
             });
     Node node;
     try {
-      node = new Node(loops.getLoops(), directory, continuityFile, settings.node());
+      node =
+          new Node(
+              loops.getLoops(),
+              directory,
+              continuityFile,
+              loops.createCpuWaitMeter(),
+              settings.node());
     } catch (RuntimeException e) {
       loops.close();
       throw e;
