@@ -20,6 +20,7 @@ import io.tandemlog.server.messages.LiveRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class FollowService {
   final ReplayThrottle throttle;
   private final UnsubscribeQueue unsubscribes;
   private final RefusedSubscriptions refused;
+  private final AtomicInteger batchCount = new AtomicInteger();
   private final Int2ObjectOpenHashMap<PartitionSubscriptions> subscriptionsByPartition =
       new Int2ObjectOpenHashMap<>();
 
@@ -92,7 +94,8 @@ public final class FollowService {
     int partitionId = name.getPartition(context.cluster().getPartitions());
     PartitionSubscriptions subscriptions = subscriptionsByPartition.get(partitionId);
     if (subscriptions == null) {
-      subscriptions = new PartitionSubscriptions(context, upstream, refused, partitionId);
+      subscriptions =
+          new PartitionSubscriptions(context, upstream, refused, batchCount, partitionId);
       subscriptionsByPartition.put(partitionId, subscriptions);
     }
     Subscription subscription = subscriptions.find(name);

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +29,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionSubscriptions {
   private static final int MAX_BATCH_SIZE = 128;
-  private static final int MAX_OUTSTANDING_BATCHES = 3;
+
+  /** Each partition may have this many batches outstanding, whatever the others have. */
+  private static final int RESERVED_BATCH_COUNT = 3;
+
+  /** Lets one partition renew thousands of subscriptions in one round trip after a handover. */
+  private static final int SHARED_BATCH_COUNT = 32;
+
   private static final long UNKNOWN_TIMELINE = -1;
 
   private final LoopContext context;
   private final UpstreamRequests upstream;
   private final RefusedSubscriptions refused;
   private final int partitionId;
+
+  /** Counts the outstanding batches of all the loop's partitions. */
+  private final AtomicInteger loopBatchCount;
+
   private final WarmableSet<Subscription> subscriptions =
       new WarmableSet<>(2, Hash.FAST_LOAD_FACTOR);
 
@@ -76,7 +87,9 @@ final class PartitionSubscriptions {
       LoopContext context,
       UpstreamRequests upstream,
       RefusedSubscriptions refused,
+      AtomicInteger loopBatchCount,
       int partitionId) {
+    this.loopBatchCount = loopBatchCount;
     this.refused = refused;
     this.context = context;
     this.upstream = upstream;
@@ -186,6 +199,7 @@ final class PartitionSubscriptions {
 
   private void cancelRequests() {
     outstanding.forEach(upstream::cancel);
+    loopBatchCount.addAndGet(-outstanding.size());
     outstanding.clear();
     unsent.clear();
     unsent.trim();
@@ -200,7 +214,7 @@ final class PartitionSubscriptions {
 
   private boolean canSendBatch() {
     return !(unsent.isEmpty() && resumptions.isEmpty())
-        && outstanding.size() < MAX_OUTSTANDING_BATCHES;
+        && (outstanding.size() < RESERVED_BATCH_COUNT || loopBatchCount.get() < SHARED_BATCH_COUNT);
   }
 
   private void sendBatches() {
@@ -214,6 +228,7 @@ final class PartitionSubscriptions {
         batch.members.add(resumptions.remove());
       }
       outstanding.add(batch);
+      loopBatchCount.incrementAndGet();
       upstream.submit(batch);
     }
   }
@@ -243,6 +258,7 @@ final class PartitionSubscriptions {
     @Override
     protected void onResult(List<SubscribeResult> results) {
       outstanding.remove(this);
+      loopBatchCount.decrementAndGet();
       if (!results.isEmpty() && !acceptTimeline(results.getFirst().tail().timelineId())) {
         return;
       }

@@ -14,6 +14,7 @@ import io.tandemlog.server.messages.operation.CommitProtocol;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.state.ClientTable;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.partition.state.TransactionResult;
@@ -58,6 +59,7 @@ final class Admission {
   /** The coordinators whose votes come so late that their PREPAREs would block other records. */
   private final BitSet lateCoordinators = new BitSet();
 
+  private final long resendEndNanos;
   private long diskCheckNanos;
   private boolean isDiskFull;
 
@@ -70,6 +72,9 @@ final class Admission {
     KeyChecker.@Nullable Lookup keyLookup;
     int loadCount;
     boolean awaitsVote;
+
+    /** Whether it is held for the PREPARE of {@code predecessor}, and not yet for its outcome. */
+    boolean awaitsResend;
 
     Candidate(Attempt attempt, long seenTimestamp, ByteBuf payload) {
       this.attempt = attempt;
@@ -113,6 +118,7 @@ final class Admission {
     streams = overlay.state.getStreams();
     resumeTask = new DeferredTask(context.loop(), this::resumeCandidates);
     diskCheckNanos = overlay.getNanos();
+    resendEndNanos = overlay.getNanos() + Timeouts.RESEND_NANOS;
   }
 
   /**
@@ -221,13 +227,22 @@ final class Admission {
     }
     TransactionId previousId = new TransactionId(prepare.clientId, prepare.getPreviousSequence());
     Attempt predecessor = overlay.findAttempt(previousId);
-    if (predecessor != null) {
-      candidate.predecessor = predecessor;
-      return predecessor.stage != Attempt.Stage.AWAITING_PREPARE;
+    // This PREPARE may have overtaken the resend of a predecessor that the last leader dropped.
+    boolean expectsResends = overlay.getNanos() - resendEndNanos < 0;
+    if (predecessor == null) {
+      ClientTable clients = overlay.state.getClients();
+      TransactionResult result = clients.findResult(previousId);
+      if (result != null) {
+        return result.vote().value() != Vote.ABORT || survivesAbort(result.vote().reason());
+      } else if (!expectsResends || clients.isObsolete(previousId, Long.MAX_VALUE)) {
+        return false;
+      }
+      predecessor = new Attempt(previousId, overlay.getNanos());
+      overlay.addToMap(predecessor);
+      overlay.timeouts.setDeadline(predecessor, resendEndNanos);
     }
-    TransactionResult result = overlay.state.getClients().findResult(previousId);
-    return result != null
-        && (result.vote().value() != Vote.ABORT || survivesAbort(result.vote().reason()));
+    candidate.predecessor = predecessor;
+    return expectsResends || predecessor.stage != Attempt.Stage.AWAITING_PREPARE;
   }
 
   /**
@@ -270,16 +285,27 @@ final class Admission {
       streams.pinForWrite(write.stream);
     }
     if (candidate.isPredecessorUndecided()) {
-      Attempt predecessor = requireNonNull(candidate.predecessor);
-      predecessor.addListener(candidate);
-      attempt.outcomeDueNanos += Math.max(0, predecessor.outcomeDueNanos - attempt.outcomeDueNanos);
-      overlay.timeouts.setDeadline(attempt, attempt.outcomeDueNanos);
+      awaitPredecessor(candidate);
     } else if (candidate.isVoteMissing()) {
       overlay.countEvent("commit.held_for_late_vote");
       long transferNanos = Prepare.getTransferNanos(attempt.getPrepare().peerBytes);
       overlay.timeouts.setDeadline(
           attempt, overlay.getNanos() + Timeouts.MAX_RECOVERY_NANOS + transferNanos);
     }
+  }
+
+  private void awaitPredecessor(Candidate candidate) {
+    Attempt attempt = candidate.attempt;
+    Attempt predecessor = requireNonNull(candidate.predecessor);
+    predecessor.addListener(candidate);
+    attempt.outcomeDueNanos += Math.max(0, predecessor.outcomeDueNanos - attempt.outcomeDueNanos);
+    candidate.awaitsResend = predecessor.stage == Attempt.Stage.AWAITING_PREPARE;
+    if (candidate.awaitsResend) {
+      overlay.countEvent("commit.held_for_resend");
+    }
+    overlay.timeouts.cancelDeadline(attempt);
+    overlay.timeouts.setDeadline(
+        attempt, candidate.awaitsResend ? resendEndNanos : attempt.outcomeDueNanos);
   }
 
   /** Reports that a held attempt has received a vote. */
@@ -293,12 +319,17 @@ final class Admission {
   private void resumeCandidates() {
     while (!resumedCandidates.isEmpty()) {
       Candidate candidate = resumedCandidates.remove();
-      if (!overlay.isClosed()
-          && candidate.attempt.stage == Attempt.Stage.HELD
-          && isReady(candidate)) {
+      if (overlay.isClosed() || candidate.attempt.stage != Attempt.Stage.HELD) {
+        continue;
+      }
+      if (isReady(candidate)) {
         endHold(candidate);
         executePrepare(candidate);
         candidate.payload.release();
+      } else if (candidate.awaitsResend
+          && candidate.isPredecessorUndecided()
+          && requireNonNull(candidate.predecessor).prepare != null) {
+        awaitPredecessor(candidate);
       }
     }
   }

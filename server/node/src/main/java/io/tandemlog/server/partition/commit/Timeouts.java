@@ -19,8 +19,8 @@ final class Timeouts {
 
   /**
    * How long a new leader waits for the PREPAREs that its predecessor has not logged, before a
-   * query fences them. Clients resend them when the route changes, or once they have left the same
-   * slow or dead node.
+   * query fences them or their successors abort. Clients resend them when the route changes, or
+   * once they have left the same slow or dead node.
    */
   static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
