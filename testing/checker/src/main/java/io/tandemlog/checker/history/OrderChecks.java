@@ -121,7 +121,9 @@ final class OrderChecks {
     Submission last = submissions.getLast();
     Submission position = last;
     for (Submission earlier : submissions.reversed().subList(1, submissions.size())) {
-      if (earlier.hasFinalError || hasDiscardBetween(earlier, last)) {
+      if (earlier.hasFinalError
+          || hasFinalErrorBetween(submissions, earlier, last)
+          || hasDiscardBetween(earlier, last)) {
         break;
       }
       position = earlier.isAccepted ? earlier : position;
@@ -130,6 +132,17 @@ final class OrderChecks {
             .allMatch(other -> Objects.equals(other.transaction, last.transaction))
         ? position
         : last;
+  }
+
+  /** Calls of one object share its transaction, whose final error only a waiting call reports. */
+  private static boolean hasFinalErrorBetween(
+      List<Submission> submissions, Submission first, Submission second) {
+    return submissions.stream()
+        .anyMatch(
+            each ->
+                each.hasFinalError
+                    && each.endTime > first.startTime
+                    && each.endTime < second.startTime);
   }
 
   private boolean hasDiscardBetween(Submission first, Submission second) {

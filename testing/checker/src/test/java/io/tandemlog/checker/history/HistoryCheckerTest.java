@@ -190,6 +190,28 @@ class HistoryCheckerTest {
         .isEqualTo(releasedBy.equals("nothing") ? List.of(Kind.SENDER_ORDER) : List.of());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finalErrorOfAnEarlierCallReleasesOnlyThePositionOfCallsBeforeIt(boolean isErrorFirst) {
+    Content first = createContent("a");
+    Submission waiting = history.startCommit(CLIENT, first);
+    waiting.setTransaction("object", true);
+    waiting.markFinalError();
+    if (isErrorFirst) {
+      waiting.finish(new Outcome.Refused("condition failed"));
+    }
+    Submission repeated = history.startCommit(CLIENT, first);
+    repeated.setTransaction("object", true);
+    repeated.finish(new Outcome.Refused("unavailable"));
+    if (!isErrorFirst) {
+      waiting.finish(new Outcome.Refused("condition failed"));
+    }
+    commit(CLIENT, createContent("a"), 10);
+    history.startCommit(CLIENT, first).setTransaction("object", true);
+    publish(CLIENT, first, 20);
+    assertThat(findKinds()).isEqualTo(isErrorFirst ? List.of(Kind.SENDER_ORDER) : List.of());
+  }
+
   @Test
   void transactionMustFollowWhatItsClientSaw() {
     commit(CLIENT, createContent("a"), 20);
