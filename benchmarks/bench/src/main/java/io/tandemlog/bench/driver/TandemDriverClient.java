@@ -15,6 +15,8 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.transport.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,12 +76,20 @@ public final class TandemDriverClient implements DriverClient {
     return client.admin(command, argumentsJson);
   }
 
-  /** Appends {@code data} to {@code stream}, and returns the data of that stream's first record. */
-  public byte[] agreeOnValue(String stream, byte[] data) {
-    client.commit(Transaction.builder().append(stream, data).build()).join();
+  public void appendText(String stream, String text) {
+    client.commit(Transaction.builder().append(stream, text).build()).join();
+  }
+
+  public String awaitFirstText(String stream, Duration timeout)
+      throws IOException, InterruptedException {
     try (RecordIterator records =
         client.createIterator(stream, FollowOptions.from(Position.offset(0)))) {
-      return records.next().getData();
+      StreamRecord record = records.poll(timeout);
+      if (record == null) {
+        throw new IOException(
+            "stream " + stream + " got no record in " + timeout.toSeconds() + " s");
+      }
+      return record.getText();
     }
   }
 

@@ -1,7 +1,5 @@
 package io.tandemlog.bench.run;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tandemlog.bench.driver.Addresses;
 import io.tandemlog.bench.driver.TandemDriver;
 import io.tandemlog.bench.driver.TandemDriverClient;
@@ -117,13 +115,7 @@ public final class Benchmark {
                 .getPlacement(ADMIN_TIMEOUT)
                 .selectUnavailableStreams(outageAddresses));
       }
-      List<String> placementKeys = choosePlacementKeys(new ClusterAdmin(client));
-      if (shard.count() > 1 && !placementKeys.isEmpty()) {
-        // Leaders can change between the shards' requests, and all must use the same names.
-        byte[] ownKeys = String.join(" ", placementKeys).getBytes(UTF_8);
-        byte[] firstKeys = client.agreeOnValue(streamPrefix + "placement-keys", ownKeys);
-        placementKeys = List.of(new String(firstKeys, UTF_8).split(" "));
-      }
+      List<String> placementKeys = sharePlacementKeys(client, shard, streamPrefix);
       ClusterAdmin admin = shard.index() == 0 ? new ClusterAdmin(client) : null;
       if (admin == null) {
         client.close();
@@ -139,6 +131,20 @@ public final class Benchmark {
   public @Nullable PartialReport createIncompleteReport(String cause) {
     ShardRun current = run;
     return current == null ? null : current.createIncompleteReport(cause);
+  }
+
+  /** Only shard 0 asks for keys, because each request makes every node report its status. */
+  private List<String> sharePlacementKeys(
+      TandemDriverClient client, Shard shard, String streamPrefix)
+      throws IOException, InterruptedException {
+    if (shard.count() == 1 || !workload.agents().hasPlacementKeys()) {
+      return choosePlacementKeys(new ClusterAdmin(client));
+    }
+    String stream = streamPrefix + "placement-keys";
+    if (shard.index() == 0) {
+      client.appendText(stream, String.join(" ", choosePlacementKeys(new ClusterAdmin(client))));
+    }
+    return List.of(client.awaitFirstText(stream, ControlChannel.TIMEOUT).split(" "));
   }
 
   private List<String> choosePlacementKeys(ClusterAdmin admin)

@@ -10,6 +10,7 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -21,24 +22,28 @@ import org.jspecify.annotations.Nullable;
  * too.
  */
 final class ClockSync implements AutoCloseable {
-  private static final int SAMPLES_PER_ROUND = 100;
+  private static final int MAX_SAMPLES_PER_ROUND = 100;
+  private static final int MIN_SAMPLES_PER_ROUND = 16;
+  private static final int TOTAL_SAMPLES_PER_ROUND = 16_000;
   private static final int MAX_LOSSES_PER_ROUND = 10;
   private static final int REPLY_TIMEOUT_MILLIS = 200;
   private static final long MIN_SAMPLE_INTERVAL_NANOS = 10_000_000;
 
-  /** Limits all shards together to 2,000 requests a second. */
-  private static final long SAMPLE_INTERVAL_NANOS_PER_SHARD = 500_000;
+  /** Limits all shards together to 1,000 requests a second, before and after the load. */
+  private static final long IDLE_INTERVAL_NANOS_PER_SHARD = 1_000_000;
+
+  /** Limits them to 200 a second under load, because shard 0's machine may have one core. */
+  private static final long LOAD_INTERVAL_NANOS_PER_SHARD = 5_000_000;
 
   private final RunClock clock;
-  private final long sampleIntervalNanos;
+  private final int shardCount;
   private volatile @Nullable DatagramSocket socket;
   private long offsetNanos;
   private long maxErrorNanos;
 
   ClockSync(int shardCount, RunClock clock) {
     this.clock = clock;
-    sampleIntervalNanos =
-        Math.max(MIN_SAMPLE_INTERVAL_NANOS, shardCount * SAMPLE_INTERVAL_NANOS_PER_SHARD);
+    this.shardCount = shardCount;
   }
 
   /** Answers requests on a free port of {@code address}, and returns {@code HOST:PORT}. */
@@ -68,7 +73,7 @@ final class ClockSync implements AutoCloseable {
     startThread(
         () -> {
           while (!client.isClosed()) {
-            OffsetBounds bounds = narrowBounds(OffsetBounds.UNKNOWN);
+            OffsetBounds bounds = runRound(OffsetBounds.UNKNOWN, LOAD_INTERVAL_NANOS_PER_SHARD);
             if (!bounds.equals(OffsetBounds.UNKNOWN)) {
               correctClock(bounds);
             }
@@ -78,11 +83,20 @@ final class ClockSync implements AutoCloseable {
 
   /** Returns {@code bounds} with the samples of one round, or unchanged if no reply arrives. */
   OffsetBounds narrowBounds(OffsetBounds bounds) {
+    return runRound(bounds, IDLE_INTERVAL_NANOS_PER_SHARD);
+  }
+
+  private OffsetBounds runRound(OffsetBounds bounds, long intervalNanosPerShard) {
+    long intervalNanos = Math.max(MIN_SAMPLE_INTERVAL_NANOS, shardCount * intervalNanosPerShard);
+    int sampleCount =
+        Math.clamp(
+            TOTAL_SAMPLES_PER_ROUND / shardCount, MIN_SAMPLES_PER_ROUND, MAX_SAMPLES_PER_ROUND);
     DatagramSocket client = requireNonNull(socket);
     ByteBuffer datagram = ByteBuffer.allocate(2 * Long.BYTES);
     int lossCount = 0;
-    for (int i = 0; i < SAMPLES_PER_ROUND && lossCount < MAX_LOSSES_PER_ROUND; i++) {
-      LockSupport.parkNanos(sampleIntervalNanos);
+    for (int i = 0; i < sampleCount && lossCount < MAX_LOSSES_PER_ROUND; i++) {
+      // Shards that one message has released would otherwise all ask at the same moments.
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2 * intervalNanos));
       try {
         DatagramPacket packet = new DatagramPacket(datagram.array(), datagram.capacity());
         datagram.putLong(0, System.nanoTime());

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class ControlChannel {
   static final int BROADCAST = -1;
 
-  private static final Duration TIMEOUT = Duration.ofMinutes(15);
+  static final Duration TIMEOUT = Duration.ofMinutes(15);
 
   /** What a message is for. */
   enum Kind {

@@ -21,7 +21,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class Rendezvous {
   private static final long START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int CLOCK_SAMPLE_COUNT = 32;
+  private static final int MAX_CLOCK_SAMPLE_COUNT = 32;
+
+  /** Each sample costs shard 0 a delivery and a commit. */
+  private static final int MAX_TOTAL_CLOCK_SAMPLE_COUNT = 2000;
+
   private static final int REPORT_CHUNK_CHARS = 256 << 10;
 
   private final ControlChannel channel;
@@ -81,7 +85,9 @@ final class Rendezvous {
 
   private OffsetBounds measureClockOffset() throws IOException, InterruptedException {
     OffsetBounds bounds = OffsetBounds.UNKNOWN;
-    for (int sample = 0; sample < CLOCK_SAMPLE_COUNT; sample++) {
+    int sampleCount =
+        Math.clamp(MAX_TOTAL_CLOCK_SAMPLE_COUNT / shard.count(), 1, MAX_CLOCK_SAMPLE_COUNT);
+    for (int sample = 0; sample < sampleCount; sample++) {
       long sentNanos = System.nanoTime();
       channel.sendMessage(0, Kind.CLOCK_REQUEST, 0, "");
       Message reply = channel.receiveMessage();
