@@ -365,6 +365,7 @@ public final class ControlPlane {
     }
     views.publishUpdate(view -> view.setMetadata(current));
 
+    context.loop().getCycle().setNodeCount(current.nodes().size());
     probes.onMetadataChanged(current);
     clock.onMetadataChanged(current);
     replicas.reconcileReplicas();

@@ -20,6 +20,15 @@ public final class Cycle {
 
   private static final double FULL_MESSAGES_PER_SECOND = 15_000;
 
+  /**
+   * In a large cluster nearly every message takes its own packet, whose cost the utilization may
+   * not show. So above this node count a message counts several times, up to the factor by which
+   * the node's budget of packets is below that of {@link CycleSettings#DEFAULT}.
+   */
+  private static final int SPARSE_NODE_COUNT = 16;
+
+  private static final double MESSAGE_WEIGHT_PER_NODE = 0.25;
+
   /** They also grow between these utilizations, for machines on which a message costs more. */
   private static final double MIN_UTILIZATION = 0.15;
 
@@ -43,10 +52,12 @@ public final class Cycle {
   private final long fullSyncNanos;
   private final long maxHoldNanos;
   private final long packetNanos;
+  private final double maxMessageWeight;
   private final long originNanos;
   private final LongAdder messageCount = new LongAdder();
   private final AtomicLong lastSyncNanos;
   private double messagesPerSecond;
+  private volatile double messageWeight = 1;
   private volatile int scale;
   private volatile boolean isDense;
 
@@ -56,8 +67,16 @@ public final class Cycle {
     this.fullSyncNanos = settings.syncInterval().toNanos();
     this.maxHoldNanos = settings.maxHold().toNanos();
     this.packetNanos = 1_000_000_000L / settings.packetsPerSecond();
+    this.maxMessageWeight =
+        Math.max(
+            1, (double) CycleSettings.DEFAULT.packetsPerSecond() / settings.packetsPerSecond());
     this.originNanos = originNanos;
     this.lastSyncNanos = new AtomicLong(originNanos - fullSyncNanos);
+  }
+
+  public void setNodeCount(int nodeCount) {
+    messageWeight =
+        Math.clamp((nodeCount - SPARSE_NODE_COUNT) * MESSAGE_WEIGHT_PER_NODE, 1, maxMessageWeight);
   }
 
   public void countMessages(int count) {
@@ -76,7 +95,7 @@ public final class Cycle {
             messagesPerSecond, messageCount.sumThenReset() * 1e9 / elapsedNanos, elapsedNanos);
     double share =
         Math.max(
-            (messagesPerSecond - MIN_MESSAGES_PER_SECOND)
+            (messageWeight * messagesPerSecond - MIN_MESSAGES_PER_SECOND)
                 / (FULL_MESSAGES_PER_SECOND - MIN_MESSAGES_PER_SECOND),
             (utilization - MIN_UTILIZATION) / (FULL_UTILIZATION - MIN_UTILIZATION));
     scale = Integer.highestOneBit(Math.clamp((long) (share * FULL_SCALE), 0, FULL_SCALE));

@@ -15,4 +15,17 @@ public record CycleSettings(
 
   public static final CycleSettings DEFAULT =
       new CycleSettings(Duration.ofMillis(2), Duration.ofMillis(4), Duration.ofMillis(8), 4000);
+
+  private static final int FIRST_PROCESSOR_PACKETS_PER_SECOND = 400;
+  private static final int FURTHER_PROCESSOR_PACKETS_PER_SECOND = 1200;
+
+  /** Returns the defaults of a node. With one processor, packets limit its rate. */
+  public static CycleSettings createDefault(int processorCount) {
+    return new CycleSettings(
+        DEFAULT.length,
+        DEFAULT.syncInterval,
+        DEFAULT.maxHold.multipliedBy(processorCount == 1 ? 2 : 1),
+        FIRST_PROCESSOR_PACKETS_PER_SECOND
+            + FURTHER_PROCESSOR_PACKETS_PER_SECOND * (processorCount - 1));
+  }
 }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class DirectLinkProbe implements Dial.ProbeOutcome {
   private static final long MEAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Limits a node with many broken links to 20 connection attempts a second. */
+  private static final long INTERVAL_NANOS_PER_PROBE = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final SessionShard shard;
   private final PeerHandshake handshake;
   private final Runnable onHealed;
@@ -18,18 +21,21 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
     this.shard = shard;
     this.handshake = handshake;
     this.onHealed = onHealed;
+    shard.directLinkProbeCount++;
   }
 
   void scheduleProbe(long extraDelayNanos) {
+    long meanNanos =
+        Math.max(
+            MEAN_INTERVAL_NANOS,
+            INTERVAL_NANOS_PER_PROBE * shard.directLinkProbeCount * shard.loopCount);
     shard.loop.schedule(
-        extraDelayNanos
-            + MEAN_INTERVAL_NANOS / 2
-            + shard.loop.getRandom().nextLong(MEAN_INTERVAL_NANOS),
-        this::probe);
+        extraDelayNanos + meanNanos / 2 + shard.loop.getRandom().nextLong(meanNanos), this::probe);
   }
 
   void stop() {
     isStopped = true;
+    shard.directLinkProbeCount--;
     if (dial != null) {
       dial.cancel();
     }

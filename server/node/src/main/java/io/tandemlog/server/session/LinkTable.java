@@ -26,7 +26,8 @@ final class LinkTable {
   }
 
   boolean isRelayed(int nodeId) {
-    return isConnected(nodeId) && !directNodeIds.contains(nodeId);
+    LinkState state = statesByNode.get(nodeId);
+    return state != null && state.isConnected && state.isRelayed;
   }
 
   int countSessions(boolean isRelayed) {
@@ -53,7 +54,7 @@ final class LinkTable {
   }
 
   void markConnected(int nodeId, String address, boolean isRelayed, SilenceDetector detector) {
-    statesByNode.put(nodeId, new LinkState(true, detector));
+    statesByNode.put(nodeId, new LinkState(true, isRelayed, detector));
     if (!isRelayed) {
       directNodeIds.add(nodeId);
     }
@@ -63,7 +64,7 @@ final class LinkTable {
   void markDisconnected(int nodeId, Cause cause) {
     LinkState state = statesByNode.get(nodeId);
     if (state != null && state.isConnected) {
-      statesByNode.put(nodeId, new LinkState(false, state.detector));
+      statesByNode.put(nodeId, new LinkState(false, false, state.detector));
       directNodeIds.rem(nodeId);
     }
     listeners.forEach(listener -> listener.onDisconnected(nodeId, cause));
@@ -88,5 +89,5 @@ final class LinkTable {
     directNodeIds.rem(nodeId);
   }
 
-  private record LinkState(boolean isConnected, SilenceDetector detector) {}
+  private record LinkState(boolean isConnected, boolean isRelayed, SilenceDetector detector) {}
 }

@@ -58,6 +58,7 @@ final class PeerLink implements ConnectionHandler {
     this.silenceDetector =
         new SilenceDetector(
             shard.loop,
+            shard::estimateNodeSessionCount,
             shard.layer.settings,
             this::sendPing,
             () ->
@@ -97,7 +98,7 @@ final class PeerLink implements ConnectionHandler {
   }
 
   void onEnqueued(Urgency urgency) {
-    silenceDetector.recordSend(shard.estimateNodeSessionCount());
+    silenceDetector.recordSend();
     watchLargeMessages();
     if (isFlushDeferred) {
       return;

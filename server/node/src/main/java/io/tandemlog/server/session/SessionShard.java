@@ -26,6 +26,7 @@ final class SessionShard {
   private final Int2ObjectLinkedOpenHashMap<PeerSession> sessions =
       new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectOpenHashMap<String> addresses = new Int2ObjectOpenHashMap<>();
+  int directLinkProbeCount;
   private boolean isClosed;
 
   SessionShard(

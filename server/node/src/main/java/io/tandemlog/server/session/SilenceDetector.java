@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.EventLoop;
+import java.util.function.IntSupplier;
 
 /**
  * Detects a link that has gone silent. A link in use is probed along with a message, which costs no
@@ -15,7 +16,11 @@ final class SilenceDetector {
   /** In a large cluster a link rarely carries an answer, and each PONG is a packet of its own. */
   private static final long PROBE_DELAY_NANOS_PER_SESSION = 5_000_000;
 
+  /** Limits a node to 10 keepalive exchanges a second. Random probes also reach every link. */
+  private static final long KEEPALIVE_NANOS_PER_SESSION = 100_000_000;
+
   private final EventLoop loop;
+  private final IntSupplier sessionCount;
   private final SessionSettings settings;
   private final Runnable sendPing;
   private final Runnable onTimeout;
@@ -27,8 +32,15 @@ final class SilenceDetector {
   private long unansweredPingNanos = NEVER;
   private boolean isStopped;
 
-  SilenceDetector(EventLoop loop, SessionSettings settings, Runnable sendPing, Runnable onTimeout) {
+  /** {@code sessionCount} supplies the node's, and may be an estimate. */
+  SilenceDetector(
+      EventLoop loop,
+      IntSupplier sessionCount,
+      SessionSettings settings,
+      Runnable sendPing,
+      Runnable onTimeout) {
     this.loop = loop;
+    this.sessionCount = sessionCount;
     this.settings = settings;
     this.sendPing = sendPing;
     this.onTimeout = onTimeout;
@@ -53,14 +65,13 @@ final class SilenceDetector {
     unansweredPingNanos = NEVER;
   }
 
-  /** {@code sessionCount} is the node's, and may be an estimate. */
-  void recordSend(int sessionCount) {
+  void recordSend() {
     if (firstUnansweredSendNanos == NEVER) {
       firstUnansweredSendNanos = loop.getNanos();
     } else if (loop.getNanos() - firstUnansweredSendNanos
         > Math.max(
             settings.silenceTimeout().toNanos() / PROBE_DELAY_DIVISOR,
-            PROBE_DELAY_NANOS_PER_SESSION * sessionCount)) {
+            PROBE_DELAY_NANOS_PER_SESSION * sessionCount.getAsInt())) {
       probe();
     }
   }
@@ -69,7 +80,10 @@ final class SilenceDetector {
     if (isStopped) {
       return;
     }
-    long intervalNanos = settings.keepaliveInterval().toNanos();
+    long intervalNanos =
+        Math.max(
+            settings.keepaliveInterval().toNanos(),
+            KEEPALIVE_NANOS_PER_SESSION * sessionCount.getAsInt());
     long remainingNanos = lastHeardNanos + intervalNanos - loop.getNanos();
     if (remainingNanos <= 0) {
       probe();

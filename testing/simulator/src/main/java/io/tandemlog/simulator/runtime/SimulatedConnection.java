@@ -80,6 +80,7 @@ final class SimulatedConnection implements Connection {
     if (!isClosed && bytes.isReadable()) {
       byte[] segment = ByteBufUtil.getBytes(bytes);
       scheduler.addToTraceHash(Arrays.hashCode(segment));
+      network.writeObserver.accept(getHost(), getRemoteHost());
       unsent.add(segment);
       unsentBytes += segment.length;
       transmit();

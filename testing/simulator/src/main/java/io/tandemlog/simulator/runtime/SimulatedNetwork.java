@@ -36,6 +36,7 @@ public final class SimulatedNetwork {
   private final Map<SimulatedHost, SharedLink> uplinksByHost = new HashMap<>();
   private final Map<SimulatedHost, SharedLink> downlinksByHost = new HashMap<>();
   private FrameObserver frameObserver = (_, _, _, _) -> {};
+  BiConsumer<SimulatedHost, SimulatedHost> writeObserver = (_, _) -> {};
   private int nextEphemeralPort = 32768;
   private int pendingCorruptionCount;
   private int corruptedFrameCount;
@@ -161,6 +162,11 @@ public final class SimulatedNetwork {
 
   public void setFrameObserver(FrameObserver frameObserver) {
     this.frameObserver = frameObserver;
+  }
+
+  /** {@code observer} gets the source and the destination of each write to a socket. */
+  public void setWriteObserver(BiConsumer<SimulatedHost, SimulatedHost> observer) {
+    writeObserver = observer;
   }
 
   FrameObserver getFrameObserver() {

@@ -83,6 +83,23 @@ class SessionLifeCycleTest {
   }
 
   @Test
+  void keepaliveIntervalGrowsWithTheSessionCount() {
+    SessionCluster cluster = new SessionCluster(3, 401);
+    TestNode hub = cluster.startNode(1, 1);
+    for (int nodeId = 2; nodeId <= 401; nodeId++) {
+      TestNode peer = cluster.startNode(nodeId, 1);
+      peer.send(1, COMMIT, 10);
+      cluster.runForMillis(5);
+      // A peer with one session would send the PING first.
+      peer.process.pause();
+    }
+
+    cluster.runForMillis(30_000);
+    assertThat(hub.getCount("session.reset")).isZero();
+    cluster.waitUntil(() -> hub.linkEvents.contains("401 TIMED_OUT"), 20_000);
+  }
+
+  @Test
   void otherNodeIdOrClusterAtTheAddressIsRefused() {
     for (long clusterId : List.of(SessionCluster.CLUSTER_ID, 78L)) {
       SessionCluster cluster = new SessionCluster(4, 2);

@@ -9,10 +9,6 @@ import picocli.CommandLine.Option;
 final class CycleOptions {
 
   /** A node's fixed work leaves less of its first processor for packets. */
-  private static final int FIRST_PROCESSOR_PACKETS_PER_SECOND = 400;
-
-  private static final int FURTHER_PROCESSOR_PACKETS_PER_SECOND = 1200;
-
   @Option(
       names = "--loop-cadence-micros",
       paramLabel = "N",
@@ -28,7 +24,8 @@ final class CycleOptions {
   @Option(
       names = "--max-hold-micros",
       paramLabel = "N",
-      description = "How long a busy loop may hold messages to coalesce them. Default: 8000.")
+      description =
+          "How long a busy loop may hold messages to coalesce them. Default: 8000, or 16000 with one processor.")
   @Nullable Long maxHoldMicros;
 
   @Option(
@@ -39,18 +36,13 @@ final class CycleOptions {
   @Nullable Long packetsPerSecond;
 
   CycleSettings toSettings() {
-    CycleSettings defaults = CycleSettings.DEFAULT;
+    CycleSettings defaults =
+        CycleSettings.createDefault(Runtime.getRuntime().availableProcessors());
     return new CycleSettings(
         selectMicros("--loop-cadence-micros", lengthMicros, defaults.length()),
         selectMicros("--sync-interval-micros", syncIntervalMicros, defaults.syncInterval()),
         selectMicros("--max-hold-micros", maxHoldMicros, defaults.maxHold()),
-        Ranges.selectInt(
-            "--packets-per-second",
-            packetsPerSecond,
-            FIRST_PROCESSOR_PACKETS_PER_SECOND
-                + FURTHER_PROCESSOR_PACKETS_PER_SECOND
-                    * (Runtime.getRuntime().availableProcessors() - 1),
-            1));
+        Ranges.selectInt("--packets-per-second", packetsPerSecond, defaults.packetsPerSecond(), 1));
   }
 
   private static Duration selectMicros(String option, @Nullable Long micros, Duration fallback) {

@@ -117,7 +117,7 @@ public final class ProbeService {
   }
 
   /** Returns the factor, at least 1, by which slow answers have raised the timeout of a probe. */
-  double getSlowdown() {
+  public double getSlowdown() {
     return (double) timeout.getNanos() / ProbeTimeout.MIN_NANOS;
   }
 
@@ -243,6 +243,14 @@ public final class ProbeService {
     dialWindow.onConnected(nodeId);
     ProbeState probeState = probeStates.get(nodeId);
     if (probeState != null && probeState.needsProbe) {
+      requestProbe(probeState);
+    }
+  }
+
+  /** Probes a node that has left a request unanswered, unless a probe is outstanding. */
+  public void checkNode(int nodeId) {
+    ProbeState probeState = probeStates.get(nodeId);
+    if (probeState != null && !probeState.isAwaited) {
       requestProbe(probeState);
     }
   }

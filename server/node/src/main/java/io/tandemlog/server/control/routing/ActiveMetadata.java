@@ -3,9 +3,11 @@ package io.tandemlog.server.control.routing;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.PartitionSplit;
+import io.tandemlog.server.kernel.SplitTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata by which one loop routes. It anticipates each pending split whose children have had
@@ -45,7 +47,9 @@ final class ActiveMetadata {
   void recordLeader(int groupId, int recoveryNumber) {
     if (recoveryNumber > leaderNumbers.get(groupId)) {
       leaderNumbers.put(groupId, recoveryNumber);
-      isStale = true;
+      SplitTable splits = committed.partitions().getSplits();
+      // An update visits every partition, and a starting node learns of every leader.
+      isStale |= isPending(splits.findSplit(groupId)) || isPending(splits.findOrigin(groupId));
     }
   }
 
@@ -59,6 +63,10 @@ final class ActiveMetadata {
     active = committed.anticipateSplits(this::hasActiveChild);
     return IntArrayList.toList(
         previous.getIds().intStream().filter(id -> !active.containsGroup(id)));
+  }
+
+  private boolean isPending(@Nullable PartitionSplit split) {
+    return split != null && committed.containsGroup(split.parentId());
   }
 
   private boolean hasActiveChild(PartitionSplit split) {

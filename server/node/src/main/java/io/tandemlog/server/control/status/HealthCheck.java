@@ -245,7 +245,7 @@ final class HealthCheck {
               restartStep));
     }
     LinkGraph links = status.createLinkGraph();
-    String step = "check the network between them";
+    String step = "check their network";
     for (int nodeId : links.findDisconnectedNodes()) {
       problems.addForNode(nodeId, Problem.ofUnavailable("no path between some nodes", step));
     }

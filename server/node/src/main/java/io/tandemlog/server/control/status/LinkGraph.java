@@ -2,11 +2,15 @@ package io.tandemlog.server.control.status;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * The links between the nodes that answered a status round and accept writes. Any two of them need
@@ -35,21 +39,50 @@ final class LinkGraph {
     }
   }
 
-  /** Returns the nodes that have a session through a third node. */
+  /** Returns the likely causes of the sessions that pass through a third node. */
   List<Integer> findRelayedNodes() {
-    return linksByNode.keySet().stream().filter(id -> !getLinks(id).relayedIds.isEmpty()).toList();
+    return findCauses(nodeId -> getLinks(nodeId).relayedIds);
+  }
+
+  /** Returns the likely causes of the pairs in which neither node reaches the other. */
+  List<Integer> findDisconnectedNodes() {
+    return findCauses(this::findDisconnectedPeers);
+  }
+
+  /** Returns the number of nodes to which {@code nodeId} has a relayed session or no path. */
+  int countBrokenLinks(int nodeId) {
+    return linksByNode.containsKey(nodeId)
+        ? getLinks(nodeId).relayedIds.cardinality() + findDisconnectedPeers(nodeId).cardinality()
+        : 0;
+  }
+
+  /** One side alone may only have started, and not yet have probed every node. */
+  private BitSet findDisconnectedPeers(int nodeId) {
+    BitSet peerIds = new BitSet();
+    getLinks(nodeId).unreachableIds.stream()
+        .filter(peerId -> getLinks(peerId).unreachableIds.get(nodeId))
+        .forEach(peerIds::set);
+    return peerIds;
   }
 
   /**
-   * Returns the nodes of the pairs in which neither reaches the other. One side alone may only have
-   * started, and not yet have probed every node.
+   * Attributes each link from a node to one of {@code peerFinder}'s results to the end that has
+   * more broken links, or to both. The nodes with the most come first.
    */
-  List<Integer> findDisconnectedNodes() {
-    return linksByNode.keySet().stream()
-        .filter(
-            id ->
-                getLinks(id).unreachableIds.stream()
-                    .anyMatch(peerId -> getLinks(peerId).unreachableIds.get(id)))
+  private List<Integer> findCauses(IntFunction<BitSet> peerFinder) {
+    Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
+    linksByNode.keySet().forEach(id -> counts.put(id.intValue(), countBrokenLinks(id)));
+    TreeSet<Integer> causeIds = new TreeSet<>();
+    for (int nodeId : linksByNode.keySet()) {
+      for (int peerId : peerFinder.apply(nodeId).stream().toArray()) {
+        int maxCount = Math.max(counts.get(nodeId), counts.get(peerId));
+        IntStream.of(nodeId, peerId)
+            .filter(id -> counts.get(id) == maxCount)
+            .forEach(causeIds::add);
+      }
+    }
+    return causeIds.stream()
+        .sorted(Comparator.comparingInt(id -> -counts.get(id.intValue())))
         .toList();
   }
 

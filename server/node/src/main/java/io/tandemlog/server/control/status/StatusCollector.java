@@ -1,19 +1,15 @@
 package io.tandemlog.server.control.status;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.kernel.AdminService;
-import io.tandemlog.server.kernel.Lane;
-import io.tandemlog.server.kernel.MessageId;
-import io.tandemlog.server.kernel.MessageType;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every node for its report. Nothing is cached: a caller's answer comes from a round that
@@ -23,42 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class StatusCollector {
   private static final int MAX_WAITER_COUNT = 256;
 
+  /** Leaves a fifth of a second for the evaluation. It grows with the timeout of probes. */
+  private static final long ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
   private final ControlContext context;
   private final MetadataService metadata;
   private final ProbeService probes;
+  private final ReportPoller poller;
   private StatusRound nextRound = new StatusRound();
-  private @Nullable StatusRound round;
-  private long roundNumber;
-  private boolean isEvaluating;
-
-  private record StatusRequest(long roundNumber, boolean includesCounters) {
-    static final MessageType<StatusRequest> TYPE =
-        MessageType.of(
-            MessageId.STATUS_REQUEST, Lane.CONTROL, StatusRequest::read, StatusRequest::write);
-
-    private static StatusRequest read(ByteBuf input) {
-      return new StatusRequest(input.readLong(), input.readBoolean());
-    }
-
-    private void write(ByteBuf output) {
-      output.writeLong(roundNumber).writeBoolean(includesCounters);
-    }
-  }
-
-  /** Without {@code includesCounters}, the receiver gets a report whose counters are empty. */
-  private record StatusReport(long roundNumber, NodeReport report, boolean includesCounters) {
-    static final MessageType<StatusReport> TYPE =
-        MessageType.of(
-            MessageId.STATUS_REPORT, Lane.CONTROL, StatusReport::read, StatusReport::write);
-
-    private static StatusReport read(ByteBuf input) {
-      return new StatusReport(input.readLong(), NodeReport.read(input), true);
-    }
-
-    private void write(ByteBuf output) {
-      report.write(output.writeLong(roundNumber), includesCounters);
-    }
-  }
+  private boolean isRoundRunning;
 
   /** {@code reporter} passes this node's report to its argument, on loop 0. */
   public StatusCollector(
@@ -69,19 +38,7 @@ public final class StatusCollector {
     this.context = context;
     this.metadata = metadata;
     this.probes = probes;
-    context.messenger().register(StatusReport.TYPE, this::onReport);
-    context
-        .messenger()
-        .register(
-            StatusRequest.TYPE,
-            (sourceId, _, request) ->
-                reporter.accept(
-                    report ->
-                        context.sendMessage(
-                            sourceId,
-                            StatusReport.TYPE,
-                            new StatusReport(
-                                request.roundNumber, report, request.includesCounters))));
+    poller = new ReportPoller(context, probes, reporter);
   }
 
   /** Has a worker run {@code evaluator} on the next round's reports, which may lack counters. */
@@ -104,63 +61,33 @@ public final class StatusCollector {
   }
 
   public void onSessionLost(int nodeId) {
-    if (round != null) {
-      round.awaitedIds.clear(nodeId);
-      finishRoundIfComplete(round);
-    }
+    poller.onSessionLost(nodeId);
   }
 
   private void startRound() {
-    if (round != null || isEvaluating || nextRound.getCallerCount() == 0) {
+    if (isRoundRunning || nextRound.getCallerCount() == 0) {
       return;
     }
-    StatusRound started = nextRound;
-    round = started;
+    StatusRound round = nextRound;
     nextRound = new StatusRound();
-    long number = ++roundNumber;
-    for (int nodeId : metadata.getMetadata().nodes().keySet()) {
-      if (probes.isUp(nodeId)) {
-        started.awaitedIds.set(nodeId);
-        context.sendMessage(
-            nodeId, StatusRequest.TYPE, new StatusRequest(number, started.includesCounters()));
-      }
-    }
-    long timeoutMillis = 1000 + 2L * started.awaitedIds.cardinality();
-    context
-        .loop()
-        .schedule(
-            TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
-            () -> {
-              if (round != null && number == roundNumber) {
-                round.awaitedIds.clear();
-                finishRoundIfComplete(round);
-              }
-            });
-    finishRoundIfComplete(started);
+    isRoundRunning = true;
+    poller.pollReports(
+        metadata.getMetadata().nodes().keySet(),
+        round.includesCounters(),
+        (long) (ROUND_TIMEOUT_NANOS * probes.getSlowdown()),
+        reports -> evaluateRound(round, reports));
   }
 
-  private void onReport(int sourceId, int target, StatusReport answer) {
-    if (round != null && answer.roundNumber == roundNumber) {
-      NodeReport report = answer.report;
-      metadata.onVersionSeen(sourceId, report.metadataVersion());
-      round.reports.put(sourceId, report);
-      round.awaitedIds.clear(sourceId);
-      finishRoundIfComplete(round);
-    }
-  }
-
-  private void finishRoundIfComplete(StatusRound current) {
-    if (current.awaitedIds.isEmpty()) {
-      round = null;
-      isEvaluating = true;
-      current.answerCallers(
-          context.loop(),
-          // Commands must work while this node's disk is stalled.
-          metadata.getLatestMetadata(),
-          () -> {
-            isEvaluating = false;
-            startRound();
-          });
-    }
+  private void evaluateRound(StatusRound round, Map<Integer, NodeReport> reports) {
+    reports.forEach((nodeId, report) -> metadata.onVersionSeen(nodeId, report.metadataVersion()));
+    round.answerCallers(
+        context.loop(),
+        // Commands must work while this node's disk is stalled.
+        metadata.getLatestMetadata(),
+        reports,
+        () -> {
+          isRoundRunning = false;
+          startRound();
+        });
   }
 }

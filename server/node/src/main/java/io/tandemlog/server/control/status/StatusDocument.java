@@ -62,6 +62,7 @@ public final class StatusDocument {
       placement.streamHosts().forEach(nodeId -> replicaCounts[nodeId]++);
     }
     int[] leaderCounts = status.countLeaders();
+    LinkGraph links = status.createLinkGraph();
     List<JsonObject> nodes = new ArrayList<>();
     for (NodeRecord node : metadata.nodes().values()) {
       NodeReport report = status.getReport(node.id());
@@ -75,6 +76,7 @@ public final class StatusDocument {
                   node.getZone()),
               leaderCounts[node.id()],
               replicaCounts[node.id()]);
+      description.put("broken_links", links.countBrokenLinks(node.id()));
       nodes.add(addReport(description, report, includesCounters));
     }
     ClockReport clock = findMedianClock(status);

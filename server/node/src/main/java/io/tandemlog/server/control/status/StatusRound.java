@@ -6,17 +6,13 @@ import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService.Reply;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** The callers and the reports of one status round. */
+/** The callers of one status round. */
 final class StatusRound {
-  final Map<Integer, NodeReport> reports = new TreeMap<>();
-  final BitSet awaitedIds = new BitSet();
 
   private final Map<Supplier<StatusEvaluator>, List<Reply>> repliesByQuery = new LinkedHashMap<>();
   private int callerCount;
@@ -36,8 +32,12 @@ final class StatusRound {
     return includesCounters;
   }
 
-  /** Evaluates each query once, on a worker. {@link #reports} must not change after this call. */
-  void answerCallers(NodeLoop loop, ClusterMetadata metadata, Runnable onEvaluated) {
+  /** Evaluates each query once, on a worker. {@code reports} must not change after this call. */
+  void answerCallers(
+      NodeLoop loop,
+      ClusterMetadata metadata,
+      Map<Integer, NodeReport> reports,
+      Runnable onEvaluated) {
     List<StatusEvaluator> evaluators = repliesByQuery.keySet().stream().map(Supplier::get).toList();
     List<List<Reply>> replies = List.copyOf(repliesByQuery.values());
     loop.runComputation(

@@ -50,6 +50,11 @@ public final class ConnectionCommits implements HeldCommits.Owner {
   /** The results of one transaction take as much heap as this many exceptions. */
   private static final int EXCEPTIONS_PER_RESULT = 32;
 
+  /** A FINISH goes to more partitions only if it frees enough results to pay for its packets. */
+  private static final int MAX_FINISH_PARTITION_COUNT = 256;
+
+  private static final int MIN_RESULTS_PER_FINISH = 4;
+
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
@@ -73,6 +78,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
   private @Nullable Finish unforwardedFinish;
   private long watermark;
   private long highestSequence;
+  private long forwardedBound;
   private long invalidCompressedBytes;
   private long highestResentSequence;
 
@@ -432,9 +438,23 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       return;
     }
     unforwardedFinish = null;
-    long exceptionCount = (long) finish.exceptions().length * touchedPartitions.cardinality();
+    int partitionCount = touchedPartitions.cardinality();
+    long watermark = Arrays.stream(finish.exceptions()).min().orElse(finish.bound());
+    // Each PREPARE has told its partition of the results below the watermark.
+    long freedCount = finish.bound() - Math.max(watermark, forwardedBound);
+    if (partitionCount <= MAX_FINISH_PARTITION_COUNT
+        || freedCount >= (long) MIN_RESULTS_PER_FINISH * partitionCount) {
+      sendFinish(finish, watermark, partitionCount);
+    }
+    if (finish.exceptions().length == 0 && finish.bound() > highestSequence) {
+      touchedPartitions.clear();
+    }
+  }
+
+  private void sendFinish(Finish finish, long watermark, int partitionCount) {
+    forwardedBound = finish.bound();
+    long exceptionCount = (long) finish.exceptions().length * partitionCount;
     if (exceptionCount > 0) {
-      long watermark = Arrays.stream(finish.exceptions()).min().orElseThrow();
       long finishedCount = finish.bound() - watermark - finish.exceptions().length;
       if (finishedCount < exceptionCount / EXCEPTIONS_PER_RESULT) {
         // The partitions would keep more for the exceptions than for the results that these free.
@@ -451,9 +471,6 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       if (nodeId != ClusterView.NO_NODE) {
         messenger.send(nodeId, partitionId, CommitProtocol.FINISH, finish);
       }
-    }
-    if (finish.exceptions().length == 0 && finish.bound() > highestSequence) {
-      touchedPartitions.clear();
     }
   }
 

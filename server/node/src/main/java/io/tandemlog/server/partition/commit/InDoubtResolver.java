@@ -22,6 +22,14 @@ import java.util.stream.IntStream;
  */
 final class InDoubtResolver {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * Any vote of a peer carries its watermark, and the time between two grows with the number of
+   * partitions. A query before then would add two packets to most transactions of a large cluster.
+   */
+  private static final long WATERMARK_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final long MAX_WATERMARK_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final AbortReason LATE_COORDINATOR =
       new AbortReason.Refusal(
           ErrorDetail.of(ErrorCode.ABORTED, "the sender's partition did not vote in time"));
@@ -38,6 +46,7 @@ final class InDoubtResolver {
   private final BitSet resetNodes = new BitSet();
 
   private final Timer tickTimer;
+  private boolean isExpediting;
 
   InDoubtResolver(
       Overlay overlay, Admission admission, AttemptDriver driver, CommitMessages messages) {
@@ -90,7 +99,9 @@ final class InDoubtResolver {
         overlay.timeouts.setDeadline(attempt, nowNanos);
       }
     }
+    isExpediting = true;
     runTick();
+    isExpediting = false;
   }
 
   /** Gives the attempts with a retired peer their peers in the current map, and asks those. */
@@ -242,7 +253,7 @@ final class InDoubtResolver {
       overlay.countEvent("commit.recovery_timeout");
     }
     if (attempt.isKept && overlay.watermarks.isDurable(attempt)) {
-      queryDurability(attempt);
+      queryDurability(attempt, nowNanos);
     } else {
       requestQuery(attempt);
     }
@@ -262,12 +273,17 @@ final class InDoubtResolver {
   }
 
   /** A peer's watermark stays behind if it sends nothing, or has another transaction in doubt. */
-  private void queryDurability(Attempt attempt) {
+  private void queryDurability(Attempt attempt, long nowNanos) {
+    int partitionCount = overlay.context.cluster().getPartitions().getCount();
+    boolean isWatermarkOverdue =
+        isExpediting
+            || nowNanos - attempt.startNanos
+                >= Math.min(WATERMARK_NANOS_PER_PARTITION * partitionCount, MAX_WATERMARK_NANOS);
     for (int i = 0; i < attempt.votes.getCount(); i++) {
       boolean lacksOffsets =
           attempt.isCoordinator()
               && !attempt.votes.hasAnyFlag(i, PeerVotes.SENT_OFFSETS | PeerVotes.VOTED_NO);
-      if (lacksOffsets || !overlay.watermarks.isDurableAtPeer(attempt, i)) {
+      if (lacksOffsets || (isWatermarkOverdue && !overlay.watermarks.isDurableAtPeer(attempt, i))) {
         overlay.countEvent("commit.durability_queried");
         messages.sendQuery(attempt, attempt.votes.getPartition(i));
       }

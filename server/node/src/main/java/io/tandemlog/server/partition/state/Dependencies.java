@@ -2,11 +2,14 @@ package io.tandemlog.server.partition.state;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.messages.operation.Dependency;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -15,6 +18,9 @@ import java.util.TreeMap;
  */
 public final class Dependencies {
   private final Int2LongOpenHashMap entryIndexes = new Int2LongOpenHashMap();
+
+  /** The keys of {@link #entryIndexes}, so that a checkpoint need not sort them. */
+  private final BitSet partitionIds = new BitSet();
 
   /** Omits the first timeline. */
   private final Int2LongOpenHashMap timelineIds = new Int2LongOpenHashMap();
@@ -61,6 +67,7 @@ public final class Dependencies {
     } else if (dependency.timelineId() != timelineId && entryIndexes.containsKey(partitionId)) {
       uncomparedDependencies.putIfAbsent(partitionId, getLatest(partitionId));
     }
+    partitionIds.set(Objects.checkIndex(partitionId, PartitionMap.MAX_ID_LIMIT));
     entryIndexes.put(partitionId, dependency.entryIndex());
     if (dependency.timelineId() != timelineId) {
       timelineIds.put(partitionId, dependency.timelineId());
@@ -68,6 +75,7 @@ public final class Dependencies {
   }
 
   void clearDependencies() {
+    partitionIds.clear();
     entryIndexes.clear();
     timelineIds.clear();
     uncomparedDependencies.clear();
@@ -83,7 +91,7 @@ public final class Dependencies {
   void write(ByteBuf output) {
     Wire.writeVarint(output, uncomparedDependencies.size() + entryIndexes.size());
     uncomparedDependencies.values().forEach(dependency -> dependency.write(output));
-    entryIndexes.keySet().intStream().sorted().forEach(id -> getLatest(id).write(output));
+    partitionIds.stream().forEach(id -> getLatest(id).write(output));
   }
 
   private Dependency getLatest(int partitionId) {

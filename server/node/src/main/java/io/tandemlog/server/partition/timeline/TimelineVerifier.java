@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Compares the new timelines of one loop's leaders with all other partitions, and answers the
@@ -32,8 +31,11 @@ public final class TimelineVerifier {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Added to the interval, so that a loop sends at most 10,000 queries a second. */
-  private static final long NANOS_PER_QUERY = TimeUnit.MICROSECONDS.toNanos(100);
+  /**
+   * Added to the interval for each node that a round asks. The queries to one node share a packet,
+   * so a loop sends at most 250 packets a second.
+   */
+  private static final long NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(4);
 
   public final RestoredDisk restoredDisk;
 
@@ -118,20 +120,23 @@ public final class TimelineVerifier {
     }
     Query query =
         new Query(context.loop().getIndex(), nextRound++, List.copyOf(verifications.keySet()));
-    int queryCount = awaitedIds.stream().map(partitionId -> sendQuery(partitionId, query)).sum();
+    BitSet askedIds = new BitSet();
+    awaitedIds.stream().forEach(partitionId -> sendQuery(partitionId, query, askedIds));
     intervalNanos = Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS);
-    scheduleRound(intervalNanos + queryCount * NANOS_PER_QUERY);
+    scheduleRound(intervalNanos + askedIds.cardinality() * NANOS_PER_NODE);
   }
 
-  /** Returns the number of destinations. A leader that does not serve yet has no route. */
-  private int sendQuery(int partitionId, Query query) {
+  /** Adds the destinations to {@code askedIds}. A leader that does not serve yet has no route. */
+  private void sendQuery(int partitionId, Query query, BitSet askedIds) {
     int leaderId = context.cluster().getLeader(partitionId);
     int[] nodeIds =
         leaderId == ClusterView.NO_NODE
             ? context.cluster().getReplicaNodes(partitionId)
             : new int[] {leaderId};
-    IntStream.of(nodeIds).forEach(id -> sendUnlessCongested(id, partitionId, Query.TYPE, query));
-    return nodeIds.length;
+    for (int nodeId : nodeIds) {
+      sendUnlessCongested(nodeId, partitionId, Query.TYPE, query);
+      askedIds.set(nodeId);
+    }
   }
 
   private void onQuery(int sourceNodeId, int partitionId, Query query) {

@@ -22,7 +22,6 @@ final class Verification {
   final BitSet awaitedIds = new BitSet();
 
   private final PartitionState state;
-  private final long startNanos;
   private final Runnable onChange;
 
   /** By partition id, the nodes that have sent a {@link VoterReport}. */
@@ -30,6 +29,11 @@ final class Verification {
 
   private @Nullable String conflict;
   private boolean hasTimedOut;
+
+  /** The timeout counts from the last check that found a new answer, or else from the start. */
+  private long progressNanos;
+
+  private boolean hasNewAnswer;
 
   Verification(
       PartitionState state,
@@ -39,7 +43,7 @@ final class Verification {
       Runnable onChange) {
     this.state = state;
     this.firstRound = firstRound;
-    this.startNanos = startNanos;
+    progressNanos = startNanos;
     this.onChange = onChange;
     partitions.getIds().intStream().forEach(awaitedIds::set);
     awaitedIds.clear(state.getPartitionId());
@@ -62,7 +66,9 @@ final class Verification {
   }
 
   void checkTimeout(long nowNanos) {
-    if (!hasTimedOut && !isFinished() && nowNanos - startNanos >= ANSWER_TIMEOUT_NANOS) {
+    progressNanos = hasNewAnswer ? nowNanos : progressNanos;
+    hasNewAnswer = false;
+    if (!hasTimedOut && !isFinished() && nowNanos - progressNanos >= ANSWER_TIMEOUT_NANOS) {
       hasTimedOut = true;
       onChange.run();
     }
@@ -107,6 +113,7 @@ final class Verification {
   }
 
   private void finishPartition(int partitionId) {
+    hasNewAnswer = true;
     unprovenVoters.remove(partitionId);
     awaitedIds.clear(partitionId);
     if (awaitedIds.isEmpty()) {
