@@ -326,8 +326,10 @@ class FollowTable:
             return
         record_count = len(records) - retained_count
         error = subscription.error
-        # STREAM_DELETED tells the consumer that it has had every record.
-        if error and error.code == ErrorCode.STREAM_DELETED:
+        # These two codes tell the consumer that it has had every record.
+        if error and error.code == ErrorCode.STREAM_CLOSED:
+            subscription.error = None
+        elif error and error.code == ErrorCode.STREAM_DELETED:
             subscription.error = create_trimmed_error(
                 subscription.stream,
                 subscription.next_offset + retained_count,

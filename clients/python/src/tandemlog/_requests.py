@@ -20,6 +20,10 @@ _MAX_REQUEST_BYTES = MAX_FRAME_BYTES - 16
 _REQUESTS_PER_BACKOFF_STEP = 256
 _MAX_BACKOFF_FACTOR = 20
 _MUTATING_FRAME_TYPES = (wire.TRIM, wire.DELETE, wire.ADMIN)
+_DELETED_FLAG = 1
+_CLOSED_FLAG = 2
+_METADATA_FLAG = 4
+_START_OFFSET_FLAG = 8
 
 
 class _Request:
@@ -143,12 +147,20 @@ class RequestTable:
 
 
 def read_state(reader: Reader) -> StreamState:
-    return StreamState(
+    first_offset, next_offset, flags = (
         reader.read_varint(),
         reader.read_varint(),
-        bool(reader.read_byte()),
-        {reader.read_string(): reader.read_int64() for _ in range(reader.read_varint())},
+        reader.read_byte(),
     )
+    cursors = {reader.read_string(): reader.read_int64() for _ in range(reader.read_varint())}
+    state = StreamState(first_offset, next_offset, bool(flags & _DELETED_FLAG), cursors)
+    if flags & _CLOSED_FLAG:
+        state.is_closed = True
+    if flags & _METADATA_FLAG:
+        state.metadata = Reader(reader.read_bytes()).read_string_pairs()
+    if flags & _START_OFFSET_FLAG:
+        state.start_offset = reader.read_varint()
+    return state
 
 
 def read_stat_result(

@@ -10,6 +10,7 @@ VERSION = 2
 HELLO_INCARNATION_TAG = 1
 HELLO_PLACEMENT_KEY_TAG = 2
 COMMIT_COMPRESSED_RECORDS_TAG = 1
+COMMIT_STREAM_CHANGES_TAG = 3
 
 HELLO = 1
 WELCOME = 2
@@ -162,6 +163,14 @@ class Reader:
 
     def read_varints(self) -> list[int]:
         return [self.read_varint() for _ in range(self.read_varint())]
+
+    def read_string_pairs(self) -> dict[str, str]:
+        """Reads names and values up to the end of the data."""
+        pairs = {}
+        while self.index < len(self.data):
+            name = self.read_string()
+            pairs[name] = self.read_string()
+        return pairs
 
     def read_tagged_fields(self) -> dict[int, bytes]:
         """Reads the rest of the body, and returns the values by tag."""

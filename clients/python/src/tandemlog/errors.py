@@ -34,6 +34,7 @@ class ErrorCode(IntEnum):
     HISTORY_CHANGED = 21
     STREAM_NOT_FOUND = 22
     RECORD_DAMAGED = 23
+    STREAM_CLOSED = 24
 
     @classmethod
     def _missing_(cls, value: object) -> ErrorCode:
@@ -58,7 +59,7 @@ _RETRYABLE_CODES = frozenset(
 
 
 # They end a follow that has had the stream's last record.
-END_OF_STREAM_CODES = (ErrorCode.STREAM_DELETED,)
+END_OF_STREAM_CODES = (ErrorCode.STREAM_CLOSED, ErrorCode.STREAM_DELETED)
 
 
 class TandemError(Exception):

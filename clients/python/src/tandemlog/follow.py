@@ -7,7 +7,7 @@ from ._follows import FollowTable
 from ._iterators import ResumableIterator
 from ._limits import MAX_INT64, encode_stream_name
 from ._subscription import UNRESOLVED_OFFSET, Consumer, Subscription
-from .errors import ErrorCode, TandemError, copy_error
+from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError, copy_error
 from .values import EARLIEST, Ended, FollowEvent, Position, Record, convert_position
 
 
@@ -39,7 +39,7 @@ class _RecordIterator:
                 raise StopAsyncIteration
             if type(event) is Ended:
                 self._on_ended(event.error)
-                if event.error.code != ErrorCode.STREAM_DELETED:
+                if event.error.code not in END_OF_STREAM_CODES:
                     raise event.error
 
     def iterate_events(self) -> ResumableIterator[FollowEvent]:
@@ -83,8 +83,8 @@ class _EventIterator(ResumableIterator[FollowEvent]):
 class Follow(_RecordIterator):
     """The records of one stream, each once and in order.
 
-    The iteration ends after the last record of a deleted stream. It raises `TandemError` for any
-    other end, which is OFFSET_TRIMMED if a delete removed records that it had not yielded.
+    The iteration ends after the last record of a closed or deleted stream. It raises `TandemError`
+    for any other end, which is OFFSET_TRIMMED if a delete removed records that it had not yielded.
     Every later iteration raises that error again.
     """
 
@@ -97,6 +97,7 @@ class Follow(_RecordIterator):
         end_offset: int = MAX_INT64,
     ) -> None:
         encode_stream_name(stream)
+        self._end_reason: ErrorCode | None = None
         super().__init__(table, is_headers_only)
         try:
             self._subscription = Subscription(self._consumer, stream, start, end_offset)
@@ -121,6 +122,11 @@ class Follow(_RecordIterator):
         """Like `Record.next_position`, for `next_offset`. None until the follow has opened."""
         return self._subscription.get_next_position()
 
+    @property
+    def end_reason(self) -> ErrorCode | None:
+        """STREAM_CLOSED or STREAM_DELETED, once the iteration has ended because of that."""
+        return self._end_reason
+
     async def wait_opened(self) -> None:
         """Waits until the start is resolved: from the tail, every later commit is then yielded."""
         await self._consumer.wait_opened()
@@ -128,7 +134,9 @@ class Follow(_RecordIterator):
             raise self._subscription.error
 
     def _on_ended(self, error: TandemError) -> None:
-        if error.code != ErrorCode.STREAM_DELETED:
+        if error.code in END_OF_STREAM_CODES:
+            self._end_reason = error.code
+        else:
             self._final_error = error
         self.close()
 
@@ -136,7 +144,7 @@ class Follow(_RecordIterator):
 class FollowSet(_RecordIterator):
     """The records of many streams, in order within each stream.
 
-    A stream that ends leaves the set. Unless it was deleted after its last record was yielded,
+    A stream that ends leaves the set. Unless it is closed, or was deleted after its last record,
     the iteration raises its `TandemError`; iterating again continues with the other streams.
     An empty set waits for `add`.
     """

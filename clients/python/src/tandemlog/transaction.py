@@ -9,7 +9,9 @@ from . import _limits as limits
 from ._limits import check_limit, check_range, encode_name, encode_stream_name
 from ._wire import (
     COMMIT_COMPRESSED_RECORDS_TAG,
+    COMMIT_STREAM_CHANGES_TAG,
     INT64_PAIR,
+    Reader,
     encode_bytes,
     encode_string,
     encode_tagged_field,
@@ -18,6 +20,10 @@ from ._wire import (
 )
 from ._zstd import CODEC, Compressor
 from .errors import ErrorCode, TandemError
+
+_CLOSE_TAG = 1
+_METADATA_TAG = 3
+_TRIM_TAG = 5
 
 
 class EncodedTransaction(NamedTuple):
@@ -32,7 +38,7 @@ class EncodedTransaction(NamedTuple):
     series: TransactionSeries | None
     # The streams, other than the sender, that get a record or a new value of a cursor.
     changed_streams: list[bytes]
-    # The streams, other than the sender, with an expected offset or an expected cursor value.
+    # The streams, other than the sender, with a condition, a close or a trim.
     checked_streams: list[bytes]
     stream_count: int
     # For each append, the index of its stream and its index among that stream's records.
@@ -57,7 +63,7 @@ class EncodedTransaction(NamedTuple):
 
 
 class _StreamPart:
-    __slots__ = ("cursors", "expected_offset_plus_one", "index", "name", "records")
+    __slots__ = ("changes", "cursors", "expected_offset_plus_one", "index", "name", "records")
 
     def __init__(self, name: bytes, index: int) -> None:
         self.name = name
@@ -65,12 +71,24 @@ class _StreamPart:
         self.expected_offset_plus_one = 0
         self.cursors: dict[str, dict[str, int]] = {}
         self.records: list[tuple[bytes, bytes]] = []
+        # By tag, the value of its close, its metadata and its trim.
+        self.changes: dict[int, bytes] = {}
 
     def is_changed(self) -> bool:
-        return bool(self.records) or self._has_cursor_operation("set")
+        return (
+            bool(self.records)
+            or self._has_cursor_operation("set")
+            or self._has_cursor_operation("remove")
+        )
 
     def is_checked(self) -> bool:
-        return self.expected_offset_plus_one > 0 or self._has_cursor_operation("expect")
+        """A close or a trim relies on the earlier appends, as a condition does."""
+        return (
+            self.expected_offset_plus_one > 0
+            or self._has_cursor_operation("expect")
+            or _CLOSE_TAG in self.changes
+            or _TRIM_TAG in self.changes
+        )
 
     def _has_cursor_operation(self, operation: str) -> bool:
         return bool(self.cursors) and any(operation in cursor for cursor in self.cursors.values())
@@ -84,7 +102,7 @@ class _StreamPart:
         # An idempotency key is bound to these bytes, so the order must equal the Java client's.
         for name in sorted(self.cursors, key=lambda name: name.encode("utf-16-be")):
             cursor = self.cursors[name]
-            flags = ("expect" in cursor) + 2 * ("set" in cursor)
+            flags = ("expect" in cursor) + 2 * ("set" in cursor) + 4 * ("remove" in cursor)
             values = INT64_PAIR.pack(cursor.get("expect", 0), cursor.get("set", 0))
             fields += (encode_string(name), bytes([flags]), values)
         fields.append(encode_varint(len(self.records)))
@@ -93,7 +111,7 @@ class _StreamPart:
 
 
 class Transaction:
-    """Appends and cursor operations that take effect together or not at all.
+    """Appends, cursor operations and other changes that take effect together or not at all.
 
     One object commits at most once, and cannot be changed after its first `Client.commit`.
 
@@ -105,6 +123,7 @@ class Transaction:
 
     __slots__ = (
         "_content",
+        "_first_cursor_stream",
         "_is_ordered",
         "_key",
         "_locations",
@@ -121,6 +140,7 @@ class Transaction:
         self._key = b"" if key is None else encode_name("idempotency key", key)
         self._sender = None if sender is None else encode_stream_name(sender)
         self._is_ordered = ordered
+        self._first_cursor_stream = ""
         self._series: TransactionSeries | None = None
         self._parts: dict[str, _StreamPart] = {}
         self._locations: list[tuple[int, int]] = []
@@ -133,7 +153,10 @@ class Transaction:
         """The stream that scopes the order and the key, or "" if the transaction is empty."""
         if self._content is not None:
             return self._content.sender
-        return self._sender.decode() if self._sender else next(iter(self._parts), "")
+        if self._sender:
+            return self._sender.decode()
+        # The order of closes, metadata and trims must not change the key's scope.
+        return self._first_cursor_stream or min(self._parts, default="")
 
     def append(
         self,
@@ -146,7 +169,9 @@ class Transaction:
         """Appends a record, which must get `expected_offset` if given. A `str` is sent as UTF-8."""
         if not isinstance(data, bytes):
             data = data.encode() if isinstance(data, str) else memoryview(data).tobytes()
-        encoded_headers = _encode_headers(headers) if headers else b""
+        encoded_headers = (
+            _encode_strings("header", headers, limits.MAX_RECORD_HEADER_BYTES) if headers else b""
+        )
         check_limit("record size in bytes", len(data), limits.MAX_RECORD_DATA_BYTES)
         part = self._get_part(stream)
         record_index = len(part.records)
@@ -174,6 +199,37 @@ class Transaction:
     def set_cursor(self, stream: str, name: str, value: int) -> Self:
         return self._add_cursor_operation(stream, name, "set", value)
 
+    def remove_cursor(self, stream: str, name: str) -> Self:
+        """Removes the cursor, which then counts as 0 again. It may also be checked."""
+        return self._add_cursor_operation(stream, name, "remove", 0)
+
+    def close(self, stream: str) -> Self:
+        """Closes the stream after this transaction's records.
+
+        Later appends fail with STREAM_CLOSED, and follows end after the last record.
+        """
+        part = self._parts[stream] = self._get_part(stream)
+        part.changes[_CLOSE_TAG] = b""
+        return self
+
+    def set_metadata(self, stream: str, metadata: Mapping[str, str]) -> Self:
+        """Replaces all of the stream's metadata, which may have 4 KiB."""
+        encoded = _encode_strings("metadata", metadata, limits.MAX_METADATA_BYTES)
+        part = self._parts[stream] = self._get_part(stream)
+        if _METADATA_TAG in part.changes:
+            message = f'set_metadata is called twice for stream "{stream}"'
+            raise TandemError(ErrorCode.INVALID_REQUEST, message)
+        part.changes[_METADATA_TAG] = encoded
+        return self
+
+    def trim(self, stream: str, offset: int) -> Self:
+        """Drops the records below `offset`, which must not include this transaction's own."""
+        check_range("offset", offset, 0)
+        part = self._parts[stream] = self._get_part(stream)
+        earlier_offset = Reader(part.changes.get(_TRIM_TAG, b"\0")).read_varint()
+        part.changes[_TRIM_TAG] = encode_varint(max(earlier_offset, offset))
+        return self
+
     def _add_cursor_operation(self, stream: str, name: str, operation: str, value: int) -> Self:
         encode_name("cursor name", name)
         check_range("value", value, -limits.MAX_INT64 - 1)
@@ -182,7 +238,11 @@ class Transaction:
         if operation in cursor:
             message = f'{operation}_cursor is called twice for cursor "{name}" of stream "{stream}"'
             raise TandemError(ErrorCode.INVALID_REQUEST, message)
+        if {"set", "remove"} <= {operation, *cursor}:
+            message = f'cursor "{name}" of stream "{stream}" is both set and removed'
+            raise TandemError(ErrorCode.INVALID_REQUEST, message)
         cursor[operation] = value
+        self._first_cursor_stream = self._first_cursor_stream or stream
         return self
 
     def _get_part(self, stream: str) -> _StreamPart:
@@ -197,8 +257,10 @@ class Transaction:
             return self._content
         parts = list(self._parts.values())
         if not parts:
-            raise TandemError(ErrorCode.INVALID_REQUEST, "transaction has no append and no cursor")
-        sender = self._sender or parts[0].name
+            raise TandemError(
+                ErrorCode.INVALID_REQUEST, "transaction has no append, cursor or other change"
+            )
+        sender = self._sender or self.sender.encode()
         payload_bytes = cursor_count = 0
         for part in parts:
             cursor_count += len(part.cursors)
@@ -216,7 +278,7 @@ class Transaction:
             part.write_fields(fields)
         self._content = EncodedTransaction(
             b"".join(fields),
-            tagged_fields,
+            tagged_fields + _encode_changes(parts),
             saved_bytes,
             sender.decode(),
             self._is_ordered,
@@ -274,9 +336,28 @@ def _compress_records(parts: list[_StreamPart], compressor: Compressor) -> tuple
     return encode_tagged_field(COMMIT_COMPRESSED_RECORDS_TAG, value), saved_bytes
 
 
-def _encode_headers(headers: Mapping[str, str]) -> bytes:
+def _encode_changes(parts: list[_StreamPart]) -> bytes:
+    """Returns the tagged field with the streams' changes, if there are any."""
+    entries = [
+        encode_varint(part.index)
+        + encode_bytes(
+            b"".join(encode_tagged_field(*field) for field in sorted(part.changes.items()))
+        )
+        for part in parts
+        if part.changes
+    ]
+    if not entries:
+        return b""
+    return encode_tagged_field(
+        COMMIT_STREAM_CHANGES_TAG, encode_varint(len(entries)) + b"".join(entries)
+    )
+
+
+def _encode_strings(kind: str, values: Mapping[str, str], max_bytes: int) -> bytes:
+    for name, value in values.items():
+        if not (isinstance(name, str) and isinstance(value, str)):
+            raise TypeError(f"{kind} {name!r} is {value!r}; expected a str as name and as value")
     # The order of code points equals the order of UTF-8 bytes, which the protocol requires.
-    pairs = (encode_string(name) + encode_string(headers[name]) for name in sorted(headers))
-    encoded = b"".join(pairs)
-    check_limit("header size in bytes", len(encoded), limits.MAX_RECORD_HEADER_BYTES)
+    encoded = b"".join(encode_string(name) + encode_string(values[name]) for name in sorted(values))
+    check_limit(f"{kind} size in bytes", len(encoded), max_bytes)
     return encoded

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntEnum
+from types import MappingProxyType
 from typing import NamedTuple, TypeAlias
 
 from ._commit_result import CommitResult as CommitResult
@@ -205,12 +207,7 @@ class Record:
 
     @property
     def headers(self) -> dict[str, str]:
-        reader = Reader(self._headers)
-        headers = {}
-        while reader.index < len(self._headers):
-            name = reader.read_string()
-            headers[name] = reader.read_string()
-        return headers
+        return Reader(self._headers).read_string_pairs()
 
     def __repr__(self) -> str:
         return f"Record({self.stream!r}, offset={self.offset}, data_length={self.data_length})"
@@ -230,7 +227,7 @@ class CaughtUp(NamedTuple):
 
 
 class Ended(NamedTuple):
-    """The follow's last event: its stream was trimmed or deleted, or the follow was refused."""
+    """The follow's last event: its stream was closed, trimmed or deleted, or it was refused."""
 
     stream: str
     error: TandemError
@@ -239,11 +236,24 @@ class Ended(NamedTuple):
 FollowEvent: TypeAlias = Record | Opened | CaughtUp | Ended
 
 
-class StreamState(NamedTuple):
+class _StreamStateFields(NamedTuple):
     first_offset: int
     next_offset: int
     is_deleted: bool
     cursors: dict[str, int]
+
+
+class StreamState(_StreamStateFields):
+    """A tuple of `first_offset`, `next_offset`, `is_deleted` and `cursors`, with further state.
+
+    Attributes:
+        is_closed: Whether the stream refuses appends.
+        start_offset: The next offset at which the stream has last expired, or else 0.
+    """
+
+    is_closed: bool = False
+    metadata: Mapping[str, str] = MappingProxyType({})
+    start_offset: int = 0
 
     def resolve_start(self, start: Position) -> int:
         match start.kind:
@@ -256,7 +266,7 @@ class StreamState(NamedTuple):
             case StartKind.LAST:
                 return max(self.first_offset, self.next_offset - start.value)
             case StartKind.CURSOR:
-                return self.cursors.get(start.cursor_name, 0)
+                return self.cursors.get(start.cursor_name, self.start_offset)
 
 
 class StreamSummary(NamedTuple):

@@ -31,10 +31,12 @@ public enum ErrorCode {
   CLIENT_CLOSED(20, false),
   /** A partition was recovered with data loss, so its records may differ from those seen before. */
   HISTORY_CHANGED(21, false),
-  /** The stream to delete has never had a record or a cursor. */
+  /** The stream to delete has never been used, or has expired. */
   STREAM_NOT_FOUND(22, false),
   /** No running replica has an intact copy of the next record. */
   RECORD_DAMAGED(23, false),
+  /** The stream takes no further record. A follow ends with it after the last one. */
+  STREAM_CLOSED(24, false),
   /** A code that this version does not know. */
   UNKNOWN(0, false);
 

@@ -63,6 +63,11 @@ public record ErrorDetail(
         ErrorCode.STREAM_DELETED, "stream \"" + stream + "\" is deleted", stream, "", 0);
   }
 
+  public static ErrorDetail ofClosed(String stream) {
+    return new ErrorDetail(
+        ErrorCode.STREAM_CLOSED, "stream \"" + stream + "\" is closed", stream, "", 0);
+  }
+
   /** Returns the error that ends a follow at {@code offset}, before its deleted stream's end. */
   public static ErrorDetail ofDeletedUnread(String stream, long offset, long endOffset) {
     String message =
@@ -85,7 +90,8 @@ public record ErrorDetail(
   }
 
   public static ErrorDetail ofNotFound(String stream) {
-    String message = "no such stream: \"" + stream + "\" has never had a record or a cursor";
+    String message =
+        "no such stream: \"" + stream + "\" has never had a record or a cursor, or has expired";
     return new ErrorDetail(ErrorCode.STREAM_NOT_FOUND, message, stream, "", 0);
   }
 

@@ -11,6 +11,9 @@ public final class FieldTag {
   /** The records whose data is a {@link ZstdFrames zstd frame}, with their uncompressed lengths. */
   public static final int COMMIT_COMPRESSED_RECORDS = 1;
 
+  /** The {@link StreamChanges}, by stream index. */
+  public static final int COMMIT_STREAM_CHANGES = 3;
+
   /** Without a value. The transaction has waited in its client for an outage to end. */
   public static final int COMMIT_BACKLOG = 8;
 

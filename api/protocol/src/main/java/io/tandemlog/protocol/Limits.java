@@ -15,6 +15,10 @@ public final class Limits {
   public static final int MAX_TRANSACTION_RECORDS = 10_000;
   public static final int MAX_TRANSACTION_CURSORS = 1024;
   public static final int MAX_CURSORS_PER_STREAM = 1024;
+
+  /** Applies to the encoded names and values of a stream's metadata. */
+  public static final int MAX_METADATA_BYTES = 4 << 10;
+
   public static final int MAX_FOLLOWS_PER_CONNECTION = 1_000_000;
   public static final int MAX_WATCHES_PER_CONNECTION = 1024;
   public static final int MAX_STAT_STREAMS = 100_000;

@@ -457,8 +457,10 @@ abstract class BufferedFollow implements Follow {
 
   /** Drops at least one record. The count and the frame bytes are those up to {@code last}. */
   private void dropRecordsAfter(@Nullable StreamRecord last, int retainedCount, int frameBytes) {
-    // STREAM_DELETED tells the consumer that it has had every record.
-    if (error != null && error.getCode() == ErrorCode.STREAM_DELETED) {
+    // These two codes tell the consumer that it has had every record.
+    if (error != null && error.getCode() == ErrorCode.STREAM_CLOSED) {
+      error = null;
+    } else if (error != null && error.getCode() == ErrorCode.STREAM_DELETED) {
       error =
           TandemException.ofFailure(
               ErrorDetail.ofDeletedUnread(stream, nextOffset + retainedCount, getReceiveOffset()));

@@ -8,6 +8,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.ZstdFrames;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a COMMIT frame that all transmissions of a transaction share. Immutable. */
 final class CommitBody {
@@ -26,8 +27,15 @@ final class CommitBody {
   private record CompressedRecord(
       int recordIndex, int startIndex, int endIndex, int dataLength, byte[] frame) {}
 
-  CommitBody(byte[] fields) {
-    this(fields, TaggedFields.NONE, 0);
+  /** {@code changes} is the value of {@link FieldTag#COMMIT_STREAM_CHANGES}, if there is one. */
+  CommitBody(byte[] fields, byte @Nullable [] changes) {
+    this(
+        fields,
+        changes == null
+            ? TaggedFields.NONE
+            : TaggedFields.NONE.withField(
+                FieldTag.COMMIT_STREAM_CHANGES, value -> value.writeBytes(changes)),
+        0);
   }
 
   private CommitBody(byte[] fields, TaggedFields taggedFields, int savedBytes) {
@@ -58,10 +66,11 @@ final class CommitBody {
       index = record.endIndex;
     }
     output.writeBytes(fields, index, fields.length - index);
-    TaggedFields tags =
-        TaggedFields.NONE.withField(
-            FieldTag.COMMIT_COMPRESSED_RECORDS, value -> writeRecordList(value, records));
-    return new CommitBody(newFields, tags, savedDataBytes);
+    ByteBuf tags = Unpooled.buffer();
+    TaggedFields.writeField(
+        tags, FieldTag.COMMIT_COMPRESSED_RECORDS, value -> writeRecordList(value, records));
+    taggedFields.write(tags);
+    return new CommitBody(newFields, TaggedFields.read(tags), savedDataBytes);
   }
 
   private List<CompressedRecord> listCompressedRecords() {

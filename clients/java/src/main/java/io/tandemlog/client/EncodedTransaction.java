@@ -26,7 +26,7 @@ final class EncodedTransaction {
   /** The streams, other than the sender, that get a record or a new value of a cursor. */
   final List<String> changedStreams;
 
-  /** The streams, other than the sender, with an expected offset or an expected cursor value. */
+  /** The streams, other than the sender, with a condition, a close or a trim. */
   final List<String> checkedStreams;
 
   final int streamCount;
@@ -37,8 +37,10 @@ final class EncodedTransaction {
   EncodedTransaction(
       TransactionEncoder source, byte[] body, int[] appendLocations, @Nullable ErrorDetail error) {
     this.sender = source.getSender();
-    this.body = new CommitBody(body);
-    this.bufferBytes = body.length + Limits.COMMIT_OVERHEAD_BYTES;
+    byte[] changes = source.encodeChanges();
+    this.body = new CommitBody(body, changes);
+    this.bufferBytes =
+        body.length + (changes == null ? 0 : changes.length) + Limits.COMMIT_OVERHEAD_BYTES;
     this.error = error;
     this.isOrdered = source.isOrdered;
     this.isKeyed = source.key != null;

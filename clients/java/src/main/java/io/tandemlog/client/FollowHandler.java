@@ -32,6 +32,11 @@ public interface FollowHandler {
     onError(stream, error);
   }
 
+  /** Ends the follow normally, after the last record of a closed stream. */
+  default void onClosed(String stream, TandemException reason) {
+    onError(stream, reason);
+  }
+
   /** Ends the follow, because its stream is deleted. */
   default void onDeleted(String stream, TandemException error) {
     onError(stream, error);
@@ -39,7 +44,7 @@ public interface FollowHandler {
 
   /** Ends the follow for any other reason, except {@link Follow#close}. */
   default void onError(String stream, TandemException error) {
-    if (error.getCode() != ErrorCode.CLIENT_CLOSED) {
+    if (error.getCode() != ErrorCode.CLIENT_CLOSED && error.getCode() != ErrorCode.STREAM_CLOSED) {
       LoggerFactory.getLogger(FollowHandler.class).warn("follow of \"{}\" ended", stream, error);
     }
   }

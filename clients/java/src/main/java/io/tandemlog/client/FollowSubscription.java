@@ -54,6 +54,11 @@ final class FollowSubscription implements Flow.Subscription, FollowHandler {
   }
 
   @Override
+  public void onClosed(String stream, TandemException reason) {
+    subscriber.onComplete();
+  }
+
+  @Override
   public void onDeleted(String stream, TandemException error) {
     subscriber.onComplete();
   }

@@ -172,6 +172,9 @@ final class FollowTable {
 
   void onRewound(BufferedFollow follow) {
     context.statistics.increment(Counter.REWINDS);
+    if (!follow.isEnded()) {
+      link(follow);
+    }
     unsubscribe(follow);
     queueToOpen(follow);
   }

@@ -74,6 +74,7 @@ class HandlerFollow extends BufferedFollow implements Runnable {
     try {
       switch (error.getCode()) {
         case OFFSET_TRIMMED -> handler.onTrimmed(getStream(), error.getActualValue(), error);
+        case STREAM_CLOSED -> handler.onClosed(getStream(), error);
         case STREAM_DELETED -> handler.onDeleted(getStream(), error);
         default -> handler.onError(getStream(), error);
       }

@@ -15,6 +15,7 @@ final class IteratorFollow extends BufferedFollow implements RecordIterator {
   private final Semaphore signal = new Semaphore(0);
   private @Nullable StreamRecord lookahead;
   private @Nullable TandemException failure;
+  private @Nullable ErrorCode endReason;
 
   IteratorFollow(FollowTable table, String stream, FollowOptions options) {
     super(table, stream, options.withManualDemand(Long.MAX_VALUE));
@@ -55,6 +56,11 @@ final class IteratorFollow extends BufferedFollow implements RecordIterator {
   }
 
   @Override
+  public @Nullable ErrorCode getEndReason() {
+    return endReason;
+  }
+
+  @Override
   public void close() {
     super.close();
     signal.release();
@@ -68,7 +74,11 @@ final class IteratorFollow extends BufferedFollow implements RecordIterator {
       if (item instanceof StreamRecord record) {
         lookahead = record;
       } else if (item instanceof TandemException error) {
-        failure = error.getCode() == ErrorCode.STREAM_DELETED ? null : error;
+        if (error.isEndOfStream()) {
+          endReason = error.getCode();
+        } else {
+          failure = error;
+        }
       } else if (item == null && !isClosed()) {
         long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
         if (!signal.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS)) {

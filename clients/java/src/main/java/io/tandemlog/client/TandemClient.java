@@ -107,8 +107,8 @@ public interface TandemClient extends AutoCloseable {
       String prefix, FollowOptions options, Map<String, Position> positions, FollowHandler handler);
 
   /**
-   * Returns a publisher that opens one follow per subscriber. It completes if the stream is
-   * deleted, and fails with {@code OFFSET_TRIMMED} if its next offset is trimmed.
+   * Returns a publisher that opens one follow per subscriber. It completes if the stream is closed
+   * or deleted, and fails with {@code OFFSET_TRIMMED} if its next offset is trimmed.
    */
   Flow.Publisher<StreamRecord> createPublisher(String stream, FollowOptions options);
 

@@ -94,7 +94,7 @@ public final class TandemException extends RuntimeException {
 
   /** Returns whether it ends a follow that has had the stream's last record. */
   public boolean isEndOfStream() {
-    return code == ErrorCode.STREAM_DELETED;
+    return code == ErrorCode.STREAM_CLOSED || code == ErrorCode.STREAM_DELETED;
   }
 
   /** Returns the stream concerned, or an empty string. */

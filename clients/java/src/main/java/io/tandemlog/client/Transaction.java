@@ -5,7 +5,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends and cursor operations that take effect together or not at all.
+ * Appends, cursor operations and other changes of streams that take effect together or not at all.
  *
  * <p>The content is immutable. The object also identifies one commit: see {@link
  * TandemClient#commit(Transaction, java.time.Duration)}.
@@ -95,13 +95,43 @@ public final class Transaction {
       return this;
     }
 
+    /** Removes the cursor, which then counts as 0 again. It may also be checked. */
+    public Builder removeCursor(String stream, String name) {
+      encoder.removeCursor(stream, name);
+      return this;
+    }
+
+    /**
+     * Closes the stream after this transaction's records. Later appends fail with {@code
+     * STREAM_CLOSED}, and follows end after the last record.
+     */
+    public Builder close(String stream) {
+      encoder.closeStream(stream);
+      return this;
+    }
+
+    /** Replaces all of the stream's metadata, which may have 4 KiB. */
+    public Builder setMetadata(String stream, Map<String, String> metadata) {
+      encoder.setMetadata(stream, metadata);
+      return this;
+    }
+
+    /** Drops the records below {@code offset}, which must not include this transaction's own. */
+    public Builder trim(String stream, long offset) {
+      encoder.trimStream(stream, offset);
+      return this;
+    }
+
     /** Makes any later transaction with this sender and key return this one's result. */
     public Builder idempotencyKey(String key) {
       encoder.key = key;
       return this;
     }
 
-    /** Sets the sender. The default is the first stream appended to, or else the first cursor's. */
+    /**
+     * Sets the sender. The default is the first stream appended to, or else the first cursor's, or
+     * else the one with the lowest name.
+     */
     public Builder sender(String stream) {
       encoder.sender = stream;
       return this;

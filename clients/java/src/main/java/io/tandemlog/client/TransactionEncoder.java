@@ -8,6 +8,8 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.StreamChanges;
+import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Groups a transaction's operations by stream, checks the limits and encodes the result. */
@@ -23,6 +26,8 @@ final class TransactionEncoder {
   private static final byte[] EMPTY = new byte[0];
   private static final int CURSOR_EXPECT_FLAG = 1;
   private static final int CURSOR_SET_FLAG = 2;
+  private static final int CURSOR_REMOVE_FLAG = 4;
+  private static final int CURSOR_CHANGE_FLAGS = CURSOR_SET_FLAG | CURSOR_REMOVE_FLAG;
 
   @Nullable String key;
   @Nullable String sender;
@@ -33,6 +38,8 @@ final class TransactionEncoder {
   private final List<Append> appends = new ArrayList<>(2);
   private long payloadBytes;
   private int cursorCount;
+  private @Nullable String firstCursorStream;
+  private boolean hasChanges;
   private @Nullable ErrorDetail firstError;
 
   private static final class StreamPart {
@@ -41,6 +48,7 @@ final class TransactionEncoder {
     final int index;
     final List<Append> appends = new ArrayList<>(1);
     final Map<String, Cursor> cursors = new TreeMap<>();
+    StreamChanges changes = StreamChanges.NONE;
     long expectedOffsetPlusOne;
 
     /** The union of the flags of {@code cursors}. */
@@ -113,6 +121,65 @@ final class TransactionEncoder {
     addCursorOperation(stream, name, CURSOR_SET_FLAG).newValue = value;
   }
 
+  void removeCursor(String stream, String name) {
+    addCursorOperation(stream, name, CURSOR_REMOVE_FLAG);
+  }
+
+  void closeStream(String stream) {
+    changeStream(
+        stream, changes -> new StreamChanges(true, changes.metadata(), changes.trimOffset()));
+  }
+
+  void setMetadata(String stream, Map<String, String> values) {
+    values.forEach(
+        (name, value) -> {
+          addError(NameChecks.checkText("metadata name", name));
+          addError(NameChecks.checkText("metadata value", value));
+        });
+    StreamMetadata metadata = StreamMetadata.copyOf(values);
+    checkLimit("metadata size in bytes", metadata.getEncoded().length, Limits.MAX_METADATA_BYTES);
+    if (getPart(stream).changes.metadata() != null) {
+      addInvalidRequest("the metadata of stream \"" + stream + "\" is set twice");
+    }
+    changeStream(
+        stream, changes -> new StreamChanges(changes.isClose(), metadata, changes.trimOffset()));
+  }
+
+  void trimStream(String stream, long offset) {
+    if (offset < 0) {
+      addInvalidRequest(
+          "the offset to trim stream \"%s\" to is %d; expected at least 0"
+              .formatted(stream, offset));
+    }
+    changeStream(
+        stream,
+        changes ->
+            new StreamChanges(
+                changes.isClose(), changes.metadata(), Math.max(changes.trimOffset(), offset)));
+  }
+
+  private void changeStream(String stream, UnaryOperator<StreamChanges> change) {
+    StreamPart part = getPart(stream);
+    part.changes = change.apply(part.changes);
+    hasChanges = true;
+  }
+
+  /** Returns the value of the tagged field with the streams' changes, or null if there are none. */
+  byte @Nullable [] encodeChanges() {
+    if (!hasChanges) {
+      return null;
+    }
+    List<StreamPart> changed =
+        parts.values().stream().filter(part -> !part.changes.isEmpty()).toList();
+    ByteBuf output = Unpooled.buffer();
+    Wire.writeVarint(output, changed.size());
+    for (StreamPart part : changed) {
+      Wire.writeVarint(output, part.index);
+      Wire.writeBytes(output, part.changes.encode());
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
   String getSender() {
     if (sender != null) {
       return sender;
@@ -120,17 +187,28 @@ final class TransactionEncoder {
     if (!appends.isEmpty()) {
       return appends.get(0).part.name;
     }
-    return parts.isEmpty() ? "" : parts.keySet().iterator().next();
+    // The order of closes, metadata and trims is no part of the content, and so of the key's scope.
+    return firstCursorStream != null
+        ? firstCursorStream
+        : parts.values().stream()
+            .min((first, second) -> Arrays.compareUnsigned(first.nameBytes, second.nameBytes))
+            .map(part -> part.name)
+            .orElse("");
   }
 
   List<String> listChangedStreams() {
     return listOtherStreams(
-        part -> !part.appends.isEmpty() || (part.cursorFlags & CURSOR_SET_FLAG) != 0);
+        part -> !part.appends.isEmpty() || (part.cursorFlags & CURSOR_CHANGE_FLAGS) != 0);
   }
 
+  /** A close or a trim relies on the earlier appends, as a condition does. */
   List<String> listCheckedStreams() {
     return listOtherStreams(
-        part -> part.expectedOffsetPlusOne != 0 || (part.cursorFlags & CURSOR_EXPECT_FLAG) != 0);
+        part ->
+            part.changes.isClose()
+                || part.changes.hasTrim()
+                || part.expectedOffsetPlusOne != 0
+                || (part.cursorFlags & CURSOR_EXPECT_FLAG) != 0);
   }
 
   /** Returns the names of the parts that pass {@code filter}, without the sender. */
@@ -151,7 +229,7 @@ final class TransactionEncoder {
 
   EncodedTransaction encode() {
     if (parts.isEmpty()) {
-      addInvalidRequest("transaction has no append and no cursor");
+      addInvalidRequest("transaction has no append, cursor or other change");
     }
     checkLimit("transaction size in bytes", payloadBytes, Limits.MAX_TRANSACTION_BYTES);
     checkLimit("stream count", parts.size(), Limits.MAX_TRANSACTION_STREAMS);
@@ -263,14 +341,15 @@ final class TransactionEncoder {
   private Cursor addCursorOperation(String stream, String name, int flag) {
     StreamPart part = getPart(stream);
     part.cursorFlags |= flag;
+    firstCursorStream = firstCursorStream != null ? firstCursorStream : stream;
     Cursor cursor = part.cursors.computeIfAbsent(name, unused -> new Cursor());
     if (cursor.flags == 0) {
       addError(NameChecks.checkName("cursor name", name));
       cursorCount++;
-    } else if ((cursor.flags & flag) != 0) {
+    } else if ((cursor.flags & (flag == CURSOR_EXPECT_FLAG ? flag : CURSOR_CHANGE_FLAGS)) != 0) {
       addInvalidRequest(
           "cursor \"%s\" of stream \"%s\" is %s twice"
-              .formatted(name, stream, flag == CURSOR_SET_FLAG ? "set" : "checked"));
+              .formatted(name, stream, flag == CURSOR_EXPECT_FLAG ? "checked" : "set"));
     }
     cursor.flags |= flag;
     return cursor;

@@ -85,7 +85,7 @@ paths:
   /v1/stat:
     get:
       operationId: stat
-      summary: Get the offsets and cursors of streams
+      summary: Get the offsets, cursors and metadata of streams
       parameters:
         - $ref: "#/components/parameters/Streams"
       responses: &states
@@ -236,6 +236,7 @@ components:
       type: [integer, string]
       description: A signed 64-bit integer. Responses use a decimal string if its magnitude exceeds 2^53 - 1.
     Headers: { type: object, additionalProperties: { type: string } }
+    Metadata: { type: object, additionalProperties: { type: string }, description: At most 4 KiB. }
     Timestamp: { type: string, description: "Microseconds since 1970, in decimal." }
     Position:
       type: [string, integer]
@@ -271,6 +272,28 @@ components:
               name: { type: string }
               expect: { $ref: "#/components/schemas/CursorValue" }
               set: { $ref: "#/components/schemas/CursorValue" }
+              remove: { type: boolean, default: false }
+        close: { type: array, maxItems: 1024, items: { type: string } }
+        metadata:
+          type: array
+          maxItems: 1024
+          items:
+            type: object
+            required: [stream, set]
+            additionalProperties: false
+            properties:
+              stream: { type: string }
+              set: { $ref: "#/components/schemas/Metadata" }
+        trims:
+          type: array
+          maxItems: 1024
+          items:
+            type: object
+            required: [stream, offset]
+            additionalProperties: false
+            properties:
+              stream: { type: string }
+              offset: { $ref: "#/components/schemas/Offset" }
         idempotency_key: { type: string }
         sender: { type: string, description: "Default: the first stream." }
         ordered: { type: boolean, default: true }
@@ -321,6 +344,8 @@ components:
         first_offset: { $ref: "#/components/schemas/Offset" }
         next_offset: { $ref: "#/components/schemas/Offset" }
         state: { enum: [empty, active, deleted] }
+        closed: { type: boolean }
+        metadata: { $ref: "#/components/schemas/Metadata" }
         cursors: { type: object, additionalProperties: { $ref: "#/components/schemas/CursorValue" } }
     SocketRequest:
       type: object

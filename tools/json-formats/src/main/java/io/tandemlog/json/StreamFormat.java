@@ -47,6 +47,10 @@ public final class StreamFormat {
   public static void writeState(JsonGenerator json, String stream, StreamState state) {
     writeOffsets(json, stream, state.firstOffset(), state.nextOffset());
     json.writeStringProperty("state", getStateLabel(state));
+    json.writeBooleanProperty("closed", state.isClosed());
+    json.writeObjectPropertyStart("metadata");
+    state.metadata().forEach(json::writeStringProperty);
+    json.writeEndObject();
     json.writeObjectPropertyStart("cursors");
     state.cursors().forEach((name, value) -> JsonNumbers.writeExactProperty(json, name, value));
     json.writeEndObject();
@@ -56,6 +60,6 @@ public final class StreamFormat {
     if (state.isDeleted()) {
       return "deleted";
     }
-    return state.nextOffset() == 0 ? "empty" : "active";
+    return state.nextOffset() == state.startOffset() ? "empty" : "active";
   }
 }

@@ -114,23 +114,23 @@ public final class TransactionParser {
       switch (field) {
         case "appends" -> operationCount += parseArray(field, Limits.MAX_TRANSACTION_RECORDS);
         case "cursors" -> operationCount += parseArray(field, Limits.MAX_TRANSACTION_CURSORS);
+        case "close", "metadata", "trims" ->
+            operationCount += parseArray(field, Limits.MAX_TRANSACTION_STREAMS);
         case "idempotency_key" -> key = readName(field).orElse(key);
         case "sender" -> readName(field).ifPresent(builder::sender);
-        case "ordered" -> {
-          if (json.currentToken() == JsonToken.VALUE_FALSE) {
-            builder.ordered(false);
-          } else if (!isNull()) {
-            checkToken(JsonToken.VALUE_TRUE, field, "true or false");
-          }
-        }
-        default -> throw rejectField(field, "appends, cursors, idempotency_key, sender or ordered");
+        case "ordered" -> builder.ordered(readBoolean(field, true));
+        default ->
+            throw rejectField(
+                field,
+                "appends, cursors, close, metadata, trims, idempotency_key, sender or ordered");
       }
     }
     if (json.nextToken() != null) {
       throw new MalformedLineException(
           "the line has more than one JSON value; expected LF or CRLF after each transaction");
     } else if (operationCount == 0) {
-      throw new MalformedLineException("the transaction has no appends and no cursors");
+      throw new MalformedLineException(
+          "the transaction has no appends and no cursors, close, metadata or trims");
     }
     if (externalKey != null && !externalKey.equals(key)) {
       throw rejectValue(
@@ -154,11 +154,16 @@ public final class TransactionParser {
             ErrorCode.LIMIT_EXCEEDED,
             "the number of " + field + " exceeds the limit of " + maxLength);
       }
+      if (field.equals("close")) {
+        builder.close(readString(""));
+        continue;
+      }
       checkToken(JsonToken.START_OBJECT, "", "an object");
-      if (field.equals("appends")) {
-        parseAppend();
-      } else {
-        parseCursor();
+      switch (field) {
+        case "appends" -> parseAppend();
+        case "cursors" -> parseCursor();
+        case "metadata" -> parseMetadata();
+        default -> parseTrim();
       }
     }
     arrayName = "";
@@ -186,7 +191,7 @@ public final class TransactionParser {
           }
         }
         case "expected_offset" -> expectedOffset = readInteger(field);
-        case "headers" -> headers = readHeaders();
+        case "headers" -> headers = readStrings(field, "headers", Limits.MAX_RECORD_HEADER_BYTES);
         default ->
             throw rejectField(field, "stream, data, data_base64, expected_offset or headers");
       }
@@ -209,46 +214,100 @@ public final class TransactionParser {
     String name = null;
     Long expectedValue = null;
     Long newValue = null;
+    boolean isRemoval = false;
     for (String field = nextField(); field != null; field = nextField()) {
       switch (field) {
         case "stream" -> stream = readName(field).orElse(null);
         case "name" -> name = readName(field).orElse(null);
         case "expect" -> expectedValue = readCursorValue(field);
         case "set" -> newValue = readCursorValue(field);
-        default -> throw rejectField(field, "stream, name, expect or set");
+        case "remove" -> isRemoval = readBoolean(field, false);
+        default -> throw rejectField(field, "stream, name, expect, set or remove");
       }
     }
     if (stream == null || name == null) {
       throw rejectValue(stream == null ? "stream" : "name", "is missing");
-    } else if (expectedValue == null && newValue == null) {
-      throw rejectValue("", "has neither expect nor set");
+    } else if (expectedValue == null && newValue == null && !isRemoval) {
+      throw rejectValue("", "has neither expect nor set nor remove");
+    } else if (newValue != null && isRemoval) {
+      throw rejectValue("", "has both set and remove");
     }
     if (expectedValue != null) {
       builder.expectCursor(stream, name, expectedValue);
     }
     if (newValue != null) {
       builder.setCursor(stream, name, newValue);
+    } else if (isRemoval) {
+      builder.removeCursor(stream, name);
     }
   }
 
-  private Map<String, String> readHeaders() throws MalformedLineException {
-    Map<String, String> headers = new HashMap<>();
+  private void parseMetadata() throws MalformedLineException {
+    String stream = null;
+    Map<String, String> values = null;
+    for (String field = nextField(); field != null; field = nextField()) {
+      switch (field) {
+        case "stream" -> stream = readName(field).orElse(null);
+        case "set" ->
+            values =
+                isNull()
+                    ? null
+                    : readStrings(field, "metadata's names and values", Limits.MAX_METADATA_BYTES);
+        default -> throw rejectField(field, "stream or set");
+      }
+    }
+    if (stream == null || values == null) {
+      throw rejectValue(stream == null ? "stream" : "set", "is missing");
+    }
+    builder.setMetadata(stream, values);
+  }
+
+  private void parseTrim() throws MalformedLineException {
+    String stream = null;
+    Long offset = null;
+    for (String field = nextField(); field != null; field = nextField()) {
+      switch (field) {
+        case "stream" -> stream = readName(field).orElse(null);
+        case "offset" -> offset = readInteger(field);
+        default -> throw rejectField(field, "stream or offset");
+      }
+    }
+    if (stream == null || offset == null) {
+      throw rejectValue(stream == null ? "stream" : "offset", "is missing");
+    }
+    builder.trim(stream, offset);
+  }
+
+  private boolean readBoolean(String field, boolean defaultValue) throws MalformedLineException {
+    if (isNull()) {
+      return defaultValue;
+    } else if (json.currentToken() == JsonToken.VALUE_FALSE) {
+      return false;
+    }
+    checkToken(JsonToken.VALUE_TRUE, field, "true or false");
+    return true;
+  }
+
+  /** Reads an object of strings. It stops early if they exceed {@code maxBytes}. */
+  private Map<String, String> readStrings(String field, String quantity, int maxBytes)
+      throws MalformedLineException {
+    Map<String, String> values = new HashMap<>();
     if (!isNull()) {
-      checkToken(JsonToken.START_OBJECT, "headers", "an object");
-      int minHeaderBytes = 0;
+      checkToken(JsonToken.START_OBJECT, field, "an object");
+      int minBytes = 0;
       for (String name = nextField(); name != null; name = nextField()) {
-        if (minHeaderBytes > Limits.MAX_RECORD_HEADER_BYTES) {
+        if (minBytes > maxBytes) {
           throw new MalformedLineException(
               ErrorCode.LIMIT_EXCEEDED,
-              "the headers exceed the limit of " + Limits.MAX_RECORD_HEADER_BYTES + " bytes");
+              "the " + quantity + " exceed the limit of " + maxBytes + " bytes");
         }
-        String value = readString("headers." + abbreviate(name));
-        headers.put(name, value);
-        minHeaderBytes += name.length() + value.length() + 2;
+        String value = readString(field + "." + abbreviate(name));
+        values.put(name, value);
+        minBytes += name.length() + value.length() + 2;
       }
-      addPayloadBytes(minHeaderBytes);
+      addPayloadBytes(minBytes);
     }
-    return headers;
+    return values;
   }
 
   /** Moves to the value of the object's next field and returns its name, or null at the end. */

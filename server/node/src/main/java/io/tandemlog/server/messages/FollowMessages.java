@@ -27,20 +27,24 @@ public final class FollowMessages {
   /**
    * The end of a stream.
    *
+   * @param closeVersion odd while the stream is closed, and higher after each change of that
    * @param epoch how often a recovery with data loss may have changed offsets that were delivered
    */
-  public record Tail(long nextOffset, boolean isDeleted, int epoch, long timelineId) {
+  public record Tail(
+      long nextOffset, boolean isDeleted, int closeVersion, int epoch, long timelineId) {
     static Tail read(ByteBuf input) {
       return new Tail(
           Wire.readVarint(input),
           input.readBoolean(),
+          Wire.readVarintAsInt(input),
           Wire.readVarintAsInt(input),
           Wire.readVarint(input));
     }
 
     void write(ByteBuf output) {
       Wire.writeVarint(output, nextOffset);
-      Wire.writeVarint(output.writeBoolean(isDeleted), epoch);
+      Wire.writeVarint(output.writeBoolean(isDeleted), closeVersion);
+      Wire.writeVarint(output, epoch);
       Wire.writeVarint(output, timelineId);
     }
   }

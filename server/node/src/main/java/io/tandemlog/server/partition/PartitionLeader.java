@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.HashRange;
@@ -23,7 +24,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.WatchMessages;
 import io.tandemlog.server.messages.WatchMessages.NamePoll;
 import io.tandemlog.server.messages.operation.CommitProtocol;
-import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
@@ -48,6 +49,7 @@ import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.partition.upgrade.MisplacedNameFinder;
 import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Everything that a replica does only while it leads. One instance lives for one term. */
@@ -206,13 +208,28 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   }
 
   @Override
-  public void beforeCursorChanges(Stream stream, long timestamp, List<CursorChange> changes) {
-    history.recordCursorChanges(stream, timestamp, changes);
+  public void beforeChanges(Stream stream, long timestamp, WriteConditions conditions) {
+    history.recordChanges(stream, timestamp, conditions);
   }
 
   @Override
-  public void beforeTrim(Stream stream) {
-    history.recordTrim(stream, state.getClock());
+  public void findStamp(Stream stream, long offset, Consumer<RecordStamp> callback) {
+    stampFinder.findStamp(stream, offset, callback);
+  }
+
+  @Override
+  public void onClosed(Stream stream) {
+    publisher.publishTail(stream);
+  }
+
+  @Override
+  public void beforeTrim(Stream stream, long firstOffset) {
+    history.recordTrim(stream, firstOffset, state.getClock());
+  }
+
+  @Override
+  public void beforeExpiry(Stream stream) {
+    history.recordExpiry(stream, state.getClock());
   }
 
   @Override

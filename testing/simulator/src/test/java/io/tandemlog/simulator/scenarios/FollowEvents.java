@@ -8,6 +8,7 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
+import io.tandemlog.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -58,5 +59,12 @@ final class FollowEvents implements FollowHandler {
     scenario.runFor(Scenario.STEP_NANOS);
     assertThat(error).isNull();
     assertThat(texts).isEqualTo(expected);
+  }
+
+  /** Checks that the follow ends with {@code code}, after exactly the {@code expected} records. */
+  void awaitEnd(Scenario scenario, ErrorCode code, String... expected) {
+    scenario.cluster.waitUntil("the end of the follow", () -> error != null);
+    assertThat(error.getCode()).isEqualTo(code);
+    assertThat(texts).containsExactly(expected);
   }
 }

@@ -24,12 +24,7 @@ final class PendingWrites {
     header.writeHeader(encoded);
     Prepare.writeRouting(encoded, 0, 0, new int[0], 0);
     StreamWrite.writeStart(
-        encoded,
-        "inbox".getBytes(UTF_8),
-        0,
-        1,
-        /* hasConditions= */ false,
-        /* hasChecksums= */ false);
+        encoded, "inbox".getBytes(UTF_8), 0, 1, /* conditions= */ null, /* hasChecksums= */ false);
     encoded.writeVarint(10);
     Prepare prepare = new Prepare(new ArrayReader(encoded.getArray(), 0));
     PendingWrite write = parser.parseWrites(new TransactionId(clientId, 1), prepare)[0];

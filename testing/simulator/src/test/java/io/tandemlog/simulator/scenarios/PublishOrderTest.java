@@ -36,7 +36,7 @@ class PublishOrderTest {
     for (PendingWrite write = stream.getFirstPending();
         write != null;
         write = stream.getFirstPending()) {
-      stream.getOverlay().publishWrite(write);
+      stream.getOverlay().publishWrite(write, null);
     }
 
     assertThat(earlier.offset).isEqualTo(earlierClientId - 1);

@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     description = {
       "Print records as they commit.",
       "Resumes after a node failure with no gap or duplicate. Runs until it is interrupted, its"
-          + " output is closed or all its streams are deleted."
+          + " output is closed or all its streams are closed or deleted."
     })
 public final class FollowCommand implements Callable<Integer> {
   private final Console console;
@@ -118,7 +118,7 @@ public final class FollowCommand implements Callable<Integer> {
     private final int streamCount;
     private @Nullable FollowSet follows;
     private int openedCount;
-    private int deletedCount;
+    private int endedCount;
 
     PrintingHandler(RecordPrinter printer, int streamCount) {
       this.printer = printer;
@@ -150,9 +150,14 @@ public final class FollowCommand implements Callable<Integer> {
     }
 
     @Override
+    public void onClosed(String stream, TandemException reason) {
+      onDeleted(stream, reason);
+    }
+
+    @Override
     public void onDeleted(String stream, TandemException error) {
       console.printNotice(error.getMessage());
-      if (++deletedCount == streamCount) {
+      if (++endedCount == streamCount) {
         printer.finishPrinting(null);
       }
     }

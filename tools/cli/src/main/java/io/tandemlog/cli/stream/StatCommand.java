@@ -13,7 +13,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 
 /** The {@code stat} command. */
-@Command(name = "stat", description = "Print the offsets, state and cursors of streams.")
+@Command(name = "stat", description = "Print the offsets, state, cursors and metadata of streams.")
 public final class StatCommand implements Callable<Integer> {
   private final Console console;
 

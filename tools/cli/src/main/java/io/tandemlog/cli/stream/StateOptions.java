@@ -6,6 +6,7 @@ import io.tandemlog.cli.io.Table;
 import io.tandemlog.json.StreamFormat;
 import io.tandemlog.protocol.StreamState;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Option;
 
@@ -16,28 +17,34 @@ final class StateOptions {
 
   void printStates(Console console, List<String> streams, List<StreamState> states) {
     try (ResultWriter writer = ResultWriter.createInterruptible(console)) {
-      Table table = new Table("STREAM", "FIRST", "NEXT", "STATE", "CURSORS");
+      boolean hasMetadata = states.stream().anyMatch(state -> !state.metadata().isEmpty());
+      Table table =
+          new Table("STREAM", "FIRST", "NEXT", "STATE", "CURSORS", hasMetadata ? "METADATA" : "");
       for (int index = 0; index < streams.size(); index++) {
         String stream = streams.get(index);
         StreamState state = states.get(index);
         if (isJson) {
           writer.writeJsonLine(json -> StreamFormat.writeState(json, stream, state));
         } else {
-          String cursors =
-              state.cursors().entrySet().stream()
-                  .map(cursor -> cursor.getKey() + "=" + cursor.getValue())
-                  .collect(Collectors.joining(" "));
+
           table.addRow(
               stream,
               state.firstOffset(),
               state.nextOffset(),
-              StreamFormat.getStateLabel(state),
-              cursors);
+              state.isClosed() && !state.isDeleted() ? "closed" : StreamFormat.getStateLabel(state),
+              formatPairs(state.cursors()),
+              formatPairs(state.metadata()));
         }
       }
       if (!isJson) {
         table.writeTo(writer);
       }
     }
+  }
+
+  private static String formatPairs(Map<String, ?> values) {
+    return values.entrySet().stream()
+        .map(pair -> pair.getKey() + "=" + pair.getValue())
+        .collect(Collectors.joining(" "));
   }
 }

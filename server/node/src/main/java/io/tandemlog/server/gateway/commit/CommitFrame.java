@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Names;
+import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * one instance for all frames.
  */
 public final class CommitFrame {
-  private static final Set<Integer> KNOWN_TAGS = Set.of(FieldTag.COMMIT_COMPRESSED_RECORDS);
+  private static final Set<Integer> KNOWN_TAGS =
+      Set.of(FieldTag.COMMIT_COMPRESSED_RECORDS, FieldTag.COMMIT_STREAM_CHANGES);
 
   private final ClusterView cluster;
   private final KeyParser keyParser;
@@ -68,6 +70,10 @@ public final class CommitFrame {
   private int participantCount;
   private int streamCount;
   private int cursorCount;
+
+  /** The streams with neither a record nor a cursor, which need {@link StreamChanges}. */
+  private int emptyPartCount;
+
   private int payloadBytes;
 
   /** Covers all that the transmissions of one id must share. Payloads enter by their checksums. */
@@ -133,6 +139,14 @@ public final class CommitFrame {
     ByteBuf compressedRecords = fields.findValue(FieldTag.COMMIT_COMPRESSED_RECORDS);
     if (compressedRecords != null) {
       records.readCompressedRecords(compressedRecords);
+    }
+    ByteBuf changes = fields.findValue(FieldTag.COMMIT_STREAM_CHANGES);
+    if (changes != null) {
+      readChanges(changes, access);
+    }
+    if (emptyPartCount > 0) {
+      throw new InvalidRequestException(
+          "a stream of the transaction needs a record, a cursor or a change");
     }
     isBacklog = fields.findValue(FieldTag.COMMIT_BACKLOG) != null;
     encodeWrites();
@@ -320,9 +334,10 @@ public final class CommitFrame {
     streamCount = Wire.readLength(body);
     checkLimit("the transaction's stream count", streamCount, Limits.MAX_TRANSACTION_STREAMS);
     if (streamCount == 0) {
-      throw new InvalidRequestException("the transaction has no append and no cursor");
+      throw new InvalidRequestException("the transaction has no append, cursor or other change");
     }
     cursorCount = 0;
+    emptyPartCount = 0;
     for (int i = 0; i < streamCount; i++) {
       if (i == parts.size()) {
         parts.add(new Part());
@@ -352,9 +367,10 @@ public final class CommitFrame {
       throw new InvalidRequestException(
           "the expected offset of stream \"" + new StreamName(name) + "\" is negative");
     }
-    if (count == 0 && (cursors.isEmpty() || expectedOffset != WriteConditions.ANY_OFFSET)) {
+    if (count == 0 && expectedOffset != WriteConditions.ANY_OFFSET) {
       throw new InvalidRequestException("stream \"" + new StreamName(name) + "\" needs a record");
     }
+    emptyPartCount += count == 0 && cursors.isEmpty() ? 1 : 0;
     if (count > 0) {
       throwIfPresent(access.checkStream(Right.APPEND, name));
     }
@@ -374,6 +390,46 @@ public final class CommitFrame {
     }
   }
 
+  private void readChanges(ByteBuf value, Access access) throws InvalidRequestException {
+    int previousIndex = -1;
+    for (int remaining = Wire.readLength(value); remaining > 0; remaining--) {
+      int index = Wire.readVarintAsInt(value);
+      if (index <= previousIndex || index >= streamCount) {
+        throw new InvalidRequestException(
+            "stream_index is %d; expected %d to %d"
+                .formatted(index, previousIndex + 1, streamCount - 1));
+      }
+      previousIndex = index;
+      Part part = parts.get(index);
+      ByteBuf fields = value.readSlice(Wire.readLength(value));
+      StreamChanges changes =
+          StreamChanges.fromFields(
+              InvalidRequestException.readTaggedFields(fields, StreamChanges.KNOWN_TAGS));
+      if (changes.isEmpty()) {
+        continue;
+      }
+      checkLimit(
+          "the metadata's size in bytes", changes.getMetadataBytes(), Limits.MAX_METADATA_BYTES);
+      if (changes.hasTrim()
+          || !access.permits(Right.APPEND, part.name)
+          || !access.permits(Right.SENDER, part.name)) {
+        throwIfPresent(access.checkStream(Right.MANAGE, part.name));
+      }
+      WriteConditions conditions = part.conditions;
+      emptyPartCount -= conditions == null && part.firstRecord == part.endRecord ? 1 : 0;
+      part.conditions =
+          conditions == null
+              ? new WriteConditions(WriteConditions.ANY_OFFSET, List.of(), changes)
+              : new WriteConditions(conditions.expectedOffset(), conditions.cursors(), changes);
+      byte[] encoded = changes.encode();
+      addToDigest(index);
+      addToDigest(Names.hashName(encoded));
+      if (keyFields != null) {
+        keyFields.changes().put(index, encoded);
+      }
+    }
+  }
+
   /** A stored record depends on its compression, which the end of the frame states. */
   private void encodeWrites() {
     encodedWrites.clear();
@@ -384,12 +440,7 @@ public final class CommitFrame {
       int count = part.endRecord - part.firstRecord;
       part.startIndex = encodedWrites.getSize();
       StreamWrite.writeStart(
-          encodedWrites,
-          part.name,
-          streamIndex,
-          count,
-          conditions != null,
-          /* hasChecksums= */ true);
+          encodedWrites, part.name, streamIndex, count, conditions, /* hasChecksums= */ true);
       addToDigest(count);
       part.payloadBytes = 0;
       for (int i = part.firstRecord; i < part.endRecord; i++) {
@@ -421,6 +472,10 @@ public final class CommitFrame {
           new CursorChange(name, Wire.readByte(body), Wire.readLong(body), Wire.readLong(body));
       if (!cursor.isCheck() && !cursor.isSet()) {
         throw new InvalidRequestException("cursor \"" + name + "\" is neither checked nor set");
+      }
+      if (cursor.isRemoval()
+          && ((cursor.flags() & CursorChange.SET_FLAG) != 0 || cursor.newValue() != 0)) {
+        throw new InvalidRequestException("cursor \"" + name + "\" is both set and removed");
       }
       addToDigest(Names.hashName(nameBytes) + cursor.flags());
       addToDigest(cursor.expectedValue());

@@ -1,8 +1,10 @@
 package io.tandemlog.server.gateway.commit;
 
 import static io.tandemlog.server.gateway.output.InvalidRequestException.checkLimit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -16,12 +18,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.DataFormatException;
 
 /** Validates the records of a COMMIT frame, and converts them to stored records. It is reused. */
 final class FrameRecords {
   private static final int UNCOMPRESSED = -1;
+
+  /** The headers of W3C Trace Context. A repeat of a request usually has other values. */
+  private static final List<ByteBuf> TRACE_HEADER_NAMES =
+      Stream.of("traceparent", "tracestate")
+          .map(name -> Unpooled.wrappedBuffer(name.getBytes(UTF_8)))
+          .toList();
 
   private final CRC32C checksum = new CRC32C();
   private final ArrayWriter prefix = new ArrayWriter();
@@ -137,14 +146,25 @@ final class FrameRecords {
   /**
    * Passes a range of the frame to {@code consumer}, as it would be without compression, and so
    * also validates its compressed data. The range contains the records from {@code firstRecord} to
-   * before {@code endRecord}.
+   * before {@code endRecord}. With {@code omitsTraceContext} it is also as it would be without
+   * those headers.
    */
   void scanUncompressed(
-      int startIndex, int endIndex, int firstRecord, int endRecord, Consumer<ByteBuffer> consumer)
+      int startIndex,
+      int endIndex,
+      int firstRecord,
+      int endRecord,
+      boolean omitsTraceContext,
+      Consumer<ByteBuffer> consumer)
       throws InvalidRequestException {
     int index = startIndex;
     for (int i = firstRecord; i < endRecord; i++) {
       Entry entry = entries.get(i);
+      if (omitsTraceContext) {
+        consumer.accept(viewRange(index, entry.startIndex));
+        consumer.accept(encodeUntracedHeaders(entry));
+        index = entry.dataFieldIndex;
+      }
       if (entry.uncompressedLength != UNCOMPRESSED) {
         consumer.accept(viewRange(index, entry.dataFieldIndex));
         scratch.clear().writeVarint(entry.uncompressedLength);
@@ -182,6 +202,33 @@ final class FrameRecords {
     body.readerIndex(entry.startIndex);
     StoredRecord.write(
         output, entry.checksum, recordPrefix, body, getStoredLength(entry, recordPrefix));
+  }
+
+  boolean hasTraceContext() {
+    for (Entry entry : entries.subList(0, count)) {
+      boolean hasHeaders = entry.dataFieldIndex > entry.startIndex + 1;
+      if (hasHeaders
+          && encodeUntracedHeaders(entry).remaining() < entry.dataFieldIndex - entry.startIndex) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the record's {@code headers} field without the trace context. */
+  private ByteBuffer encodeUntracedHeaders(Entry entry) {
+    ByteBuf input = body.slice(entry.startIndex, entry.dataFieldIndex - entry.startIndex);
+    ByteBuf headers = Unpooled.buffer(Wire.readLength(input));
+    while (input.isReadable()) {
+      int startIndex = input.readerIndex();
+      boolean isTraceHeader = TRACE_HEADER_NAMES.contains(input.readSlice(Wire.readLength(input)));
+      Wire.skipBytes(input);
+      if (!isTraceHeader) {
+        headers.writeBytes(input, startIndex, input.readerIndex() - startIndex);
+      }
+    }
+    scratch.clear().writeBytes(ByteBufUtil.getBytes(headers));
+    return ByteBuffer.wrap(scratch.getArray(), 0, scratch.getSize());
   }
 
   private static int getStoredLength(Entry entry, ArrayWriter recordPrefix) {

@@ -13,7 +13,9 @@ import io.tandemlog.server.messages.operation.KeyLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
@@ -28,7 +30,11 @@ public final class KeyParser {
   record StreamRange(
       int index, byte[] name, int firstRecord, int recordCount, int startIndex, int endIndex) {}
 
-  /** All that a key depends on. The content starts at {@code contentIndex} in the frame. */
+  /**
+   * All that a key depends on. The content starts at {@code contentIndex} in the frame.
+   *
+   * @param changes the encoded {@link StreamChanges} by stream index, which the caller adds
+   */
   @SuppressWarnings("ArrayRecordComponent")
   record KeyFields(
       byte[] scopedName,
@@ -36,7 +42,8 @@ public final class KeyParser {
       List<StreamRange> streams,
       boolean hasCursors,
       long pendingMillis,
-      long[] appendStreams) {}
+      long[] appendStreams,
+      Map<Integer, byte[]> changes) {}
 
   public KeyParser(ClusterView cluster) {
     this.cluster = cluster;
@@ -54,23 +61,45 @@ public final class KeyParser {
     long pendingMillis = readAge(body, accepted.getKeyGraceMicros() / 1000, "has been pending for");
     readAge(body, accepted.keyMicros() / 1000, "was committed again after");
     return new KeyFields(
-        scopedName, contentIndex, streams, hasCursors, pendingMillis, readAppendStreams(body));
+        scopedName,
+        contentIndex,
+        streams,
+        hasCursors,
+        pendingMillis,
+        readAppendStreams(body),
+        new HashMap<>());
   }
 
   /** Also validates the compressed {@code records}, whose uncompressed data the digests cover. */
   static IdempotencyKey createKey(KeyFields fields, FrameRecords records)
       throws InvalidRequestException {
     List<StreamRange> streams = fields.streams;
-    long frameDigest = computeDigest(fields, records, streams);
-    if (!fields.hasCursors && streams.stream().allMatch(stream -> stream.recordCount == 1)) {
-      return new IdempotencyKey(
-          fields.scopedName, frameDigest, frameDigest, KeyLayout.IDENTITY, fields.pendingMillis);
-    }
-    // Without cursors the frame's order is that of the appends, and so part of the content.
-    List<StreamRange> canonical = new ArrayList<>(streams);
-    if (fields.hasCursors) {
+    boolean hasOnlyAppends = !fields.hasCursors && fields.changes.isEmpty();
+    // With only appends, the frame's order is theirs, and so part of the content.
+    List<StreamRange> canonical = streams;
+    if (!hasOnlyAppends) {
+      canonical = new ArrayList<>(streams);
       canonical.sort((first, second) -> Arrays.compareUnsigned(first.name, second.name));
     }
+    long tracedDigest = computeDigest(fields, records, canonical, /* omitsTraceContext= */ false);
+    return new IdempotencyKey(
+        fields.scopedName,
+        records.hasTraceContext()
+            ? computeDigest(fields, records, canonical, /* omitsTraceContext= */ true)
+            : tracedDigest,
+        tracedDigest,
+        canonical.equals(streams)
+            ? tracedDigest
+            : computeDigest(fields, records, streams, /* omitsTraceContext= */ false),
+        hasOnlyAppends && streams.stream().allMatch(stream -> stream.recordCount == 1)
+            ? KeyLayout.IDENTITY
+            : createLayout(fields, canonical),
+        fields.pendingMillis);
+  }
+
+  private static KeyLayout createLayout(KeyFields fields, List<StreamRange> canonical)
+      throws InvalidRequestException {
+    List<StreamRange> streams = fields.streams;
     long[] streamRanks = new long[streams.size()];
     for (int rank = 0; rank < streamRanks.length; rank++) {
       streamRanks[canonical.get(rank).index] = rank;
@@ -79,12 +108,7 @@ public final class KeyParser {
         Arrays.stream(resolveAppendOrder(fields.appendStreams, streams))
             .map(index -> streamRanks[(int) index])
             .toArray();
-    return new IdempotencyKey(
-        fields.scopedName,
-        canonical.equals(streams) ? frameDigest : computeDigest(fields, records, canonical),
-        frameDigest,
-        new KeyLayout(streamRanks, appendRanks),
-        fields.pendingMillis);
+    return new KeyLayout(streamRanks, appendRanks);
   }
 
   private static long readAge(ByteBuf body, long limitMillis, String description)
@@ -126,7 +150,10 @@ public final class KeyParser {
 
   /** Two checksums with different polynomials make 64 bits. Both are hardware-accelerated. */
   private static long computeDigest(
-      KeyFields fields, FrameRecords records, List<StreamRange> digestOrder)
+      KeyFields fields,
+      FrameRecords records,
+      List<StreamRange> digestOrder,
+      boolean omitsTraceContext)
       throws InvalidRequestException {
     CRC32C upperHalf = new CRC32C();
     CRC32 lowerHalf = new CRC32();
@@ -137,11 +164,20 @@ public final class KeyParser {
           lowerHalf.update(bytes.position(position));
         };
     records.scanUncompressed(
-        fields.contentIndex, fields.streams.getFirst().startIndex, 0, 0, digest);
+        fields.contentIndex, fields.streams.getFirst().startIndex, 0, 0, omitsTraceContext, digest);
     for (StreamRange stream : digestOrder) {
       int endRecord = stream.firstRecord + stream.recordCount;
       records.scanUncompressed(
-          stream.startIndex, stream.endIndex, stream.firstRecord, endRecord, digest);
+          stream.startIndex,
+          stream.endIndex,
+          stream.firstRecord,
+          endRecord,
+          omitsTraceContext,
+          digest);
+      byte[] changes = fields.changes.get(stream.index);
+      if (changes != null) {
+        digest.accept(ByteBuffer.wrap(changes));
+      }
     }
     return upperHalf.getValue() << Integer.SIZE | lowerHalf.getValue();
   }

@@ -325,7 +325,7 @@ public final class ConnectionFollows {
       }
       return;
     }
-    if (subscription.isDeleted) {
+    if (subscription.isDeleted()) {
       String stream = subscription.toString();
       end(
           follow,
@@ -336,10 +336,15 @@ public final class ConnectionFollows {
       if (follow.getPhase() == Follow.Phase.IDLE && follow.hasCredit()) {
         service.catchUp.enqueue(follow, isUrgent);
       }
-    } else if (!follow.hasCaughtUp()) {
-      follow.markCaughtUp();
-      follow.setStarting(false);
-      sendEvent(FrameType.FOLLOW_CAUGHT_UP, follow.id);
+    } else {
+      if (!follow.hasCaughtUp()) {
+        follow.markCaughtUp();
+        follow.setStarting(false);
+        sendEvent(FrameType.FOLLOW_CAUGHT_UP, follow.id);
+      }
+      if (subscription.isClosed()) {
+        end(follow, ErrorDetail.ofClosed(subscription.toString()));
+      }
     }
   }
 

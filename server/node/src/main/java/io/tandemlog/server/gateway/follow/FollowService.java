@@ -186,7 +186,8 @@ public final class FollowService {
         follow = follow.next) {
       follow.owner.offerRecord(follow, offset, live.getTimestamp(), record, record.readableBytes());
     }
-    applyPushedTail(subscription, offset + 1, /* isDeleted= */ false);
+    subscription.updateTail(offset + 1, /* isDeleted= */ false);
+    subscription.suspendFollowsBelow(offset + 1, context.counters());
   }
 
   private void onTail(int sourceNodeId, TailChange change) {
@@ -195,14 +196,9 @@ public final class FollowService {
         findOrUnsubscribe(sourceNodeId, change.partitionId(), change.name());
     if (subscription != null
         && acceptPush(subscription, change.tail().timelineId(), change.tail().epoch())) {
-      applyPushedTail(subscription, change.tail().nextOffset(), change.tail().isDeleted());
+      subscription.updateTail(change.tail());
+      subscription.suspendFollowsBelow(change.tail().nextOffset(), context.counters());
     }
-  }
-
-  /** No record below {@code nextOffset} will be pushed any more. */
-  private void applyPushedTail(Subscription subscription, long nextOffset, boolean isDeleted) {
-    subscription.updateTail(nextOffset, isDeleted);
-    subscription.suspendFollowsBelow(nextOffset, context.counters());
   }
 
   private void onLagQuery(int sourceNodeId, LagQuery query) {

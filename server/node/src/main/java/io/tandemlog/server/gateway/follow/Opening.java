@@ -56,8 +56,7 @@ final class Opening {
   }
 
   private void openFollow(StartFollow.Result result) {
-    Tail tail = result.tail();
-    requireNonNull(follow.subscription).updateTail(tail.nextOffset(), tail.isDeleted());
+    requireNonNull(follow.subscription).updateTail(result.tail());
     follow.nextOffset = result.offset();
     follow.setPhase(Follow.Phase.IDLE);
     ByteBuf frame = follow.owner.output.beginFrame(FrameType.FOLLOW_OPENED);

@@ -277,9 +277,7 @@ final class PartitionSubscriptions {
       Tail tail = result.tail();
       boolean isEpochAccepted = subscription.acceptEpoch(tail.epoch());
       // Follows that were behind while the partition had no leader can fetch again.
-      if (isEpochAccepted
-          && !subscription.updateTail(tail.nextOffset(), tail.isDeleted())
-          && member.isRenewal) {
+      if (isEpochAccepted && !subscription.updateTail(tail) && member.isRenewal) {
         subscription.advanceFollows();
       }
       if (member.opening != null) {

@@ -6,6 +6,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.CacheWarmer;
 import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.messages.FollowMessages.Tail;
 import io.tandemlog.server.messages.StreamName;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class Subscription extends StreamName implements CacheWarmer.Source {
   static final long UNKNOWN_TAIL = -1;
 
+  /** The {@code tailState} after a report of records, which precedes any close at its offset. */
+  private static final byte APPENDED = -2;
+
+  private static final byte DELETED = -1;
+  private static final int CLOSE_VERSION_MASK = 0x7F;
+
   final short partitionId;
   long tailOffset = UNKNOWN_TAIL;
-  boolean isDeleted;
+
+  /** One of the constants, or the low bits of the latest close version at {@code tailOffset}. */
+  private byte tailState = APPENDED;
+
   @Nullable Follow firstFollow;
 
   /** The low bits of the highest epoch that a replica has reported for the stream. */
@@ -92,21 +102,49 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
     return true;
   }
 
-  /** Records what a replica reported. On a change it advances the follows, and returns true. */
-  boolean updateTail(long nextOffset, boolean isNowDeleted) {
-    if (nextOffset > tailOffset || (isNowDeleted && !isDeleted)) {
+  boolean isDeleted() {
+    return tailState == DELETED;
+  }
+
+  boolean isClosed() {
+    return tailState > 0 && tailState % 2 == 1;
+  }
+
+  /** Records what a leader reported. On a change it advances the follows, and returns true. */
+  boolean updateTail(Tail tail) {
+    return updateTail(
+        tail.nextOffset(),
+        tail.isDeleted() ? DELETED : (byte) (tail.closeVersion() & CLOSE_VERSION_MASK));
+  }
+
+  /** Records the tail that came with records. The leader reports a close separately. */
+  void updateTail(long nextOffset, boolean isDeleted) {
+    updateTail(nextOffset, isDeleted ? DELETED : APPENDED);
+  }
+
+  /** A closed stream opens again when it expires, and reports can overtake each other. */
+  private boolean updateTail(long nextOffset, byte newState) {
+    if (nextOffset > tailOffset
+        || (!isDeleted()
+            && (newState == DELETED || (nextOffset == tailOffset && isLaterVersion(newState))))) {
       tailOffset = Math.max(tailOffset, nextOffset);
-      isDeleted |= isNowDeleted;
+      tailState = isDeleted() ? DELETED : newState;
       advanceFollows();
       return true;
     }
     return false;
   }
 
+  private boolean isLaterVersion(byte newState) {
+    // The shift makes the distance between two numbers of 7 bits signed.
+    return newState != APPENDED
+        && (tailState == APPENDED || (byte) ((newState - tailState) << 1) > 0);
+  }
+
   /** Forgets the stream's state, and ends the follows that have opened. */
   void discardHistory(ErrorDetail error) {
     tailOffset = UNKNOWN_TAIL;
-    isDeleted = false;
+    tailState = APPENDED;
     Follow follow = firstFollow;
     while (follow != null) {
       Follow next = follow.next;
@@ -126,7 +164,7 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
   /** Advances the follows that are not suspended, and all follows of a deleted stream. */
   void advanceFollows() {
     Follow follow = firstFollow;
-    while (follow != null && (isDeleted || !follow.isSuspended())) {
+    while (follow != null && (isDeleted() || !follow.isSuspended())) {
       Follow next = follow.next; // A follow that ends unlinks itself.
       follow.owner.advanceFollow(follow);
       follow = next;

@@ -10,6 +10,7 @@ import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.ClientOutput;
@@ -276,8 +277,8 @@ public final class ConnectionRequests {
   }
 
   /**
-   * The gateway checks that the stream exists, which it then does for ever. If the leader checked,
-   * a delayed copy of a refused DELETE could delete a stream that was created after the refusal.
+   * The gateway checks that the stream exists. If the leader checked, a delayed copy of a refused
+   * DELETE could delete a stream that was created after the refusal.
    */
   private void deleteStream(ClientRequest request, StreamName name, long seenTimestamp)
       throws InvalidRequestException {
@@ -288,8 +289,7 @@ public final class ConnectionRequests {
         StreamMessages.STAT,
         () -> name,
         stat -> {
-          StreamState state = stat.state();
-          if (state.nextOffset() == 0 && state.cursors().isEmpty() && !state.isDeleted()) {
+          if (stat.state().isUnused()) {
             request.fail(ErrorDetail.ofNotFound(name.toString()));
           } else {
             request.sendPartitionRequest(
@@ -301,13 +301,13 @@ public final class ConnectionRequests {
         });
   }
 
-  /** The right to trim or delete does not include reading the stream's cursors. */
+  /** The right to trim or delete does not include reading the stream's cursors and metadata. */
   private void relayState(ClientRequest request, StreamName name, StreamState state) {
-    Map<String, Long> cursors =
-        access.permits(Right.READ, name.getBytes()) ? state.cursors() : Map.of();
-    request.succeed(
-        new StreamState(state.firstOffset(), state.nextOffset(), state.isDeleted(), cursors)
-            ::write);
+    StreamState visible =
+        access.permits(Right.READ, name.getBytes())
+            ? state
+            : state.withValues(Map.of(), StreamMetadata.EMPTY);
+    request.succeed(visible::write);
   }
 
   private void failCommand(ClientRequest request, ErrorDetail error) {

@@ -240,7 +240,9 @@ final class StatRequest {
     if (resultBytes > request.getMaxResultBytes()) {
       request.fail(
           ErrorDetail.ofLimit(
-              "the size of the streams' cursors", resultBytes, request.getMaxResultBytes()));
+              "the size of the streams' cursors and metadata",
+              resultBytes,
+              request.getMaxResultBytes()));
     } else if (request.isHardLimitExceeded()) {
       request.fail(ClientRequest.MEMORY_EXHAUSTED);
     } else if (--remainingCount == 0) {

@@ -8,9 +8,12 @@ public enum Right {
   APPEND(true),
   /** Read, follow, list, stat and explain. */
   READ(true),
-  /** Commit as this sender, which includes its idempotency keys, and use this stream's cursors. */
+  /**
+   * Commit as this sender, which includes its idempotency keys, and use this stream's cursors. With
+   * APPEND, also close the stream and set its metadata.
+   */
   SENDER(true),
-  /** Trim and delete. */
+  /** Trim, close, delete and set metadata. */
   MANAGE(true),
   /** Read the cluster's status and metrics. */
   MONITOR(false),

@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
+import java.util.List;
 
-/** A check of a cursor, an assignment, or both. The encoding is that of a COMMIT frame. */
+/**
+ * A check of a cursor, an assignment or a removal, or both. The encoding is that of a COMMIT frame.
+ */
 public record CursorChange(String name, int flags, long expectedValue, long newValue) {
   public static final int CHECK_FLAG = 1;
   public static final int SET_FLAG = 2;
+  public static final int REMOVE_FLAG = 4;
 
   static CursorChange read(ArrayReader input) {
     return new CursorChange(
@@ -24,7 +28,21 @@ public record CursorChange(String name, int flags, long expectedValue, long newV
     return (flags & CHECK_FLAG) != 0;
   }
 
+  /** For conditions, a removal sets the value 0. */
   public boolean isSet() {
-    return (flags & SET_FLAG) != 0;
+    return (flags & (SET_FLAG | REMOVE_FLAG)) != 0;
+  }
+
+  public boolean isRemoval() {
+    return (flags & REMOVE_FLAG) != 0;
+  }
+
+  public static boolean hasRemoval(List<CursorChange> changes) {
+    for (CursorChange change : changes) {
+      if (change.isRemoval()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

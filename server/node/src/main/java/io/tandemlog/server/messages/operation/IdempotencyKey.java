@@ -9,20 +9,30 @@ import java.util.Arrays;
  * An idempotency key and the content that it is bound to.
  *
  * @param scopedName the sender, a zero byte and the key
- * @param contentDigest CRC-32C and CRC-32 of the content, with its streams in canonical order
+ * @param contentDigest CRC-32C and CRC-32 of the content, with its streams in canonical order and
+ *     without trace context
+ * @param tracedDigest the same with trace context, which data formats 5 and 6 have stored
  * @param frameDigest the same in the order of the frame, which data formats up to 4 have stored
  * @param pendingMillis the time from the application's commit call to the submit time
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record IdempotencyKey(
-    byte[] scopedName, long contentDigest, long frameDigest, KeyLayout layout, long pendingMillis) {
+    byte[] scopedName,
+    long contentDigest,
+    long tracedDigest,
+    long frameDigest,
+    KeyLayout layout,
+    long pendingMillis) {
   /** The encoding that ends after {@code contentDigest}. */
   private static final int BASIC_VERSION = 0;
 
   private static final int EXTENDED_VERSION = 1;
 
+  /** Like the extended encoding, and then {@code tracedDigest}. */
+  private static final int TRACED_VERSION = 2;
+
   public IdempotencyKey(byte[] scopedName, long contentDigest) {
-    this(scopedName, contentDigest, contentDigest, KeyLayout.IDENTITY, 0);
+    this(scopedName, contentDigest, contentDigest, contentDigest, KeyLayout.IDENTITY, 0);
   }
 
   public static byte[] createScopedName(byte[] sender, byte[] key) {
@@ -40,28 +50,41 @@ public record IdempotencyKey(
 
   public static IdempotencyKey read(ArrayReader input) {
     int version = input.readByte();
-    return switch (version) {
-      case BASIC_VERSION -> new IdempotencyKey(input.readBytes(), input.readLong());
-      case EXTENDED_VERSION ->
-          new IdempotencyKey(
-              input.readBytes(),
-              input.readLong(),
-              input.readLong(),
-              KeyLayout.read(input),
-              input.readVarint());
-      default ->
-          throw new IllegalArgumentException(
-              "the key's version is " + version + ", expected at most " + EXTENDED_VERSION);
-    };
+    if (version > TRACED_VERSION) {
+      throw new IllegalArgumentException(
+          "the key's version is " + version + ", expected at most " + TRACED_VERSION);
+    }
+    byte[] scopedName = input.readBytes();
+    long contentDigest = input.readLong();
+    if (version == BASIC_VERSION) {
+      return new IdempotencyKey(scopedName, contentDigest);
+    }
+    long frameDigest = input.readLong();
+    KeyLayout layout = KeyLayout.read(input);
+    long pendingMillis = input.readVarint();
+    return new IdempotencyKey(
+        scopedName,
+        contentDigest,
+        version == TRACED_VERSION ? input.readLong() : contentDigest,
+        frameDigest,
+        layout,
+        pendingMillis);
   }
 
   public void write(ArrayWriter output) {
-    if (layout.isIdentity() && pendingMillis == 0) {
+    boolean isTraced = tracedDigest != contentDigest;
+    if (layout.isIdentity() && pendingMillis == 0 && !isTraced) {
       writeNameAndDigest(output);
     } else {
-      output.writeByte(EXTENDED_VERSION).writeBytes(scopedName).writeLong(contentDigest);
+      output
+          .writeByte(isTraced ? TRACED_VERSION : EXTENDED_VERSION)
+          .writeBytes(scopedName)
+          .writeLong(contentDigest);
       layout.write(output.writeLong(frameDigest));
       output.writeVarint(pendingMillis);
+      if (isTraced) {
+        output.writeLong(tracedDigest);
+      }
     }
   }
 
@@ -71,12 +94,14 @@ public record IdempotencyKey(
   }
 
   public boolean hasContentOf(long storedDigest) {
-    return storedDigest == contentDigest || storedDigest == frameDigest;
+    return storedDigest == contentDigest
+        || storedDigest == tracedDigest
+        || storedDigest == frameDigest;
   }
 
   /** Returns the result for this transaction, whose key is stored with the given values. */
   public AbortReason createUsedKeyReason(long storedDigest, long timestamp, long[] storedOffsets) {
-    if (storedDigest == contentDigest) {
+    if (storedDigest == contentDigest || storedDigest == tracedDigest) {
       return new AbortReason.UsedKey(true, timestamp, layout.toFrameOffsets(storedOffsets));
     }
     return storedDigest == frameDigest

@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record KeyLayout(long[] streamRanks, long[] appendRanks) {
-  /** The layout of a transaction that has no cursor, and one append per stream. */
+  /** The layout of a transaction that has one append per stream, and nothing else. */
   public static final KeyLayout IDENTITY = new KeyLayout(new long[0], new long[0]);
 
   private static final long SEPARATOR = Long.MAX_VALUE;

@@ -16,7 +16,7 @@ public final class StreamWrite {
   /** Data formats 1 to 4 have no checksums here. */
   private static final int CHECKSUMS_FLAG = 2;
 
-  /** Reserved for a list of changes; see {@code docs/internals/formats.md}. */
+  /** The conditions end with {@code changes:bytes}. */
   private static final int CHANGES_FLAG = 4;
 
   private static final int FLAG_BITS = 3;
@@ -39,9 +39,12 @@ public final class StreamWrite {
       byte[] name,
       int streamIndex,
       int recordCount,
-      boolean hasConditions,
+      @Nullable WriteConditions conditions,
       boolean hasChecksums) {
-    int flags = (hasConditions ? CONDITIONS_FLAG : 0) | (hasChecksums ? CHECKSUMS_FLAG : 0);
+    int flags =
+        (conditions != null ? CONDITIONS_FLAG : 0)
+            | (conditions != null && !conditions.changes().isEmpty() ? CHANGES_FLAG : 0)
+            | (hasChecksums ? CHECKSUMS_FLAG : 0);
     output.writeBytes(name).writeVarint(streamIndex << FLAG_BITS | flags);
     output.writeVarint(recordCount);
   }
@@ -55,9 +58,7 @@ public final class StreamWrite {
     nameLength = input.readVarintAsInt();
     nameIndex = input.skipBytes(nameLength);
     int indexAndFlags = input.readVarintAsInt();
-    if ((indexAndFlags & CHANGES_FLAG) != 0) {
-      throw new IllegalArgumentException("a stream write has the unknown flag " + CHANGES_FLAG);
-    }
+
     streamIndex = indexAndFlags >> FLAG_BITS;
     recordCount = input.readVarintAsInt();
     lengthsIndex = input.getIndex();
@@ -67,7 +68,10 @@ public final class StreamWrite {
       payloadBytes += input.readVarintAsInt();
       readChecksum(input, hasChecksums);
     }
-    conditions = hasConditions(indexAndFlags) ? WriteConditions.read(input) : null;
+    conditions =
+        hasConditions(indexAndFlags)
+            ? WriteConditions.read(input, (indexAndFlags & CHANGES_FLAG) != 0)
+            : null;
   }
 
   /** Interprets the field that follows the name. */

@@ -5,7 +5,6 @@ import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
@@ -115,15 +114,11 @@ final class PartitionImage {
       return stored;
     }
     Map<String, Long> cursors = new TreeMap<>(StreamValueCodec.decodeCursors(stored));
-    publications.stream()
-        .flatMap(publication -> publication.cursors().stream())
-        .filter(CursorChange::isSet)
-        .forEachOrdered(change -> cursors.put(change.name(), change.newValue()));
-    long nextOffset = publications.getLast().records().getEndOffset();
+    StreamValue.Builder value = stored.toBuilder();
+    publications.forEach(publication -> publication.applyTo(value, cursors));
     // Earlier data formats deleted a stream before its pending writes were published.
-    return stored.toBuilder()
-        .setFirstOffset(stored.getIsDeleted() ? nextOffset : stored.getFirstOffset())
-        .setNextOffset(nextOffset)
+    return value
+        .setFirstOffset(value.getIsDeleted() ? value.getNextOffset() : value.getFirstOffset())
         .setCursors(StreamValueCodec.encodeCursors(cursors))
         .build();
   }

@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.StreamValueCodec;
+import io.tandemlog.server.partition.state.StreamAttributes;
 
 /**
  * Converts between a stream's stored value and its entry in an archive. Every field passes through,
@@ -42,6 +43,7 @@ final class StreamEntries {
   static StreamValue createInitialValue(StreamEntry entry) {
     StreamValue value = Protos.parse(StreamValue.parser(), entry.getValue().toByteArray(), 0);
     StreamValueCodec.decodeCursors(value);
+    StreamAttributes.readFields(value);
     return value.toBuilder()
         .setFirstOffset(entry.getFirstOffset())
         .setNextOffset(entry.getFirstOffset())

@@ -25,7 +25,10 @@ final class Conditions {
 
   private static final String OFFSET_CONDITION = "expected_offset";
 
-  /** By stream, the number of deletes that wait for pending writes, or for their row to commit. */
+  /**
+   * By stream, the number of deletes and expiries that wait for pending writes, or for their row to
+   * commit.
+   */
   final Map<StreamName, Integer> deletingStreams = new HashMap<>();
 
   private final ContendedValues contendedValues = new ContendedValues();
@@ -41,7 +44,7 @@ final class Conditions {
     contendedValues.dropExpired(nowNanos);
     ErrorDetail error = null;
     for (int i = 0; error == null && i < writes.length; i++) {
-      error = findFailure(writes[i].stream, writes[i].conditions);
+      error = findFailure(writes[i]);
     }
     if (error != null) {
       for (PendingWrite write : writes) {
@@ -61,16 +64,20 @@ final class Conditions {
   }
 
   /** A mismatch is final only if no open write changes the value. */
-  private static @Nullable ErrorDetail findFailure(
-      Stream stream, @Nullable WriteConditions conditions) {
+  private static @Nullable ErrorDetail findFailure(PendingWrite write) {
+    Stream stream = write.stream;
+    WriteConditions conditions = write.conditions;
+    StreamOverlay overlay = stream.getOverlay();
     if (stream.hasDeleteRow()) {
       return ErrorDetail.ofDeleted(stream.toString());
+    }
+    if (write.recordCount > 0 && (stream.isClosed() || overlay.hasDecidedClose())) {
+      return ErrorDetail.ofClosed(stream.toString());
     }
     if (conditions == null) {
       return null;
     }
-    StreamOverlay overlay = stream.getOverlay();
-    long nextOffset = stream.getNextOffset() + overlay.getDecidedRecordCount();
+    long nextOffset = getDecidedNextOffset(stream);
     if (conditions.checksOffset()
         && !overlay.hasOpenAppend()
         && conditions.expectedOffset() != nextOffset) {
@@ -86,8 +93,14 @@ final class Conditions {
             stream, getConditionName(cursor), subject, cursor.expectedValue(), value);
       }
     }
+    long trimOffset = conditions.changes().trimOffset();
+    if (trimOffset > nextOffset && !overlay.hasOpenAppend()) {
+      String problem =
+          "cannot be trimmed to offset %d: its next offset is %d".formatted(trimOffset, nextOffset);
+      return createError(ErrorCode.INVALID_REQUEST, stream, problem, "", nextOffset);
+    }
     int count = countCursorsAfter(stream, conditions, Set.of());
-    if (count > Limits.MAX_CURSORS_PER_STREAM) {
+    if (count > Limits.MAX_CURSORS_PER_STREAM && !overlay.hasPendingRemoval()) {
       String problem =
           "would have "
               + count
@@ -107,14 +120,14 @@ final class Conditions {
       return createError(ErrorCode.OVERLOADED, stream, problem, "", overlay.getPendingCount());
     }
     if (!deletingStreams.isEmpty() && deletingStreams.containsKey(stream)) {
-      return createError(ErrorCode.ABORTED, stream, "is being deleted", "", 0);
+      return createError(ErrorCode.ABORTED, stream, "is being deleted or expired", "", 0);
     }
     WriteConditions conditions = write.conditions;
     boolean hasOffsetClash =
         overlay.hasOpenOffsetCheck()
-            || (conditions != null && conditions.checksOffset() && overlay.hasOpenAppend());
+            || (conditions != null && conditions.clashesWithAppends() && overlay.hasOpenAppend());
     ErrorDetail conflict = null;
-    if (write.recordCount > 0
+    if (write.usesNextOffset()
         && contendedValues.detectConflict(write, null, hasOffsetClash, nowNanos)) {
       conflict = createConflict(stream, OFFSET_CONDITION);
     }
@@ -129,6 +142,9 @@ final class Conditions {
         conflict = createConflict(stream, getConditionName(cursor));
       }
     }
+    if (conflict == null && conditions.changes().trimOffset() > getDecidedNextOffset(stream)) {
+      return createConflict(stream, "trim");
+    }
     if (conflict == null
         && countCursorsAfter(stream, conditions, overlay.getCursorNames())
             > Limits.MAX_CURSORS_PER_STREAM) {
@@ -137,21 +153,36 @@ final class Conditions {
     return conflict;
   }
 
-  /** Returns 0 unless {@code conditions} add a cursor. */
+  private static long getDecidedNextOffset(Stream stream) {
+    return stream.getNextOffset() + stream.getOverlay().getDecidedRecordCount();
+  }
+
+  /**
+   * Returns an upper bound in any order of the pending writes, or 0 if {@code conditions} can add
+   * no cursor.
+   */
   private static int countCursorsAfter(
       Stream stream, WriteConditions conditions, Set<String> pendingNames) {
     Set<String> existing = stream.getLoadedCursors().keySet();
     Set<String> added = new HashSet<>();
+    int removedCount = 0;
+    boolean mayAdd = false;
     for (CursorChange cursor : conditions.cursors()) {
-      if (cursor.isSet() && !existing.contains(cursor.name())) {
-        added.add(cursor.name());
+      boolean exists = existing.contains(cursor.name());
+      if (cursor.isRemoval()) {
+        removedCount += exists && !pendingNames.contains(cursor.name()) ? 1 : 0;
+      } else if (cursor.isSet()) {
+        mayAdd |= !exists || stream.getOverlay().hasPendingRemoval();
+        if (!exists) {
+          added.add(cursor.name());
+        }
       }
     }
-    if (added.isEmpty()) {
+    if (!mayAdd) {
       return 0;
     }
     pendingNames.stream().filter(name -> !existing.contains(name)).forEach(added::add);
-    return stream.getCursorCount() + added.size();
+    return stream.getCursorCount() + added.size() - removedCount;
   }
 
   private static String getConditionName(CursorChange cursor) {

@@ -109,7 +109,7 @@ final class ContendedValues {
 
   private static List<Access> listAccesses(PendingWrite write) {
     List<Access> accesses = new ArrayList<>(1);
-    if (write.recordCount > 0) {
+    if (write.usesNextOffset()) {
       accesses.add(createAccess(write, null));
     }
     if (write.conditions != null) {
@@ -118,7 +118,9 @@ final class ContendedValues {
     return accesses;
   }
 
-  /** An append sets the next offset, and an expected offset checks it. */
+  /**
+   * An append sets the next offset. One with an expected offset also checks it, as a close does.
+   */
   private static Access createAccess(PendingWrite write, @Nullable CursorChange cursor) {
     long clientId = write.transaction.getClientId();
     if (cursor != null) {
@@ -126,7 +128,7 @@ final class ContendedValues {
           new Value(write.stream, cursor.name()),
           new ReservationQueue.Contender(clientId, cursor.isCheck(), cursor.isSet()));
     }
-    boolean isCheck = write.conditions != null && write.conditions.checksOffset();
+    boolean isCheck = write.conditions != null && write.conditions.clashesWithAppends();
     return new Access(
         new Value(write.stream, ""),
         new ReservationQueue.Contender(clientId, isCheck, /* isSet= */ true));

@@ -1,12 +1,16 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.Stream;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gives committed writes their offsets, in each stream's order, without waiting for their rows. */
 final class WritePublisher {
@@ -17,6 +21,9 @@ final class WritePublisher {
 
   /** The streams whose first write waits for a committed ceiling, or for a load. */
   private final Set<Stream> waitingStreams = new HashSet<>();
+
+  /** By write, the stamp at its trim's offset, or null while that is being read. */
+  private final Map<PendingWrite, @Nullable RecordStamp> trimStamps = new HashMap<>();
 
   /** {@code onResolved} gets each attempt once, when its last write is published or aborted. */
   WritePublisher(Overlay overlay, PublicationListener listener, Consumer<Attempt> onResolved) {
@@ -97,9 +104,31 @@ final class WritePublisher {
         resumeLater(write);
         break;
       }
+      if (write.getChanges().hasTrim() && !tryFindTrimStamp(write)) {
+        break;
+      }
       publishWrite(attempt, write);
     }
     listener.onStreamAdvanced(stream);
+  }
+
+  /** Returns false if the stamp is in the store. The stream's publications then resume later. */
+  private boolean tryFindTrimStamp(PendingWrite write) {
+    if (!trimStamps.containsKey(write)) {
+      trimStamps.put(write, null);
+      boolean[] isDeferred = {false};
+      listener.findStamp(
+          write.stream,
+          Math.min(write.getChanges().trimOffset(), write.stream.getNextOffset()),
+          stamp -> {
+            trimStamps.put(write, stamp);
+            if (isDeferred[0]) {
+              publishStream(write.stream);
+            }
+          });
+      isDeferred[0] = true;
+    }
+    return trimStamps.get(write) != null;
   }
 
   private void resumeLater(PendingWrite write) {
@@ -126,17 +155,26 @@ final class WritePublisher {
 
   private void publishWrite(Attempt attempt, PendingWrite write) {
     markOutcomeLogged(attempt);
+    RecordStamp trimStamp = null;
     if (write.conditions != null) {
-      listener.beforeCursorChanges(write.stream, attempt.outcome, write.conditions.cursors());
+      trimStamp = write.getChanges().hasTrim() ? trimStamps.remove(write) : null;
+      listener.beforeChanges(write.stream, attempt.outcome, write.conditions);
     }
-    write.stream.getOverlay().publishWrite(write);
+    write
+        .stream
+        .getOverlay()
+        .publishWrite(
+            write, trimStamp == null ? null : overlay.state.createTrimBoundary(trimStamp));
     write.payloadPosition = attempt.payloadPosition;
     overlay.state.addPublication(write);
     entries.reserveStreamState(write.stream, write.stream.getCheckpointBytes());
-    Rows.writePublish(entries.addRow(), attempt.ordinal, write);
+    Rows.writePublish(entries.addRow(), attempt.ordinal, write, trimStamp);
     attempt.lastRowEntry = entries.getLastNumber();
     attempt.onWritePublished(write);
     write.visitRecords(listener);
+    if (write.getChanges().isClose()) {
+      listener.onClosed(write.stream);
+    }
     listener.onWriteResolved(write);
     if (attempt.unpublishedCount == 0) {
       onResolved.accept(attempt);

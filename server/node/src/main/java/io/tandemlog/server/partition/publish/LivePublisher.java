@@ -213,7 +213,11 @@ public final class LivePublisher {
 
   private Tail getTail(Stream stream) {
     return new Tail(
-        stream.getNextOffset(), stream.isDeleted(), stream.getHistoryVersion(), timelineId);
+        stream.getNextOffset(),
+        stream.isDeleted(),
+        stream.getCloseVersion(),
+        stream.getHistoryVersion(),
+        timelineId);
   }
 
   /** Answers a SUBSCRIBE once all its streams are loaded. It runs once more than it has streams. */

@@ -22,6 +22,7 @@ public final class Explanation {
     json.put("first_offset", stream.getFirstOffset());
     json.put("next_offset", stream.getNextOffset());
     json.put("deleted", stream.isDeleted());
+    json.put("closed", stream.isClosed());
     json.put("unpublished_transactions", stream.getOverlay().getPendingCount());
     PendingWrite blocker = stream.getFirstPending();
     if (blocker == null) {

@@ -120,12 +120,14 @@ public final class FollowStarter {
     private final Stream stream;
     private final StreamState streamState;
     private final HistoryBranch branch;
+    private final int closeVersion;
     private final long offset;
 
     Start(StartFollow request, Stream stream) {
       this.request = request;
       this.stream = stream;
       streamState = stream.getStateWithoutCursors();
+      closeVersion = stream.getCloseVersion();
       branch = state.getBranch(stream);
       offset =
           (request.startKind() == StartKind.CURSOR ? stream.getState() : streamState)
@@ -183,6 +185,7 @@ public final class FollowStarter {
           new Tail(
               streamState.nextOffset(),
               streamState.isDeleted(),
+              closeVersion,
               branch.historyVersion(),
               branch.timelineId());
       return new Result(offset, stamps.apply(offset), token, tail);

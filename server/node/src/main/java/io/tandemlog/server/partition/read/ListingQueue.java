@@ -103,7 +103,7 @@ public final class ListingQueue {
       this.listing = listing;
       this.release = release;
       mayStoreLaterChanges = state.mayStoreChangesAfter(request.range.timestamp());
-      hasLaterDeletes = history.hasAnyDeleteAfter(request.range.timestamp());
+      hasLaterDeletes = history.hasAnyDeleteOrExpiryAfter(request.range.timestamp());
     }
 
     /** Returns whether steps remain. The last one passes the listing to a worker. */

@@ -83,7 +83,7 @@ public final class StampFinder {
     }
   }
 
-  void findStamp(Stream stream, long offset, Consumer<RecordStamp> callback) {
+  public void findStamp(Stream stream, long offset, Consumer<RecordStamp> callback) {
     findStamps(stream, List.of(offset), stamps -> callback.accept(stamps.apply(offset)));
   }
 

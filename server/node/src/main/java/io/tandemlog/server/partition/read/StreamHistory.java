@@ -1,9 +1,11 @@
 package io.tandemlog.server.partition.read;
 
+import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.state.Stream;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's recent trims, deletes and cursor changes, by which a read sees a stream as it was at
- * the read's timestamp. See {@code journal/decisions/snapshot-reads.md}.
+ * A leader's recent changes of streams other than appends, by which a read sees a stream as it was
+ * at the read's timestamp. See {@code journal/decisions/snapshot-reads.md}.
  */
 public final class StreamHistory {
   /** A gateway ends a request after this long without progress. */
@@ -26,13 +28,15 @@ public final class StreamHistory {
   /** The estimated heap memory of a {@link CursorValue}, without the characters of its name. */
   private static final int CURSOR_VALUE_BYTES = 80;
 
+  private static final int VALUE_BYTES = 24;
+
   private final NodeLoop loop;
   private final RecentTrims recentTrims;
   private final UndoLog<Long> firstOffsets;
-  private final UndoLog<Boolean> deletedFlags;
-  private final UndoLog<List<CursorValue>> cursors;
+  private final UndoLog<Removal> removals;
+  private final UndoLog<Values> values;
 
-  /** Commits pay for the history of cursors only until this time. */
+  /** Commits pay for the history of {@code values} only until this time. */
   private long recordingEndNanos;
 
   /** Trims hold back the cleaner only until this time. */
@@ -44,12 +48,18 @@ public final class StreamHistory {
   /** {@code value} is null for a cursor that did not exist. */
   private record CursorValue(String name, @Nullable Long value) {}
 
+  /** What a transaction has replaced. */
+  private record Values(List<CursorValue> cursors, boolean isClosed, StreamMetadata metadata) {}
+
+  /** A delete or an expiry, and the stream's start offset before it. */
+  private record Removal(boolean isDelete, long startOffset) {}
+
   public StreamHistory(NodeLoop loop, UndoQueue queue, long startTimestamp) {
     this.loop = loop;
     recentTrims = queue.recentTrims;
     firstOffsets = new UndoLog<>(queue, startTimestamp, recentTrims::expireOffset);
-    deletedFlags = new UndoLog<>(queue, startTimestamp);
-    cursors = new UndoLog<>(queue, startTimestamp);
+    removals = new UndoLog<>(queue, startTimestamp);
+    values = new UndoLog<>(queue, startTimestamp);
     recordingEndNanos = loop.getNanos();
     readEndNanos = recordingEndNanos;
     newestTimestamp = startTimestamp;
@@ -74,9 +84,14 @@ public final class StreamHistory {
     recordingEndNanos = loop.getNanos() + RECORDING_NANOS;
   }
 
-  /** Called before the first offset of {@code stream} rises. */
-  public void recordTrim(Stream stream, long timestamp) {
-    recordTimestamp(timestamp);
+  /** Called before {@code stream} is trimmed to {@code firstOffset}. */
+  public void recordTrim(Stream stream, long firstOffset, long trimTimestamp) {
+    recordTimestamp(trimTimestamp);
+    // A transaction's trim takes effect at its publication, and any other with its row.
+    long timestamp = firstOffsets.orderChange(stream, trimTimestamp);
+    if (firstOffset <= stream.getFirstOffset()) {
+      return;
+    }
     if (firstOffsets.findNewestChange(stream) == null) {
       // An entry of an earlier term would expire before this trim does.
       recentTrims.removeStream(stream);
@@ -92,41 +107,78 @@ public final class StreamHistory {
   public void recordDelete(Stream stream, long timestamp) {
     recordTimestamp(timestamp);
     recentTrims.removeStream(stream);
-    deletedFlags.addChange(stream, timestamp, false, 0);
+    removals.addChange(stream, timestamp, new Removal(true, stream.getStartOffset()), VALUE_BYTES);
   }
 
-  /** Called before {@code changes} apply to {@code stream}. */
-  public void recordCursorChanges(Stream stream, long timestamp, List<CursorChange> changes) {
+  /** Called before {@code stream} expires. */
+  public void recordExpiry(Stream stream, long timestamp) {
+    recordTimestamp(timestamp);
+    removals.addChange(stream, timestamp, new Removal(false, stream.getStartOffset()), VALUE_BYTES);
+  }
+
+  /** Called before a write with {@code conditions} is published in {@code stream}. */
+  public void recordChanges(Stream stream, long timestamp, WriteConditions conditions) {
+    if (conditions.changes().hasTrim()) {
+      recordTrim(
+          stream, Math.min(conditions.changes().trimOffset(), stream.getNextOffset()), timestamp);
+    }
     if (loop.getNanos() - recordingEndNanos >= 0) {
-      cursors.omitChange(timestamp);
+      values.omitChange(timestamp);
       return;
     }
+    List<CursorChange> changes = conditions.cursors();
     Map<String, Long> current = stream.getLoadedCursors();
     List<CursorValue> previousValues = new ArrayList<>(changes.size());
-    int bytes = 0;
+    int bytes =
+        VALUE_BYTES
+            + (conditions.changes().metadata() == null
+                ? 0
+                : stream.getMetadata().getEncoded().length);
     for (CursorChange change : changes) {
       if (change.isSet()) {
         previousValues.add(new CursorValue(change.name(), current.get(change.name())));
         bytes += CURSOR_VALUE_BYTES + 2 * change.name().length();
       }
     }
-    if (!previousValues.isEmpty()) {
-      cursors.addChange(stream, timestamp, previousValues, bytes);
+    if (conditions.changesState()) {
+      values.addChange(
+          stream,
+          timestamp,
+          new Values(previousValues, stream.isClosed(), stream.getMetadata()),
+          bytes);
     }
   }
 
-  /** Returns whether this history has every trim and delete above {@code timestamp}. */
+  /** Returns whether this history has every trim, delete and expiry above {@code timestamp}. */
   boolean hasAllRemovalsAfter(long timestamp) {
-    return firstOffsets.hasAllChangesAfter(timestamp) && deletedFlags.hasAllChangesAfter(timestamp);
+    return firstOffsets.hasAllChangesAfter(timestamp) && removals.hasAllChangesAfter(timestamp);
   }
 
-  boolean hasAnyDeleteAfter(long timestamp) {
-    return deletedFlags.hasAnyChangeAfter(timestamp);
+  boolean hasAnyDeleteOrExpiryAfter(long timestamp) {
+    return removals.hasAnyChangeAfter(timestamp);
   }
 
   boolean isDeletedAfter(StreamName name, long timestamp) {
-    var deletion = deletedFlags.findNewestChange(name);
-    return deletion != null && deletion.timestamp > timestamp;
+    var removal = removals.findNewestChange(name);
+    return removal != null && removal.timestamp > timestamp && removal.previousValue.isDelete;
+  }
+
+  /**
+   * Returns {@code startOffset} without the expiries above {@code timestamp} that this history has.
+   */
+  long undoExpiriesAfter(StreamName name, long startOffset, long timestamp) {
+    var expiry = findExpiryAfter(name, timestamp);
+    return expiry == null ? startOffset : expiry.startOffset;
+  }
+
+  /** Returns the stream's first expiry above {@code timestamp}. */
+  private @Nullable Removal findExpiryAfter(StreamName name, long timestamp) {
+    Removal expiry = null;
+    var removal = removals.findNewestChange(name);
+    for (; removal != null && removal.timestamp > timestamp; removal = removal.older) {
+      expiry = removal.previousValue.isDelete ? expiry : removal.previousValue;
+    }
+    return expiry;
   }
 
   /**
@@ -143,24 +195,35 @@ public final class StreamHistory {
 
   /**
    * Returns the state of {@code stream} as of {@code timestamp}, but with its current next offset,
-   * or null if this history does not reach back that far.
+   * or null if this history does not reach back that far. It never does past an expiry, whose
+   * cursors need not be in memory.
    */
   @Nullable StreamState undoChangesAfter(Stream stream, long timestamp) {
-    if (!hasAllRemovalsAfter(timestamp) || !cursors.hasAllChangesAfter(timestamp)) {
+    if (!hasAllRemovalsAfter(timestamp)
+        || !values.hasAllChangesAfter(timestamp)
+        || findExpiryAfter(stream, timestamp) != null) {
       return null;
     }
     StreamState current = stream.getState();
-    var change = cursors.findNewestChange(stream);
-    Map<String, Long> values =
+    var change = values.findNewestChange(stream);
+    Map<String, Long> cursors =
         change == null ? current.cursors() : new TreeMap<>(current.cursors());
+    boolean isClosed = current.isClosed();
+    StreamMetadata metadata = current.metadata();
     for (; change != null && change.timestamp > timestamp; change = change.older) {
-      change.previousValue.forEach(cursor -> values.compute(cursor.name, (_, _) -> cursor.value));
+      change.previousValue.cursors.forEach(
+          cursor -> cursors.compute(cursor.name, (_, _) -> cursor.value));
+      isClosed = change.previousValue.isClosed;
+      metadata = change.previousValue.metadata;
     }
     return new StreamState(
         undoTrimsAfter(stream, current.firstOffset(), timestamp),
         current.nextOffset(),
         current.isDeleted() && !isDeletedAfter(stream, timestamp),
-        values);
+        cursors,
+        isClosed,
+        metadata,
+        current.startOffset());
   }
 
   /** Returns whether the trim that passed {@code trimmedOffset} is in this history. */

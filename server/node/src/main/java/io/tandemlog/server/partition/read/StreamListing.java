@@ -21,8 +21,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * One page of a partition's streams that have records and are not deleted, as of a timestamp. It
- * collects current states, from memory and then from the store, and undoes their later changes.
+ * One page of a partition's streams that have had a record since any expiry, and are not deleted,
+ * as of a timestamp. It collects current states, from memory and then from the store, and undoes
+ * their later changes.
  */
 final class StreamListing {
   /** A name of the greatest length, with its candidate, its tree entry and its result. */
@@ -47,7 +48,11 @@ final class StreamListing {
   private int activeCount;
 
   private record Candidate(
-      StreamName name, long firstOffset, boolean isDeleted, EndOffsetSearch search) {}
+      StreamName name,
+      long startOffset,
+      long firstOffset,
+      boolean isDeleted,
+      EndOffsetSearch search) {}
 
   StreamListing(PartitionState state, StreamHistory history, ListRange range) {
     this.state = state;
@@ -71,7 +76,12 @@ final class StreamListing {
       }
       var search = EndOffsetSearch.searchMemory(state, stream, timestamp, 0);
       if (!addCandidate(
-          new Candidate(stream, stream.getFirstOffset(), stream.isDeleted(), search))) {
+          new Candidate(
+              stream,
+              stream.getStartOffset(),
+              stream.getFirstOffset(),
+              stream.isDeleted(),
+              search))) {
         return true;
       }
       nextChangedName = StoreKeys.getSuccessor(stream.getBytes());
@@ -84,7 +94,7 @@ final class StreamListing {
    * Blocks.
    *
    * @param mayHaveLaterChanges whether {@code snapshot} may have a change above the timestamp
-   * @param mayHaveLaterDeletes whether such a change may be a delete
+   * @param mayHaveLaterDeletes whether such a change may be a delete or an expiry
    */
   void addStored(
       KeyValueReader snapshot, boolean mayHaveLaterChanges, boolean mayHaveLaterDeletes) {
@@ -98,7 +108,8 @@ final class StreamListing {
           StreamValue stored = StreamValueCodec.decode(value);
           long nextOffset = stored.getNextOffset();
           if (nextOffset == 0
-              || (stored.getIsDeleted() && !(mayHaveLaterChanges && mayHaveLaterDeletes))) {
+              || ((stored.getIsDeleted() || nextOffset == stored.getStartOffset())
+                  && !(mayHaveLaterChanges && mayHaveLaterDeletes))) {
             return true;
           }
           StreamName name = new StreamName(PartitionKeys.getSuffix(key));
@@ -107,7 +118,12 @@ final class StreamListing {
                   name, timestamp, mayHaveLaterChanges ? 0 : nextOffset, nextOffset);
           return candidates.containsKey(name.getBytes())
               || addCandidate(
-                  new Candidate(name, stored.getFirstOffset(), stored.getIsDeleted(), search));
+                  new Candidate(
+                      name,
+                      stored.getStartOffset(),
+                      stored.getFirstOffset(),
+                      stored.getIsDeleted(),
+                      search));
         });
     candidates.tailMap(endName).clear();
   }
@@ -139,10 +155,11 @@ final class StreamListing {
       if (!candidate.search.isExact(firstOffset)) {
         // Without the index entries that it removed, the later trim or delete cannot be undone.
         isExact = false;
-        if (!candidate.isDeleted) {
+        if (!candidate.isDeleted && nextOffset > candidate.startOffset) {
           entries.add(new ListEntry(candidate.name.getBytes(), nextOffset, nextOffset));
         }
-      } else if (nextOffset > 0) {
+      } else if (nextOffset
+          > history.undoExpiriesAfter(candidate.name, candidate.startOffset, timestamp)) {
         entries.add(
             new ListEntry(
                 candidate.name.getBytes(), Math.min(firstOffset, nextOffset), nextOffset));
@@ -161,7 +178,8 @@ final class StreamListing {
   /** Returns whether the current source may add another. */
   private boolean addCandidate(Candidate candidate) {
     candidates.put(candidate.name.getBytes(), candidate);
-    activeCount += !candidate.isDeleted && candidate.search.getEndOffset() > 0 ? 1 : 0;
+    activeCount +=
+        !candidate.isDeleted && candidate.search.getEndOffset() > candidate.startOffset ? 1 : 0;
     if (++candidateCount < getCandidateLimit() && activeCount < range.limit()) {
       return true;
     }

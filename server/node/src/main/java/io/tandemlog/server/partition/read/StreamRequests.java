@@ -263,9 +263,7 @@ public final class StreamRequests {
       EndOffsetSearch search) {
     StreamState past = untilTail.state();
     if (search.isExact(past.firstOffset())) {
-      var result =
-          new StreamState(
-              past.firstOffset(), search.getEndOffset(), past.isDeleted(), past.cursors());
+      var result = past.withOffsets(past.firstOffset(), search.getEndOffset());
       sendState(
           responder,
           result,
@@ -276,7 +274,7 @@ public final class StreamRequests {
   }
 
   private static <R> void sendState(RequestResponder<R> responder, StreamState state, R result) {
-    if (state.cursors().isEmpty()) {
+    if (state.cursors().isEmpty() && state.metadata().isEmpty()) {
       responder.sendResult(Lane.DELIVERY, result);
     } else {
       responder.sendLargeResult(Lane.DELIVERY, result);

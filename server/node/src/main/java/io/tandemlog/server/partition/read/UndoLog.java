@@ -65,6 +65,19 @@ final class UndoLog<V> {
     horizonTimestamp = startTimestamp;
   }
 
+  /**
+   * Prepares for a change of {@code stream} at {@code timestamp}, and returns the timestamp to log.
+   * If a higher one is logged already, no earlier state is known any more.
+   */
+  long orderChange(StreamName stream, long timestamp) {
+    Change newest = newestChanges.get(stream);
+    if (newest == null || newest.timestamp <= timestamp) {
+      return timestamp;
+    }
+    omitChange(newest.timestamp);
+    return newest.timestamp;
+  }
+
   void addChange(StreamName stream, long timestamp, V previousValue, int valueBytes) {
     newestTimestamp = Math.max(newestTimestamp, timestamp);
     Change older = newestChanges.get(stream);

@@ -1,19 +1,23 @@
 package io.tandemlog.server.partition.state;
 
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.server.partition.keys.KeyResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
- * The publications and idempotency keys that a replica applies after one of its checkpoints. It has
- * no trim or delete. Once it is detached from its state, any thread may read it.
+ * The publications, expiries and idempotency keys that a replica applies after one of its
+ * checkpoints. It has no delete, and only the trims of those. Once it is detached from its state,
+ * any thread may read it.
  */
 public final class ChangeLog {
   /** The objects of one element, and its entry in an index by stream. */
-  private static final int ELEMENT_BYTES = 192;
+  private static final int ELEMENT_BYTES = 240;
 
   private static final int RECORD_BYTES = 3 * Long.BYTES;
 
@@ -23,10 +27,44 @@ public final class ChangeLog {
   private long chargedBytes;
   private boolean isOverflowed;
 
-  /** One stream's part of a transaction. */
+  /**
+   * One stream's part of a transaction, or its expiry.
+   *
+   * @param attributes the stream's afterwards
+   * @param trimOffset the offset of {@code trimBoundary}, or {@link StreamChanges#NO_TRIM}
+   */
   @SuppressWarnings("ArrayRecordComponent")
   public record Publication(
-      byte[] stream, long timestamp, IndexChunk records, List<CursorChange> cursors) {}
+      byte[] stream,
+      long timestamp,
+      IndexChunk records,
+      List<CursorChange> cursors,
+      StreamAttributes attributes,
+      long trimOffset,
+      TrimBoundary trimBoundary,
+      boolean isExpiry) {
+    /** Applies this to a stream's {@code value}, whose cursors are in {@code cursorValues}. */
+    public void applyTo(StreamValue.Builder value, Map<String, Long> cursorValues) {
+      if (isExpiry) {
+        cursorValues.clear();
+      }
+      for (CursorChange change : cursors) {
+        if (change.isSet()) {
+          cursorValues.compute(
+              change.name(), (_, _) -> change.isRemoval() ? null : change.newValue());
+        }
+      }
+      attributes.writeFields(value.setNextOffset(records.getEndOffset()));
+      if (trimOffset > value.getFirstOffset()) {
+        trimBoundary.writeFields(
+            value
+                .setFirstOffset(trimOffset)
+                .clearTrimmedTimestamp()
+                .clearTrimmedOrdinal()
+                .clearTrimmedChecksum());
+      }
+    }
+  }
 
   @SuppressWarnings("ArrayRecordComponent")
   public record Key(byte[] scopedName, KeyResult result) {}
@@ -57,6 +95,7 @@ public final class ChangeLog {
     IndexChunk records = publication.records;
     long bytes =
         publication.stream.length
+            + publication.attributes.getHeapBytes()
             + RECORD_BYTES * (records.getEndOffset() - records.getFirstOffset());
     for (CursorChange cursor : publication.cursors) {
       bytes += ELEMENT_BYTES + cursor.name().length();
@@ -64,6 +103,19 @@ public final class ChangeLog {
     if (tryCharge(bytes)) {
       publications.add(publication);
     }
+  }
+
+  void addExpiry(Stream stream, long timestamp) {
+    addPublication(
+        new Publication(
+            stream.getBytes(),
+            timestamp,
+            new IndexChunk(stream.nextOffset, 0),
+            List.of(),
+            stream.attributes,
+            stream.nextOffset,
+            stream.trimBoundary,
+            /* isExpiry= */ true));
   }
 
   void addKey(byte[] scopedName, KeyResult result) {

@@ -38,7 +38,7 @@ final class ChangedStreams {
   private final List<TrimBoundary> trimBoundaries = new ArrayList<>();
   private final IntArrayList startOrdinals = new IntArrayList();
   private final IntArrayList startChecksums = new IntArrayList();
-  private final IntArrayList versionsAndDeletes = new IntArrayList();
+  private final List<StreamAttributes> attributes = new ArrayList<>();
   private final LongArrayList fields = new LongArrayList();
 
   /** The first streams of the list. Only listings extend it, so commits do not pay for it. */
@@ -78,12 +78,13 @@ final class ChangedStreams {
               + Stream.OVERHEAD_BYTES
               + stream.getBytes().length
               + stream.getTrimBoundaryBytes()
+              + getCheckpointBytes(stream.attributes)
               + getCheckpointBytes(stream.getCursorMap());
       cursors.add(stream.getCursorMap());
       trimBoundaries.add(stream.trimBoundary);
       fields.add(stream.firstOffset);
       fields.add(stream.nextOffset);
-      versionsAndDeletes.add(packVersionAndDelete(stream));
+      attributes.add(stream.attributes);
       fields.add(stream.lastTimestamp);
       startOrdinals.add(stream.lastOrdinal);
       startChecksums.add(stream.lastChecksum);
@@ -91,18 +92,16 @@ final class ChangedStreams {
     return (int) (stream.changeNumber - firstNumber);
   }
 
-  /** Records a change of the stream's first offset, seal, epoch or cursors. */
+  /** Records a change of the stream's first offset, attributes or cursors. */
   void updateStream(Stream stream) {
     int slot = addStream(stream);
     CursorMap previous = cursors.set(slot, stream.getCursorMap());
     heapBytes += getCheckpointBytes(stream.getCursorMap()) - getCheckpointBytes(previous);
     trimBoundaries.set(slot, stream.trimBoundary);
     fields.set(FIELD_COUNT * slot + FIRST_OFFSET, stream.firstOffset);
-    versionsAndDeletes.set(slot, packVersionAndDelete(stream));
-  }
-
-  private static int packVersionAndDelete(Stream stream) {
-    return 2 * stream.historyVersion + (stream.hasDeleteRow ? 1 : 0);
+    heapBytes +=
+        getCheckpointBytes(stream.attributes)
+            - getCheckpointBytes(attributes.set(slot, stream.attributes));
   }
 
   /**
@@ -112,9 +111,8 @@ final class ChangedStreams {
     StreamValue.Builder value =
         StreamValue.newBuilder()
             .setFirstOffset(getFirstOffset(slot))
-            .setNextOffset(getStartOffset(slot) + records.getRecordCount(slot))
-            .setIsDeleted(isDeleted(slot))
-            .setHistoryVersion(versionsAndDeletes.getInt(slot) >> 1);
+            .setNextOffset(getStartOffset(slot) + records.getRecordCount(slot));
+    attributes.get(slot).writeFields(value);
     trimBoundaries.get(slot).writeFields(value);
     RecordStamp lastStamp =
         records.getLastStamp(
@@ -142,7 +140,7 @@ final class ChangedStreams {
   }
 
   boolean isDeleted(int slot) {
-    return (versionsAndDeletes.getInt(slot) & 1) != 0;
+    return attributes.get(slot).hasDeleteRow();
   }
 
   /** Returns the stream's cursors, apart from the omitted ones. */
@@ -155,6 +153,10 @@ final class ChangedStreams {
   boolean hasOmittedCursors(int slot) {
     CursorMap slotCursors = cursors.get(slot);
     return slotCursors != null && slotCursors.isPartial();
+  }
+
+  private static int getCheckpointBytes(StreamAttributes attributes) {
+    return attributes.getHeapBytes() + attributes.getCheckpointBytes();
   }
 
   private static int getCheckpointBytes(@Nullable CursorMap cursorMap) {

@@ -30,7 +30,7 @@ final class CursorMap extends TreeMap<String, Long> {
       Limits.MAX_CURSORS_PER_STREAM * (ENCODED_CURSOR_BYTES + Limits.MAX_NAME_BYTES);
 
   /** The store keeps each value of a batch, and then copies them all into one array. */
-  private static final int BATCH_COPY_COUNT = 2;
+  static final int BATCH_COPY_COUNT = 2;
 
   private static final int UNKNOWN_COUNT = -1;
 
@@ -64,7 +64,8 @@ final class CursorMap extends TreeMap<String, Long> {
   }
 
   /**
-   * Returns a copy of {@code source} with the sets among {@code changes}, or else {@code source}.
+   * Returns a copy of {@code source} with the sets among {@code changes}, or else {@code source}. A
+   * removal needs a whole map.
    */
   static @Nullable CursorMap applyChanges(@Nullable CursorMap source, List<CursorChange> changes) {
     CursorMap changed = null;
@@ -76,7 +77,11 @@ final class CursorMap extends TreeMap<String, Long> {
         if (!changed.isKnown(change.name())) {
           changed.omittedCount = UNKNOWN_COUNT;
         }
-        changed.setCursor(change.name(), change.newValue());
+        if (change.isRemoval()) {
+          changed.removeCursor(change.name());
+        } else {
+          changed.setCursor(change.name(), change.newValue());
+        }
       }
     }
     return changed != null ? changed : source;
@@ -127,11 +132,16 @@ final class CursorMap extends TreeMap<String, Long> {
     return omittedBytes > 0;
   }
 
-  /** Returns whether {@link #get} is right for each of {@code changes}, and the count is known. */
+  /**
+   * Returns whether {@link #get} is right for each of {@code changes}, the count is known, and they
+   * can be applied.
+   */
   boolean canCheck(List<CursorChange> changes) {
     return !isPartial()
         || changes.stream()
-            .allMatch(change -> omittedCount != UNKNOWN_COUNT && isKnown(change.name()));
+            .allMatch(
+                change ->
+                    !change.isRemoval() && omittedCount != UNKNOWN_COUNT && isKnown(change.name()));
   }
 
   /** Returns the number of the stream's cursors, if {@link #canCheck} holds for any change. */
@@ -160,6 +170,15 @@ final class CursorMap extends TreeMap<String, Long> {
   private void setCursor(String name, Long value) {
     if (put(name, value) == null) {
       heapBytes += estimateBytes(name);
+    }
+  }
+
+  private void removeCursor(String name) {
+    if (isPartial()) {
+      throw new IllegalStateException("cursor \"" + name + "\" is removed from a partial map");
+    }
+    if (remove(name) != null) {
+      heapBytes -= estimateBytes(name);
     }
   }
 

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
@@ -170,15 +172,27 @@ public final class EntryApplier {
         prefetchSink += stream.prefetchFields();
         streams.add(stream);
       } else if (rows.getType() <= Rows.LAST_STREAM_TYPE) {
+        int startIndex = rows.body.getIndex();
         Stream stream = findStream(rows.body);
         streams.add(stream);
-        if (!stream.isLoaded && loadingStreams.add(stream)) {
-          state.streams.loadForEntry(
-              stream, /* needsCursors= */ false, isPreload, () -> onLoadFinished(stream));
+        boolean needsCursors =
+            !isPreload
+                && rows.getType() == Rows.PUBLISH
+                && stream.hasOmittedCursors()
+                && removesCursor(rows.body, startIndex);
+        if (!stream.isLoaded(needsCursors) && loadingStreams.add(stream)) {
+          state.streams.loadForEntry(stream, needsCursors, isPreload, () -> onLoadFinished(stream));
         }
       }
     }
     return publicationCount;
+  }
+
+  private boolean removesCursor(ArrayReader input, int writeIndex) {
+    input.setIndex(writeIndex);
+    write.read(input);
+    WriteConditions conditions = write.getConditions();
+    return conditions != null && CursorChange.hasRemoval(conditions.cursors());
   }
 
   private Stream findStream(ArrayReader input) {
@@ -208,7 +222,7 @@ public final class EntryApplier {
       ArrayReader input = rows.body;
       switch (rows.getType()) {
         case Rows.PREPARE -> payloadPosition += applyPrepare(input, payloadPosition);
-        case Rows.PUBLISH -> applyPublish(input, streams.get(streamIndex++));
+        case Rows.PUBLISH -> applyPublish(rows, streams.get(streamIndex++));
         case Rows.TRIM -> {
           input.skipBytes(input.readVarintAsInt());
           state.trimStream(streams.get(streamIndex++), input.readVarint(), readStamp(rows));
@@ -216,6 +230,10 @@ public final class EntryApplier {
         case Rows.DELETE -> {
           input.skipBytes(input.readVarintAsInt());
           state.deleteStream(streams.get(streamIndex++), readStamp(rows));
+        }
+        case Rows.EXPIRE -> {
+          input.skipBytes(input.readVarintAsInt());
+          state.expireStream(streams.get(streamIndex++), input.readLong());
         }
         case Rows.EPOCH -> state.raiseEpoch(streams.get(streamIndex++));
         case Rows.DECIDE, Rows.ABORT -> state.transactions.checkLive(input.readVarint());
@@ -247,7 +265,7 @@ public final class EntryApplier {
     state.transactions.retainEntry(operations, state.recoveryNumber);
   }
 
-  /** Reads the end of a TRIM or DELETE row, which data formats 4 and 5 lack. */
+  /** Reads the stamp that ends a row with a trim. Data formats 4 and 5 have none. */
   private static RecordStamp readStamp(RowCursor row) {
     return row.hasRemaining()
         ? new RecordStamp(row.body.readLong(), row.body.readVarintAsInt(), row.body.readInt())
@@ -263,7 +281,8 @@ public final class EntryApplier {
     return header.payloadBytes;
   }
 
-  private void applyPublish(ArrayReader input, Stream stream) {
+  private void applyPublish(RowCursor row, Stream stream) {
+    ArrayReader input = row.body;
     write.read(input);
     long position = state.transactions.getPayloadPosition(input.readVarint());
     input.readVarint(); // The write's index.
@@ -275,6 +294,7 @@ public final class EntryApplier {
               .formatted(offset, stream, stream.nextOffset));
     }
     long timestamp = input.readLong();
+    RecordStamp trimStamp = readStamp(row);
     input.setIndex(write.getLengthsIndex());
     IndexChunk logged =
         state.changeLogs.isEmpty() ? null : new IndexChunk(offset, write.getRecordCount());
@@ -288,8 +308,13 @@ public final class EntryApplier {
       position += length;
     }
     WriteConditions conditions = write.getConditions();
-    if (conditions != null) {
+    long trimOffset = StreamChanges.NO_TRIM;
+    if (conditions != null && conditions.changesState()) {
+      trimOffset = Math.min(conditions.changes().trimOffset(), offset);
       state.streams.setCursors(stream, conditions.cursors());
+      state.streams.setAttributes(
+          stream, stream.attributes.withChanges(conditions.changes(), timestamp));
+      state.raiseFirstOffset(stream, trimOffset, trimStamp);
     }
     if (logged != null) {
       ChangeLog.Publication publication =
@@ -297,7 +322,11 @@ public final class EntryApplier {
               stream.getBytes(),
               timestamp,
               logged,
-              conditions == null ? List.of() : conditions.cursors());
+              conditions == null ? List.of() : conditions.cursors(),
+              stream.attributes,
+              trimOffset,
+              state.createTrimBoundary(trimStamp),
+              /* isExpiry= */ false);
       state.changeLogs.forEach(log -> log.addPublication(publication));
     }
     if (stream.unappliedRecordCount > 0) {
@@ -306,7 +335,7 @@ public final class EntryApplier {
     if (conditions != null && stream.overlay != null) {
       stream.overlay.onConditionsApplied(stream);
     }
-    if (stream.hasDeleteRow) {
+    if (stream.hasDeleteRow()) {
       // Earlier formats sealed a stream before its pending writes were published.
       state.deleteStream(stream, RecordStamp.UNKNOWN);
     }

@@ -5,13 +5,16 @@ public interface PartitionObserver {
   /** The observer of a replica that does not lead. */
   PartitionObserver NONE = new PartitionObserver() {};
 
-  /** The stream's first offset is about to rise. */
-  default void beforeTrim(Stream stream) {}
+  /** A row is about to trim the stream. A publication may have passed {@code firstOffset}. */
+  default void beforeTrim(Stream stream, long firstOffset) {}
 
   /** The stream is about to be deleted. */
   default void beforeDelete(Stream stream) {}
 
-  /** The stream was deleted, or its epoch has risen. */
+  /** The stream is about to expire. */
+  default void beforeExpiry(Stream stream) {}
+
+  /** The stream was deleted or has expired, or its epoch has risen. */
   default void onTailChanged(Stream stream) {}
 
   /** A restore has begun or ended. It adds streams without publishing their records. */

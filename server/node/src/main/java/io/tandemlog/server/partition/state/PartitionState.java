@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.state;
 
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.partition.index.BlockPool;
@@ -269,26 +270,52 @@ public final class PartitionState {
   void trimStream(Stream stream, long firstOffset, RecordStamp stamp) {
     long newFirstOffset = Math.min(firstOffset, stream.nextOffset);
     if (newFirstOffset > stream.firstOffset) {
-      observer.beforeTrim(stream);
-      retentionIndex.recordTrim(stream, stream.firstOffset, newFirstOffset);
+      observer.beforeTrim(stream, newFirstOffset);
+      raiseFirstOffset(stream, newFirstOffset, stamp);
+    }
+  }
+
+  /** Returns the boundary of a trim that is applied now, at an offset with {@code stamp}. */
+  public TrimBoundary createTrimBoundary(RecordStamp stamp) {
+    return stamp.hasTimestamp()
+        ? TrimBoundary.ofStamp(stamp)
+        : TrimBoundary.ofTimeline(Timelines.getNumber(timelines.id()));
+  }
+
+  /** Like {@link #trimStream}, for the trim of a transaction, which its leader has published. */
+  void raiseFirstOffset(Stream stream, long firstOffset, RecordStamp stamp) {
+    if (firstOffset > stream.firstOffset) {
+      retentionIndex.recordTrim(stream, stream.firstOffset, firstOffset);
       hasUnstoredTrims = true;
-      streams.trimStream(
-          stream,
-          newFirstOffset,
-          stamp.hasTimestamp()
-              ? TrimBoundary.ofStamp(stamp)
-              : TrimBoundary.ofTimeline(Timelines.getNumber(timelines.id())));
+      streams.trimStream(stream, firstOffset, createTrimBoundary(stamp));
     }
   }
 
   void deleteStream(Stream stream, RecordStamp lastStamp) {
-    if (!stream.hasDeleteRow) {
+    if (!stream.hasDeleteRow()) {
       observer.beforeDelete(stream);
     }
-    stream.hasDeleteRow = true;
-    streams.markDirty(stream);
+    streams.setAttributes(stream, stream.attributes.toDeleted());
     trimStream(stream, stream.nextOffset, lastStamp);
     observer.onTailChanged(stream);
+  }
+
+  /** Removes all of the stream but its next offset, unless it has changed after {@code cutoff}. */
+  void expireStream(Stream stream, long cutoff) {
+    long lastActivity = stream.findLastActivity();
+    if (lastActivity == StreamAttributes.UNKNOWN_ACTIVITY) {
+      streams.setAttributes(stream, stream.attributes.withChanges(StreamChanges.NONE, clock));
+    } else if (lastActivity <= cutoff) {
+      observer.beforeExpiry(stream);
+      trimStream(
+          stream,
+          stream.nextOffset,
+          new RecordStamp(stream.lastTimestamp, stream.lastOrdinal, stream.lastChecksum));
+      streams.clearCursors(stream);
+      streams.setAttributes(stream, stream.attributes.toExpired(stream.nextOffset));
+      changeLogs.forEach(log -> log.addExpiry(stream, clock));
+      observer.onTailChanged(stream);
+    }
   }
 
   void setTimelines(Timelines newTimelines) {
@@ -300,8 +327,7 @@ public final class PartitionState {
   }
 
   void raiseEpoch(Stream stream) {
-    stream.historyVersion++;
-    streams.markDirty(stream);
+    streams.setAttributes(stream, stream.attributes.withNextHistoryVersion());
     observer.onTailChanged(stream);
   }
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
@@ -133,6 +134,15 @@ public final class PendingWrite {
   /** Returns whether the stream has all in memory that this write reads or changes. */
   public boolean isStreamLoaded() {
     return stream.isLoadedFor(getCursorChanges());
+  }
+
+  /** Returns whether it appends or closes. */
+  public boolean usesNextOffset() {
+    return recordCount > 0 || getChanges().isClose();
+  }
+
+  public StreamChanges getChanges() {
+    return conditions == null ? StreamChanges.NONE : conditions.changes();
   }
 
   List<CursorChange> getCursorChanges() {

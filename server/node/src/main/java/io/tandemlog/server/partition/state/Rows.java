@@ -34,6 +34,7 @@ public final class Rows {
   static final int TRIM = 2;
   static final int DELETE = 3;
   static final int EPOCH = 4;
+  static final int EXPIRE = 6;
   static final int RESTORE_STREAM = 14;
   static final int RESTORE_RECORDS = 15;
 
@@ -92,12 +93,20 @@ public final class Rows {
         });
   }
 
-  /** One stream's part of a commit. It repeats the write, so that applying it reads no PREPARE. */
-  public static void writePublish(ArrayWriter output, long ordinal, PendingWrite write) {
+  /**
+   * One stream's part of a commit. It repeats the write, so that applying it reads no PREPARE. A
+   * write with a trim has the {@code trimStamp} at that offset.
+   */
+  public static void writePublish(
+      ArrayWriter output, long ordinal, PendingWrite write, @Nullable RecordStamp trimStamp) {
     int startIndex = beginRow(output, PUBLISH);
     output.writeRange(write.encoded, write.startIndex, write.endIndex);
     output.writeVarint(ordinal).writeVarint(write.writeIndex).writeVarint(write.payloadIndex);
-    output.writeVarint(write.offset).writeLong(write.timestamp).endSection(startIndex);
+    output.writeVarint(write.offset).writeLong(write.timestamp);
+    if (trimStamp != null) {
+      writeStamp(output, trimStamp);
+    }
+    output.endSection(startIndex);
   }
 
   /** An idempotency key with the offsets in all streams, or none if a recovery has lost some. */
@@ -218,6 +227,15 @@ public final class Rows {
   public static void writeDelete(ArrayWriter output, StreamName name, RecordStamp stamp) {
     int startIndex = beginRow(output, DELETE);
     writeStamp(output.writeBytes(name.getBytes()), stamp).endSection(startIndex);
+  }
+
+  /**
+   * Expires a stream, unless a transaction above {@code cutoff} has changed it. If the time of its
+   * last change is unknown, the row's replaces it.
+   */
+  public static void writeExpire(ArrayWriter output, StreamName name, long cutoff) {
+    int startIndex = beginRow(output, EXPIRE);
+    output.writeBytes(name.getBytes()).writeLong(cutoff).endSection(startIndex);
   }
 
   /** Counts an event after which the offsets that an earlier leader delivered may differ. */

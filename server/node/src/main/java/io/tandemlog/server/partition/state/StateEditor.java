@@ -74,7 +74,7 @@ public final class StateEditor {
   }
 
   public void trimIfSealed(Stream stream) {
-    if (stream.hasDeleteRow) {
+    if (stream.hasDeleteRow()) {
       state.deleteStream(stream, RecordStamp.UNKNOWN);
     }
   }

@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.state;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
@@ -28,8 +29,7 @@ public final class Stream extends StreamName {
 
   long firstOffset;
   long nextOffset;
-  boolean hasDeleteRow;
-  int historyVersion;
+  StreamAttributes attributes = StreamAttributes.DEFAULT;
 
   TrimBoundary trimBoundary = TrimBoundary.UNTRIMMED;
 
@@ -70,7 +70,7 @@ public final class Stream extends StreamName {
   }
 
   public long getFirstOffset() {
-    return firstOffset;
+    return overlay == null ? firstOffset : Math.max(firstOffset, overlay.getFirstOffset());
   }
 
   public long getNextOffset() {
@@ -79,7 +79,35 @@ public final class Stream extends StreamName {
 
   /** Returns how often a recovery with data loss may have changed offsets that were delivered. */
   public int getHistoryVersion() {
-    return historyVersion;
+    return attributes.historyVersion();
+  }
+
+  /** Returns the next offset at the stream's last expiry, or 0. */
+  public long getStartOffset() {
+    return attributes.startOffset();
+  }
+
+  /** See {@link StreamAttributes#closeVersion}. */
+  public int getCloseVersion() {
+    return getPublishedAttributes().closeVersion();
+  }
+
+  public boolean isClosed() {
+    return getPublishedAttributes().isClosed();
+  }
+
+  public StreamMetadata getMetadata() {
+    return getPublishedAttributes().metadata();
+  }
+
+  /** Only their close version and their metadata are certainly current. */
+  StreamAttributes getPublishedAttributes() {
+    return overlay == null ? attributes : overlay.getAttributes(attributes);
+  }
+
+  /** Returns the timestamp of the last applied transaction that changed this loaded stream. */
+  public long findLastActivity() {
+    return attributes.findLastActivity(nextOffset, lastTimestamp, cursors != null);
   }
 
   /** Returns the stamp at {@code offset} if the last applied record precedes it, or else null. */
@@ -95,20 +123,20 @@ public final class Stream extends StreamName {
   }
 
   public TrimBoundary getTrimBoundary() {
-    return trimBoundary;
+    return getFirstOffset() > firstOffset ? getOverlay().getTrimBoundary() : trimBoundary;
   }
 
   /** Returns whether no further transaction can be prepared. */
   public boolean hasDeleteRow() {
-    return hasDeleteRow;
+    return attributes.hasDeleteRow();
   }
 
   /** Returns whether the stream is sealed and its last pending transaction has finished. */
   public boolean isDeleted() {
-    return hasDeleteRow && !hasUnappliedWrites();
+    return hasDeleteRow() && !hasUnappliedWrites();
   }
 
-  boolean hasUnappliedWrites() {
+  public boolean hasUnappliedWrites() {
     return overlay != null || unappliedRecordCount > 0;
   }
 
@@ -132,7 +160,7 @@ public final class Stream extends StreamName {
     return isLoaded && !(needsCursors && hasOmittedCursors());
   }
 
-  private boolean hasOmittedCursors() {
+  boolean hasOmittedCursors() {
     return cursors != null && cursors.isPartial();
   }
 
@@ -169,10 +197,13 @@ public final class Stream extends StreamName {
     return overlay != null && overlay.cursors != null ? overlay.cursors : cursors;
   }
 
-  /** Returns the heap that a checkpoint needs for the cursors, including the omitted ones. */
+  /**
+   * Returns the heap that a checkpoint needs for the metadata and all cursors, even omitted ones.
+   */
   public int getCheckpointBytes() {
     CursorMap current = getPublishedCursors();
-    return current == null ? 0 : current.getCheckpointBytes();
+    return getPublishedAttributes().getCheckpointBytes()
+        + (current == null ? 0 : current.getCheckpointBytes());
   }
 
   int getCursorBytes() {
@@ -181,7 +212,11 @@ public final class Stream extends StreamName {
 
   /** Returns an estimate of the heap that evicting this stream releases. */
   int getHeapBytes() {
-    return OVERHEAD_BYTES + getBytes().length + getCursorBytes() + getTrimBoundaryBytes();
+    return OVERHEAD_BYTES
+        + getBytes().length
+        + getCursorBytes()
+        + getTrimBoundaryBytes()
+        + attributes.getHeapBytes();
   }
 
   int getTrimBoundaryBytes() {
@@ -193,12 +228,27 @@ public final class Stream extends StreamName {
   }
 
   public StreamState getStateWithoutCursors() {
-    return new StreamState(firstOffset, getNextOffset(), isDeleted(), Map.of());
+    return createState(Map.of());
   }
 
   /** Returns the state that clients see. The cursors must be loaded. */
   public StreamState getState() {
-    return new StreamState(firstOffset, getNextOffset(), isDeleted(), getCursors());
+    return createState(getCursors());
+  }
+
+  private StreamState createState(Map<String, Long> cursorValues) {
+    return new StreamState(
+        getFirstOffset(),
+        getNextOffset(),
+        isDeleted(),
+        cursorValues,
+        isClosed(),
+        getMetadata(),
+        getStartOffset());
+  }
+
+  void clearCursors() {
+    cursors = null;
   }
 
   /**
@@ -212,8 +262,7 @@ public final class Stream extends StreamName {
       if (!isLoaded) {
         firstOffset = value.getFirstOffset();
         nextOffset = value.getNextOffset();
-        hasDeleteRow = value.getIsDeleted();
-        historyVersion = value.getHistoryVersion();
+        attributes = StreamAttributes.readFields(value);
         trimBoundary = TrimBoundary.readFields(value);
         if (nextOffset > 0) {
           lastTimestamp =

@@ -251,7 +251,7 @@ public final class StreamCache {
   public void loadForWrite(PendingWrite write, Runnable callback) {
     enqueueWriteLoad(
         write.stream,
-        /* needsCursors= */ false,
+        /* needsCursors= */ CursorChange.hasRemoval(write.getCursorChanges()),
         write.getCursorChanges(),
         /* isOptional= */ false,
         callback);
@@ -370,7 +370,7 @@ public final class StreamCache {
     return changes.addStream(stream);
   }
 
-  /** Records that the stream's first offset, seal or cursors have changed. */
+  /** Records that the stream's first offset, attributes or cursors have changed. */
   void markDirty(Stream stream) {
     changes.updateStream(stream);
   }
@@ -388,6 +388,20 @@ public final class StreamCache {
   void replaceValue(Stream stream, byte[] value) {
     stream.isLoaded = false;
     loadStream(stream, /* needsCursors= */ true, List.of(), value);
+    markDirty(stream);
+  }
+
+  /** Replaces the attributes of a cached stream. */
+  void setAttributes(Stream stream, StreamAttributes attributes) {
+    cachedBytes += attributes.getHeapBytes() - stream.attributes.getHeapBytes();
+    stream.attributes = attributes;
+    markDirty(stream);
+  }
+
+  /** Removes all cursors of a cached stream. */
+  void clearCursors(Stream stream) {
+    cachedBytes -= stream.getCursorBytes();
+    stream.clearCursors();
     markDirty(stream);
   }
 

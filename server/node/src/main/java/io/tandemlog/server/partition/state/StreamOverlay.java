@@ -1,15 +1,19 @@
 package io.tandemlog.server.partition.state;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.index.TrimBoundary;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader knows of a stream beyond the applied rows: its unpublished writes, and the cursors
+ * What a leader knows of a stream beyond the applied rows: its unpublished writes, and the changes
  * of the publications whose rows are not applied yet. It exists only while there are any.
  *
  * <p>A write is <em>open</em> until its outcome is in a row. Conditions conflict with open writes,
@@ -32,6 +36,22 @@ public final class StreamOverlay extends WriteHeap {
 
   /** The cursors after all publications, or null if none has set one. */
   @Nullable CursorMap cursors;
+
+  /** Null until a write has {@link StreamChanges} or removes a cursor. */
+  private @Nullable Changes changes;
+
+  private static final class Changes {
+    /** The unpublished closes whose commit timestamp is logged. */
+    int decidedCloseCount;
+
+    /** The unpublished writes that remove a cursor. */
+    int removalCount;
+
+    // The effects of the publications.
+    @Nullable StreamAttributes attributes;
+    long firstOffset;
+    TrimBoundary trimBoundary = TrimBoundary.UNTRIMMED;
+  }
 
   /** The unpublished writes that name one cursor. */
   public static final class CursorUses {
@@ -83,6 +103,27 @@ public final class StreamOverlay extends WriteHeap {
     return openOffsetCheckCount > 0;
   }
 
+  public boolean hasDecidedClose() {
+    return changes != null && changes.decidedCloseCount > 0;
+  }
+
+  public boolean hasPendingRemoval() {
+    return changes != null && changes.removalCount > 0;
+  }
+
+  /** Returns the highest offset to which a publication has trimmed, or 0. */
+  long getFirstOffset() {
+    return changes == null ? 0 : changes.firstOffset;
+  }
+
+  TrimBoundary getTrimBoundary() {
+    return requireNonNull(changes).trimBoundary;
+  }
+
+  StreamAttributes getAttributes(StreamAttributes applied) {
+    return changes == null || changes.attributes == null ? applied : changes.attributes;
+  }
+
   public long getDecidedRecordCount() {
     return decidedRecordCount;
   }
@@ -105,6 +146,9 @@ public final class StreamOverlay extends WriteHeap {
     if (write.conditions == null) {
       return;
     }
+    if (write.conditions.changes().isClose()) {
+      getOrCreateChanges().decidedCloseCount++;
+    }
     for (CursorChange cursor : write.conditions.cursors()) {
       CursorUses uses = getCursorUses(cursor.name());
       if (cursor.isSet()
@@ -126,8 +170,11 @@ public final class StreamOverlay extends WriteHeap {
     detachIfEmpty(write.stream);
   }
 
-  /** Gives the first write, which is not open, its offset, and sets its cursors. */
-  public void publishWrite(PendingWrite write) {
+  /**
+   * Gives the first write, which is not open, its offset, and applies its changes. A write with a
+   * trim has a {@code trimBoundary}.
+   */
+  public void publishWrite(PendingWrite write, @Nullable TrimBoundary trimBoundary) {
     write.offset = write.stream.getNextOffset();
     write.stream.unappliedRecordCount += write.recordCount;
     decidedRecordCount -= write.recordCount;
@@ -136,6 +183,7 @@ public final class StreamOverlay extends WriteHeap {
       cursors =
           CursorMap.applyChanges(
               cursors != null ? cursors : write.stream.getCursorMap(), write.conditions.cursors());
+      publishChanges(write, write.conditions.changes(), trimBoundary);
     }
     discardWrite(write);
   }
@@ -151,6 +199,27 @@ public final class StreamOverlay extends WriteHeap {
     detachIfEmpty(stream);
   }
 
+  private void publishChanges(
+      PendingWrite write, StreamChanges published, @Nullable TrimBoundary trimBoundary) {
+    if (published.isEmpty()) {
+      return;
+    }
+    Changes current = getOrCreateChanges();
+    current.decidedCloseCount -= published.isClose() ? 1 : 0;
+    current.attributes =
+        write.stream.getPublishedAttributes().withChanges(published, write.timestamp);
+    long trimOffset = Math.min(published.trimOffset(), write.offset);
+    if (trimOffset > current.firstOffset) {
+      current.firstOffset = trimOffset;
+      current.trimBoundary = requireNonNull(trimBoundary);
+    }
+  }
+
+  private Changes getOrCreateChanges() {
+    changes = changes != null ? changes : new Changes();
+    return changes;
+  }
+
   private void detachIfEmpty(Stream stream) {
     if (unappliedConditionCount == 0 && getPendingCount() == 0) {
       stream.overlay = null;
@@ -160,7 +229,7 @@ public final class StreamOverlay extends WriteHeap {
   private void countOpenWrite(PendingWrite write, int change) {
     openAppendCount += write.recordCount > 0 ? change : 0;
     if (write.conditions != null) {
-      openOffsetCheckCount += write.conditions.checksOffset() ? change : 0;
+      openOffsetCheckCount += write.conditions.clashesWithAppends() ? change : 0;
       for (CursorChange cursor : write.conditions.cursors()) {
         CursorUses uses = getCursorUses(cursor.name());
         uses.openCheckCount += cursor.isCheck() ? change : 0;
@@ -175,6 +244,9 @@ public final class StreamOverlay extends WriteHeap {
         cursorUses = cursorUses != null ? cursorUses : new HashMap<>();
         CursorUses uses = cursorUses.computeIfAbsent(cursor.name(), _ -> new CursorUses());
         uses.writeCount += change;
+        if (cursor.isRemoval()) {
+          getOrCreateChanges().removalCount += change;
+        }
         if (uses.writeCount == 0) {
           cursorUses.remove(cursor.name());
         }

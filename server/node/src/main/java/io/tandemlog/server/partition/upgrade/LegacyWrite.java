@@ -45,7 +45,7 @@ record LegacyWrite(
         name.getBytes(),
         streamIndex,
         recordLengths.length,
-        hasConditions(),
+        hasConditions() ? conditions : null,
         /* hasChecksums= */ false);
     for (int length : recordLengths) {
       output.writeVarint(length);

@@ -12,6 +12,8 @@ import io.tandemlog.archive.schema.RestoreStage;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StreamChanges;
+import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.server.LayoutSamples;
@@ -41,6 +43,7 @@ import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -55,6 +58,7 @@ public final class PartitionLayoutSamples {
       new IdempotencyKey(
           IdempotencyKey.createScopedName(NAME.getBytes(), new byte[] {'k'}),
           11,
+          14,
           12,
           new KeyLayout(new long[] {1, 0}, new long[] {0, 1}),
           13);
@@ -130,7 +134,7 @@ public final class PartitionLayoutSamples {
             .parseWrites(new TransactionId(CLIENT_ID, 5), prepares.getFirst())[0];
     write.offset = 0;
     write.timestamp = 95;
-    addRow(row -> Rows.writePublish(row, 0, write));
+    addRow(row -> Rows.writePublish(row, 0, write, RecordStamp.START));
     addRow(row -> Rows.writeKey(row, 0, KEY, 95, new long[] {0, 21}, new long[] {3}));
     AbortReason reason =
         new AbortReason.Refusal(new ErrorDetail(ErrorCode.CONDITION_FAILED, "m", "a", "c", 22));
@@ -141,6 +145,7 @@ public final class PartitionLayoutSamples {
   private void addStreamRows() {
     addRow(row -> Rows.writeTrim(row, NAME, 1, new RecordStamp(95, 1, 36)));
     addRow(row -> Rows.writeEpoch(row, NAME));
+    addRow(row -> Rows.writeExpire(row, NAME, 54));
     ByteString bytes = ByteString.copyFromUtf8("abcd");
     RecordRun run =
         RecordRun.newBuilder()
@@ -197,10 +202,14 @@ public final class PartitionLayoutSamples {
     header.writeHeader(output);
     Prepare.writeRouting(output, 34, 1, new int[] {34, 35}, 2);
     KEY.write(output);
-    StreamWrite.writeStart(output, NAME.getBytes(), 1, 2, true, true);
+    var conditions =
+        new WriteConditions(
+            0,
+            List.of(new CursorChange("c", CursorChange.SET_FLAG, 38, 39)),
+            new StreamChanges(true, StreamMetadata.copyOf(Map.of("m", "v")), 0));
+    StreamWrite.writeStart(output, NAME.getBytes(), 1, 2, conditions, true);
     output.writeVarint(32).writeInt(36).writeVarint(33).writeInt(37);
-    new WriteConditions(0, List.of(new CursorChange("c", CursorChange.SET_FLAG, 38, 39)))
-        .write(output);
+    conditions.write(output);
     return new Prepare(new ArrayReader(Arrays.copyOf(output.getArray(), output.getSize()), 0));
   }
 

@@ -1,0 +1,127 @@
+package io.tandemlog.server.partition.state;
+
+import com.google.protobuf.ByteString;
+import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StreamChanges;
+import io.tandemlog.protocol.StreamMetadata;
+import io.tandemlog.server.kernel.schema.StreamValue;
+import java.util.Objects;
+
+/**
+ * The part of a stream's state that appends do not change. Most streams share {@link #DEFAULT}.
+ *
+ * @param historyVersion how often a recovery with data loss may have changed delivered offsets
+ * @param closeVersion odd while the stream is closed. It rises at a close, and at the expiry of a
+ *     closed stream.
+ * @param startOffset the next offset at the last expiry, or 0
+ * @param activityTimestamp that of the last transaction since then that changed more than the
+ *     records, or 0
+ */
+public record StreamAttributes(
+    int historyVersion,
+    boolean hasDeleteRow,
+    int closeVersion,
+    StreamMetadata metadata,
+    long startOffset,
+    long activityTimestamp) {
+  static final StreamAttributes DEFAULT =
+      new StreamAttributes(0, false, 0, StreamMetadata.EMPTY, 0, 0);
+
+  /** The last activity of a stream that is deleted, or has nothing that could expire. */
+  public static final long NEVER_IDLE = Long.MAX_VALUE;
+
+  /** The last activity of a stream that data formats 1 to 6 have stored without one. */
+  public static final long UNKNOWN_ACTIVITY = 0;
+
+  private static final int OBJECT_BYTES = 40;
+  private static final int METADATA_OVERHEAD_BYTES = 40;
+
+  public static StreamAttributes readFields(StreamValue value) {
+    var attributes =
+        new StreamAttributes(
+            value.getHistoryVersion(),
+            value.getIsDeleted(),
+            value.getCloseVersion(),
+            StreamMetadata.decode(value.getMetadata().toByteArray()),
+            value.getStartOffset(),
+            value.getLastActivityTimestamp());
+    return attributes.metadata.isEmpty() && attributes.equals(DEFAULT) ? DEFAULT : attributes;
+  }
+
+  public void writeFields(StreamValue.Builder value) {
+    value
+        .setHistoryVersion(historyVersion)
+        .setIsDeleted(hasDeleteRow)
+        .setCloseVersion(closeVersion)
+        .setMetadata(
+            metadata.isEmpty() ? ByteString.EMPTY : ByteString.copyFrom(metadata.getEncoded()))
+        .setStartOffset(startOffset)
+        .setLastActivityTimestamp(activityTimestamp);
+  }
+
+  public boolean isClosed() {
+    return closeVersion % 2 != 0;
+  }
+
+  /** Returns the timestamp of the last transaction that changed the stored stream. */
+  public static long findLastActivity(StreamValue value) {
+    return readFields(value)
+        .findLastActivity(
+            value.getNextOffset(),
+            value.hasLastTimestamp() ? value.getLastTimestamp() : RecordStamp.UNKNOWN.timestamp(),
+            !value.getCursors().isEmpty());
+  }
+
+  /** {@code lastTimestamp} is that of the {@link RecordStamp} at {@code nextOffset}. */
+  long findLastActivity(long nextOffset, long lastTimestamp, boolean hasCursors) {
+    if (hasDeleteRow || (nextOffset == startOffset && activityTimestamp == 0 && !hasCursors)) {
+      return NEVER_IDLE;
+    }
+    return hasCursors && activityTimestamp == 0
+        ? UNKNOWN_ACTIVITY
+        : Math.max(activityTimestamp, Math.max(lastTimestamp, UNKNOWN_ACTIVITY));
+  }
+
+  StreamAttributes withChanges(StreamChanges changes, long timestamp) {
+    return new StreamAttributes(
+        historyVersion,
+        hasDeleteRow,
+        changes.isClose() ? closeVersion | 1 : closeVersion,
+        Objects.requireNonNullElse(changes.metadata(), metadata),
+        startOffset,
+        Math.max(activityTimestamp, timestamp));
+  }
+
+  StreamAttributes withNextHistoryVersion() {
+    return new StreamAttributes(
+        historyVersion + 1, hasDeleteRow, closeVersion, metadata, startOffset, activityTimestamp);
+  }
+
+  StreamAttributes toDeleted() {
+    return new StreamAttributes(
+        historyVersion, true, closeVersion, metadata, startOffset, activityTimestamp);
+  }
+
+  StreamAttributes toExpired(long nextOffset) {
+    return new StreamAttributes(
+        historyVersion,
+        false,
+        closeVersion + (isClosed() ? 1 : 0),
+        StreamMetadata.EMPTY,
+        nextOffset,
+        0);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only that instance is shared.
+  int getHeapBytes() {
+    return this == DEFAULT
+        ? 0
+        : OBJECT_BYTES
+            + (metadata.isEmpty() ? 0 : METADATA_OVERHEAD_BYTES + metadata.getEncoded().length);
+  }
+
+  /** Returns the heap that the batch of a checkpoint needs for the metadata. */
+  int getCheckpointBytes() {
+    return CursorMap.BATCH_COPY_COUNT * metadata.getEncoded().length;
+  }
+}
