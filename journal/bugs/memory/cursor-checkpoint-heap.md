@@ -30,3 +30,8 @@ or read whose streams have over 12 MB of cursors. An entry that an earlier relea
 
 A review found that the new limit, twice one loop's budget, fell from 32 MiB to about 25 MiB on a node of 2 GB with seven loops. It is 32 MiB again from 96 MiB of heap per loop,
 which the default number of loops always leaves (`ResultLimitTest`). Only nodes with a smaller heap keep a lower limit: about 12 MiB at 200 MB, and 18 MiB at 300 MB.
+
+## It returned through a read-ahead
+
+The `expire` case later stopped two or three nodes again, in 2 of 2 runs. Two heap dumps had 29 MB in `FirstOffsetReader`, which read 256 stream values ahead for the cleaner, whatever their size.
+It now stops at 64 KiB (`FirstOffsetReaderTest`). The simulator's tests measure checkpoints and not the heap, and the real cases had not been run since that reader was added.

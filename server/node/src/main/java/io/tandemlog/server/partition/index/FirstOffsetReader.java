@@ -13,6 +13,9 @@ import java.util.Arrays;
 public final class FirstOffsetReader {
   private static final int READ_AHEAD_STREAMS = 256;
 
+  /** The value of a stream with many cursors has hundreds of kilobytes. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
   private final KeyValueReader store;
   private final int partitionId;
   private final ArrayDeque<StreamStart> nextStreams = new ArrayDeque<>();
@@ -49,12 +52,14 @@ public final class FirstOffsetReader {
 
   private void readAhead(StreamName name) {
     nextStreams.clear();
+    long[] byteCount = {0};
     store.scan(
         PartitionKeys.getStreamKey(partitionId, name),
         StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1),
         (key, value) -> {
           nextStreams.add(new StreamStart(key, value));
-          return nextStreams.size() < READ_AHEAD_STREAMS;
+          byteCount[0] += value.length;
+          return nextStreams.size() < READ_AHEAD_STREAMS && byteCount[0] < READ_AHEAD_BYTES;
         });
   }
 
