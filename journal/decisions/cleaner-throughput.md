@@ -52,6 +52,7 @@ The parts were measured only together. With results of 2 KB at 15,000/s, nothing
 
 ## Later corrections
 
+- **The first scan is gone:** see [cleaner-counts.md](cleaner-counts.md).
 - **The pause was too short with much free space.** On 48 machines with about 50 s of retention, the scans took 12% of the CPU. The pause is now eight times as long unless space is short, so garbage stays longer on a disk that has room.
   The scans still cost in proportion to the index. Only their frequency follows the garbage, through the bytes that are written.
 - **Records that are kept for running reads filled a small disk.** At 17 MB/s into a quota of 1 GiB, 30 s of them lasted until the pressure began, 7 s before the reserve. On an overloaded machine the next run came too late, and commits were

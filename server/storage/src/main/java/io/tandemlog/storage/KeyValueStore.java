@@ -35,6 +35,13 @@ public interface KeyValueStore extends KeyValueReader {
 
     void delete(byte[] key);
 
+    /**
+     * Deletes a key for a caller that has read its {@code storedValue}, and excludes other writers.
+     */
+    default void deleteEntry(byte[] key, byte[] storedValue) {
+      delete(key);
+    }
+
     /** Deletes the keys from {@code startKey} (inclusive) to {@code endKey} (exclusive). */
     void deleteRange(byte[] startKey, byte[] endKey);
   }

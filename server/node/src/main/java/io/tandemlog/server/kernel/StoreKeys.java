@@ -23,7 +23,16 @@ public final class StoreKeys {
   /** In the node's group: the cleaner's temporary lists of records. No later run reads them. */
   public static final int MOVE_PLAN_TABLE = COPY_END_TABLE - 1;
 
+  /**
+   * In the node's group: the streams whose trimmed records the cleaner has to drop from the index.
+   */
+  public static final int TRIM_QUEUE_TABLE = MOVE_PLAN_TABLE - 1;
+
   private StoreKeys() {}
+
+  public static int getGroupId(byte[] key) {
+    return ByteBuffer.wrap(key).getInt() >>> Byte.SIZE;
+  }
 
   /** Returns a buffer that holds the prefix and has room for {@code suffixBytes} more. */
   public static ByteBuffer allocateKey(int groupId, int tableId, int suffixBytes) {
@@ -43,6 +52,15 @@ public final class StoreKeys {
   public static void flushNodeValues(KeyValueStore store) {
     store.backUpRange(getNodeValuesStart(), getNodeValuesEnd());
     store.flush();
+  }
+
+  /** Empties a table of the node's group. Blocks. */
+  public static void deleteNodeTable(KeyValueStore store, int tableId) {
+    byte[] startKey = getTableStart(NODE_GROUP, tableId);
+    byte[] endKey = getTableStart(NODE_GROUP, tableId + 1);
+    if (store.containsAny(startKey, endKey)) {
+      store.write(batch -> batch.deleteRange(startKey, endKey));
+    }
   }
 
   /** Returns the lowest key of a table, which is also the exclusive end of the preceding table. */

@@ -31,7 +31,6 @@ import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
-import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.Scrubber;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.replication.ReplicationHost;
@@ -42,7 +41,6 @@ import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
-import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.NodeStorage;
 import io.tandemlog.storage.ReadOutageException;
 import java.util.List;
@@ -415,13 +413,12 @@ public final class Node {
           return membership;
         },
         membership -> {
-          startMember(services, disk.replication(), membership);
+          startMember(services, disk, membership);
           onStarted.accept(requireNonNull(commands));
         });
   }
 
-  private void startMember(
-      NodeServices services, ReplicationNode replication, StoredMembership membership) {
+  private void startMember(NodeServices services, RecoveredDisk disk, StoredMembership membership) {
     nodeId = membership.identity().nodeId();
     LOGGER.info("Starting as node {} of cluster {}", nodeId, services.cluster());
     SessionLayer sessions =
@@ -436,19 +433,20 @@ public final class Node {
                 settings.advertisedAddress()),
             settings.sessions(),
             authenticator);
-    sessions.getClusterTime().raiseTo(replication.getRecoveredClusterMicros());
+    sessions.getClusterTime().raiseTo(disk.replication().getRecoveredClusterMicros());
     ControlPlane control =
         new ControlPlane(
             services, settings.control(), settings.data().getWindows(), sessions, membership);
     controlPlane = control;
     sessionLayer = sessions;
     commands = control.getCommands();
-    control.start(() -> runOnEachLoop(index -> openLoop(index, control, sessions, replication)));
+    control.start(() -> runOnEachLoop(index -> openLoop(index, control, sessions, disk)));
     acceptor.attachSessions(sessions);
   }
 
   private void openLoop(
-      int index, ControlPlane control, SessionLayer sessions, ReplicationNode replication) {
+      int index, ControlPlane control, SessionLayer sessions, RecoveredDisk disk) {
+    ReplicationNode replication = disk.replication();
     LoopContext context =
         new LoopContext(
             loops.get(index),
@@ -464,7 +462,7 @@ public final class Node {
     hosts[index] = host;
     if (index == 0) {
       dataPlane.startControllerTasks(control.getPolicyStore());
-      dataPlane.startCleaner(new LogOwner(replication, host));
+      dataPlane.startCleaner(new NodeLogOwner(replication, host, disk.store()));
       scrubber =
           new Scrubber(
               context, settings.scrub(), new NodeScrubTarget(loops, dataPlanes, replication, host));
@@ -479,49 +477,6 @@ public final class Node {
             control.onServing();
           }
         });
-  }
-
-  private record LogOwner(ReplicationNode replication, ReplicationHost host)
-      implements Cleaner.LogOwner {
-    @Override
-    public long getLowestNeededPosition() {
-      return replication.getLowestNeededPosition();
-    }
-
-    @Override
-    public long getLowestReadPosition() {
-      return replication.getLowestReadPosition();
-    }
-
-    @Override
-    public List<LogRange> listUnappliedRanges() {
-      return replication.listUnappliedRanges();
-    }
-
-    @Override
-    public long getLowestExportGeneration() {
-      return replication.getLowestExportGeneration();
-    }
-
-    @Override
-    public long getTableCopyCount() {
-      return replication.getStore().getFinishedMirrorCount();
-    }
-
-    @Override
-    public void onLogCleaned() {
-      replication.onLogCleaned();
-    }
-
-    @Override
-    public long startViewGeneration() {
-      return replication.startViewGeneration();
-    }
-
-    @Override
-    public void checkpointNode(Runnable onDurable) {
-      host.checkpointNode(onDurable);
-    }
   }
 
   private <T> void runStartStep(Supplier<T> work, Consumer<T> nextStep) {

@@ -13,12 +13,12 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.maintenance.CopyEndPosition;
+import io.tandemlog.server.partition.maintenance.CountingStore;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.replication.log.Continuity;
 import io.tandemlog.storage.ContinuityMemory;
 import io.tandemlog.storage.CorruptionException;
-import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 record RecoveredDisk(
     DiskIdentity identity,
     ReplicationNode replication,
+    CountingStore store,
     @Nullable ClusterMetadata metadata,
     boolean wasEmpty) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredDisk.class);
@@ -49,7 +50,7 @@ record RecoveredDisk(
   static RecoveredDisk recoverDisk(
       NodeStorage storage, int loopCount, ReplicationSettings settings, long newDiskId) {
     byte[] storedIdentity = storage.readMetadata();
-    KeyValueStore store = storage.getStore();
+    CountingStore store = new CountingStore(storage.getStore(), storage.getLog().getSegmentBytes());
     ClusterMetadata metadata = StoredMetadata.readMetadata(store);
     if (storedIdentity == null && metadata != null) {
       throw new CorruptionException(
@@ -72,7 +73,7 @@ record RecoveredDisk(
         ReplicationNode.recover(storage.getLog(), store, copyEndPosition, loopCount, settings);
     CopyEndPosition.raisePosition(store, copyEndPosition);
     return new RecoveredDisk(
-        identity, replication, isMember ? metadata : null, storedIdentity == null);
+        identity, replication, store, isMember ? metadata : null, storedIdentity == null);
   }
 
   /**
@@ -88,14 +89,14 @@ record RecoveredDisk(
         wasEmpty ? identity : new DiskIdentity(newDiskId, ClusterView.NO_NODE).writeTo(storage);
     new StoredIncarnation(ClusterIdentity.FIRST_INCARNATION, address, List.of())
         .writeTo(storage.getStore());
-    return new RecoveredDisk(renewed, replication, null, true);
+    return new RecoveredDisk(renewed, replication, store, null, true);
   }
 
   /** Stores a new membership. The identity is written last, and is the commit point. Blocks. */
   RecoveredDisk storeMembership(NodeStorage storage, int nodeId, ClusterMetadata newMetadata) {
     StoredMetadata.writeMetadata(storage.getStore(), newMetadata);
     DiskIdentity member = new DiskIdentity(identity.diskId(), nodeId).writeTo(storage);
-    return new RecoveredDisk(member, replication, newMetadata, wasEmpty);
+    return new RecoveredDisk(member, replication, store, newMetadata, wasEmpty);
   }
 
   /** Decides which proofs a member keeps that starts at {@code address}. Blocks. */

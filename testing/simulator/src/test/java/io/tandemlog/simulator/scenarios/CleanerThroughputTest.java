@@ -91,6 +91,26 @@ class CleanerThroughputTest {
   }
 
   @Test
+  void segmentsWhoseRecordsAreAllTrimmedAreFreedWithoutScansOfTheIndex() {
+    writeMixedLog(0, 1 << 20);
+    String[] streams =
+        IntStream.range(0, 20).mapToObj(index -> "s-" + index).toArray(String[]::new);
+    scenario.cluster.waitFor(client.admin("retention", "{\"prefix\":\"\",\"max_bytes\":3000000}"));
+
+    for (int round = 0; round < 600; round++) {
+      scenario.commit(client, Scenario.appendToAll("x".repeat(1000), streams));
+      scenario.runFor(SECOND / 5);
+    }
+
+    assertThat(storage.getDiskUsage().writtenBytes()).isGreaterThan(12_000_000);
+    assertThat(storage.getDiskUsage().usedBytes()).isLessThan(5_000_000);
+    assertThat(scenario.getCount("cleaner.recounted_index")).isOne();
+    assertThat(scenario.getCount("cleaner.listed_moves")).isZero();
+    assertThat(scenario.readTexts(streams)).hasSizeGreaterThan(2800);
+    assertThat(scenario.getCount("record.damaged")).isZero();
+  }
+
+  @Test
   void partitionsTrimOneAfterAnother() {
     int partitionCount = 8;
     scenario = Scenario.startUnreplicated(1, partitionCount);

@@ -403,7 +403,15 @@ class ReplayDamageTest {
     checkpointAlone(second);
     damageText(leader, 2, false);
     damageText(second, 4, true);
+    // Otherwise the leader may hand over first, and its successor sends the entry.
+    scenario.holdMessages(leader, second);
+    scenario.holdMessages(second, leader);
 
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntil("the repair", () -> scenario.getCount("replication.entry_repaired") > 0);
+    scenario.network.heal();
+    cluster.waitUntilReplicated();
+    killAllNodes();
     assertRepairedAfterStart();
     assertThat(scenario.getCount("replication.entry_repaired")).isEqualTo(1);
     assertThat(scenario.getCount("replication.snapshot_installed")).isZero();

@@ -7,6 +7,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log positions, lengths, checksums and timestamps of consecutive records of one stream. The
@@ -19,6 +20,9 @@ public final class IndexChunk {
   private final long firstOffset;
   private final long[] fields;
 
+  /** The value that this chunk was decoded from, if any. */
+  private byte @Nullable [] storedValue;
+
   public IndexChunk(long firstOffset, int recordCount) {
     this.firstOffset = firstOffset;
     this.fields = new long[3 * recordCount];
@@ -29,6 +33,7 @@ public final class IndexChunk {
     ArrayReader input = new ArrayReader(value, 0);
     int recordCount = Objects.checkIndex(input.readVarintAsInt(), value.length);
     IndexChunk chunk = new IndexChunk(endOffset - recordCount, recordCount);
+    chunk.storedValue = value;
     long position = 0;
     long timestamp = 0;
     for (long offset = chunk.firstOffset; offset < endOffset; offset++) {
@@ -63,6 +68,21 @@ public final class IndexChunk {
     for (long start = firstOffset; start < getEndOffset(); start += MAX_STORED_RECORDS) {
       long end = Math.min(start + MAX_STORED_RECORDS, getEndOffset());
       batch.put(PartitionKeys.getChunkKey(partitionId, name, end), encodeRange(start, end));
+    }
+  }
+
+  /**
+   * Replaces the stored chunk that this one was decoded from by the entries from {@code
+   * startOffset} on, of which there may be none. The read and this call are one job in store order.
+   */
+  public void replaceStored(
+      KeyValueStore.Batch batch, int partitionId, StreamName name, long startOffset) {
+    byte[] key = PartitionKeys.getChunkKey(partitionId, name, getEndOffset());
+    // The cleaner's counts of live bytes fall only with a delete.
+    batch.deleteEntry(key, Objects.requireNonNull(storedValue));
+    storedValue = null;
+    if (startOffset < getEndOffset()) {
+      batch.put(key, encodeRange(startOffset, getEndOffset()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.index;
 
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueReader;
@@ -117,6 +118,19 @@ public final class PartitionKeys {
     List<IndexChunk> found = new ArrayList<>(1);
     scanChunks(store, partitionId, name, offset, chunk -> !found.add(chunk));
     return !found.isEmpty() && found.getFirst().containsOffset(offset) ? found.getFirst() : null;
+  }
+
+  /** Returns the lowest partition above {@code partitionId} that has any table, or -1. Blocks. */
+  public static int findNextPartition(KeyValueReader store, int partitionId) {
+    int[] nextId = {-1};
+    store.scan(
+        StoreKeys.getTableStart(partitionId + 1, 0),
+        StoreKeys.getTableStart(MessageTargets.CONTROLLER_GROUP, 0),
+        (key, _) -> {
+          nextId[0] = StoreKeys.getGroupId(key);
+          return false;
+        });
+    return nextId[0];
   }
 
   /** Returns the stream's first offset as of its last checkpoint. */

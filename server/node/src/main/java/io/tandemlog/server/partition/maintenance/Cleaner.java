@@ -6,16 +6,10 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Priority;
-import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.partition.index.PartitionKeys;
-import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a node frees log space: after a checkpoint has stored trims, and while its disk is
@@ -25,7 +19,7 @@ public final class Cleaner {
   private static final MessageType<MessageType.Empty> GARBAGE_NOTICE =
       MessageType.ofEmpty(MessageId.GARBAGE_NOTICE, Lane.BULK);
 
-  /** A scan takes 1 to 2 µs per chunk, so this pause keeps the runs at about 2% of a core. */
+  /** A scan takes 1 to 2 µs per chunk, so this pause keeps the scans at about 2% of a core. */
   private static final long PAUSE_NANOS_PER_CHUNK = 80_000;
 
   private static final long SHORT_OF_SPACE_PAUSE_NANOS_PER_CHUNK = 10_000;
@@ -35,8 +29,6 @@ public final class Cleaner {
 
   /** A pause, the wait for a check and a run's scans can take this many intervals together. */
   private static final int LOOKAHEAD_INTERVAL_COUNT = 5;
-
-  private static final int STREAMS_PER_PAGE = 16_384;
 
   private final LoopContext context;
   private final LogOwner logOwner;
@@ -51,7 +43,8 @@ public final class Cleaner {
   private long scannedPosition;
   private boolean hasNewGarbage;
 
-  // The pause after the last run: its start, the size of the scanned index, and the end position of
+  // The pause between scans of the index: its start, the size of the scanned index, and the end
+  // position of
   // the log at which it ends early.
   private long pauseStartNanos;
   private long pauseChunkCount;
@@ -66,10 +59,13 @@ public final class Cleaner {
   /**
    * The damaged records that the last run has met. Runs repeat until they are repaired or trimmed.
    */
-  private Long2LongMap damagePositions = Long2LongMaps.EMPTY_MAP;
+  private List<RecordMove> damagedRecords = List.of();
 
   /** The user of the log's recent part. */
   public interface LogOwner {
+    /** Returns the store through which every index chunk is written. */
+    CountingStore getCountingStore();
+
     /** Returns the position below which the node needs only what its store refers to. */
     long getLowestNeededPosition();
 
@@ -126,53 +122,25 @@ public final class Cleaner {
       noteGarbage();
     } else if (logOwner.getLowestNeededPosition() > 0) {
       // A new node has no checkpoint yet, and so no stored trim.
-      searchStoredTrim(0, StoreKeys.getTableStart(0, PartitionKeys.STREAM_TABLE));
+      searchStoredTrim(new TrimSearch(context.store()));
     }
     scheduleCheck();
   }
 
-  /** Notes garbage if a stream from {@code startKey} on, or in a later partition, is trimmed. */
-  private void searchStoredTrim(int partitionId, byte[] startKey) {
-    if (partitionId == context.cluster().getPartitions().getIdLimit()) {
-      return;
-    }
-    StreamPage page = new StreamPage();
+  /** Notes garbage if any stream is trimmed. */
+  private void searchStoredTrim(TrimSearch search) {
     context
         .loop()
         .runBlocking(
             Priority.MAINTENANCE,
-            () -> {
-              context
-                  .store()
-                  .scan(
-                      startKey,
-                      StoreKeys.getTableStart(partitionId, PartitionKeys.STREAM_TABLE + 1),
-                      page::visitStream);
-              return page.hasTrim;
-            },
-            hasTrim -> {
-              if (hasTrim) {
+            search::searchPage,
+            hasMore -> {
+              if (search.hasTrim) {
                 noteGarbage();
-              } else if (page.nextKey != null) {
-                searchStoredTrim(partitionId, page.nextKey);
-              } else {
-                searchStoredTrim(
-                    partitionId + 1,
-                    StoreKeys.getTableStart(partitionId + 1, PartitionKeys.STREAM_TABLE));
+              } else if (hasMore) {
+                searchStoredTrim(search);
               }
             });
-  }
-
-  private static final class StreamPage {
-    boolean hasTrim;
-    byte @Nullable [] nextKey;
-    private int streamCount;
-
-    boolean visitStream(byte[] key, byte[] value) {
-      hasTrim = StreamValueCodec.decode(value).getFirstOffset() > 0;
-      nextKey = ++streamCount == STREAMS_PER_PAGE ? StoreKeys.getSuccessor(key) : null;
-      return !hasTrim && nextKey == null;
-    }
   }
 
   /** Tells this node's cleaner, from any loop, that records in the store have become garbage. */
@@ -192,7 +160,9 @@ public final class Cleaner {
   }
 
   private void scheduleCheck() {
-    logOwner.onLogCleaned();
+    if (!isPausing()) {
+      logOwner.onLogCleaned();
+    }
     context.loop().schedule(intervalNanos, this::runIfDue);
   }
 
@@ -221,18 +191,16 @@ public final class Cleaner {
   private void runIfDue() {
     sampleWriteRate();
     SharedLog log = context.log();
-    if (isPausing()) {
-      context.loop().schedule(intervalNanos, this::runIfDue);
-      return;
-    }
     // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
     // But only a whole log can rebuild a damaged store, so it stays whole down to the reserve.
     boolean keepsWholeLog = garbageEndPosition == 0 && !log.hasReleasedRecords();
     boolean isShortOfSpace = log.getSpacePressure() > 0 && !keepsWholeLog;
-    if (log.isNearlyFull()
-        || (isShortOfSpace
-            && log.getEndPosition() - logOwner.getLowestNeededPosition()
-                > log.getHeadroomBytes())) {
+    boolean needsCheckpoint =
+        log.isNearlyFull()
+            || (isShortOfSpace
+                && log.getEndPosition() - logOwner.getLowestNeededPosition()
+                    > log.getHeadroomBytes());
+    if (needsCheckpoint && !isPausing()) {
       logOwner.checkpointNode(this::run);
     } else if (isShortOfSpace
         || hasNewGarbage
@@ -247,31 +215,23 @@ public final class Cleaner {
   private void run() {
     hasNewGarbage = false;
     scannedPosition = logOwner.getLowestNeededPosition();
-    new CleanerRun(
-            context,
-            logOwner,
-            recentTrims,
-            willBeShortOfSpace(),
-            releaser,
-            scannedPosition,
-            stepBytes,
-            damagePositions,
-            this::finishRun)
-        .start();
+    CleanerRun.Options options =
+        new CleanerRun.Options(
+            scannedPosition, stepBytes, willBeShortOfSpace(), !isPausing(), damagedRecords);
+    new CleanerRun(context, logOwner, recentTrims, releaser, options, this::finishRun).start();
   }
 
-  private void finishRun(
-      long chunkCount,
-      boolean needsRepeat,
-      boolean hasMoreToFree,
-      Long2LongMap newDamagePositions) {
-    damagePositions = newDamagePositions;
-    hasNewGarbage |= needsRepeat || hasMoreToFree;
+  private void finishRun(CleanerRun.Result result) {
+    damagedRecords = result.damagedRecords();
+    hasNewGarbage |= result.needsRepeat() || result.hasMoreToFree();
     SharedLog log = context.log();
-    pauseStartNanos = context.loop().getNanos();
-    pauseChunkCount = hasMoreToFree ? 0 : chunkCount;
-    pauseEndPosition = log.getEndPosition() + getPauseBytes(log);
-    if (hasMoreToFree && log.getSpacePressure() > 0) {
+    if (result.scannedChunkCount() > 0) {
+      logOwner.onLogCleaned();
+      pauseStartNanos = context.loop().getNanos();
+      pauseChunkCount = result.hasMoreToFree() ? 0 : result.scannedChunkCount();
+      pauseEndPosition = log.getEndPosition() + getPauseBytes(log);
+    }
+    if (result.hasMoreToFree() && log.getSpacePressure() > 0) {
       runIfDue();
     } else {
       scheduleCheck();

@@ -4,13 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Reads and verifies the records of one {@link CleanerRun}, and notes the damage that it meets. */
 final class CleanerReader {
   private final SharedLog log;
-  private final Long2LongMap damagePositions = new Long2LongOpenHashMap();
+  private final Map<Long, RecordMove> damagedRecords = new TreeMap<>();
   private long damageStartPosition = Long.MAX_VALUE;
   private long damageEndPosition;
 
@@ -19,26 +20,27 @@ final class CleanerReader {
   }
 
   /** Replaces the contents of {@code record}, or returns false if the record must stay. Blocks. */
-  boolean readRecord(RecordLocation location, ByteBuf record) {
+  boolean readRecord(RecordMove move, ByteBuf record) {
+    RecordLocation location = move.source();
     long segment = location.position() / log.getSegmentBytes();
     // Without a checksum, each failure reads the whole frame, which may hold thousands of records.
     // The segment stays anyway, and the repair verifies the skipped records on other workers.
-    if (location.hasChecksum() || !damagePositions.containsKey(segment)) {
+    if (location.hasChecksum() || !damagedRecords.containsKey(segment)) {
       // The log's cache may hold the result of a faulty read.
       if (location.readRecord(log, record.clear())
           || location.readRecordUncached(log, record.clear())) {
         return true;
       }
-      damagePositions.put(segment, location.position());
+      damagedRecords.put(segment, move);
     }
     damageStartPosition = Math.min(damageStartPosition, location.position());
     damageEndPosition = Math.max(damageEndPosition, location.position() + location.length());
     return false;
   }
 
-  /** Returns, by segment, the position of one record that has failed its verification. */
-  Long2LongMap getDamagePositions() {
-    return damagePositions;
+  /** Returns one record of each segment in which a verification has failed. */
+  List<RecordMove> listDamagedRecords() {
+    return List.copyOf(damagedRecords.values());
   }
 
   /** Returns the range around all records that must stay. There must be at least one. */

@@ -1,18 +1,25 @@
 package io.tandemlog.server.partition.maintenance;
 
+import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.PayloadLocation;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.read.RecentTrims;
+import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * One run of the cleaner. It scans the index to find the emptiest segments, and again to list their
- * records. It then moves those records and releases the segments, step by step. A record that fails
- * its verification stays, and so does its segment: the read error may pass, or the file may be
+ * One run of the cleaner. It drops the trimmed records from the index, and releases the segments
+ * that then have no live bytes. If others are worth freeing, it scans the index to list their
+ * records, and moves those and releases the segments, step by step. A record that fails its
+ * verification stays, and so does its segment: the read error may pass, or the file may be
  * restored, and no other replica need have the record.
  *
  * <p>Only the changes of the index run in store order, a page at a time.
@@ -33,12 +40,12 @@ final class CleanerRun {
   private final SharedLog log;
   private final Cleaner.LogOwner logOwner;
   private final LogReleaser releaser;
-  private final long stepBytes;
   private final long maxBatchBytes;
   private final int pageBytes;
-  private final Listener listener;
+  private final Consumer<Result> listener;
   private final CleanerReader reader;
-  private final UsageScan usageScan;
+  private final Options options;
+  private final IndexPruner pruner;
   private final long tableCopyCount;
 
   /** What the steps have compacted since the last release. */
@@ -49,77 +56,153 @@ final class CleanerRun {
   private boolean hasMoreToFree;
   private boolean hasCompactedRange;
 
-  interface Listener {
-    /**
-     * Reports the end of a run.
-     *
-     * @param needsRepeat whether garbage has stayed, and may be freed without another trim
-     * @param hasMoreToFree whether the run has freed segments, and its copy limit has left others
-     */
-    void onFinished(
-        long chunkCount, boolean needsRepeat, boolean hasMoreToFree, Long2LongMap damagePositions);
-  }
+  /** The size of the index if this run has scanned it, and otherwise 0. */
+  private long scannedChunkCount;
+
+  /**
+   * The end of a run.
+   *
+   * @param needsRepeat whether garbage has stayed, and may be freed without another trim
+   * @param hasMoreToFree whether the run has freed segments, and its copy limit has left others
+   */
+  record Result(
+      long scannedChunkCount,
+      boolean needsRepeat,
+      boolean hasMoreToFree,
+      List<RecordMove> damagedRecords) {}
+
+  /**
+   * The start of a run.
+   *
+   * @param endPosition the position from which the log stays
+   * @param allowsScan whether the run may read the whole index
+   * @param damagedRecords the {@link Result#damagedRecords} of the preceding run
+   */
+  record Options(
+      long endPosition,
+      long stepBytes,
+      boolean isShortOfSpace,
+      boolean allowsScan,
+      List<RecordMove> damagedRecords) {}
 
   CleanerRun(
       LoopContext context,
       Cleaner.LogOwner logOwner,
       RecentTrims recentTrims,
-      boolean isShortOfSpace,
       LogReleaser releaser,
-      long endPosition,
-      long stepBytes,
-      Long2LongMap previousDamagePositions,
-      Listener listener) {
+      Options options,
+      Consumer<Result> listener) {
     this.context = context;
     this.log = context.log();
     this.logOwner = logOwner;
     this.releaser = releaser;
-    this.stepBytes = stepBytes;
+    this.options = options;
     tableCopyCount = logOwner.getTableCopyCount();
     this.listener = listener;
-    maxBatchBytes = Math.min(4 * stepBytes, context.largeReads().getMaxSmallBytes());
+    maxBatchBytes = Math.min(4 * options.stepBytes, context.largeReads().getMaxSmallBytes());
     pageBytes = Math.ceilDiv(log.getSegmentBytes(), SEGMENT_BYTES_PER_PAGE_BYTE);
     reader = new CleanerReader(log);
-    LogUsage usage =
-        new LogUsage(releaser.listReferencedRanges(endPosition), log.getSegmentBytes());
-    usage.pinRange(endPosition, Long.MAX_VALUE);
-    usageScan =
-        new UsageScan(context, usage, recentTrims, isShortOfSpace, reader, previousDamagePositions);
+    pruner =
+        new IndexPruner(
+            context, options.isShortOfSpace ? _ -> Long.MAX_VALUE : recentTrims::getReadableOffset);
   }
 
   void start() {
-    runJob(
-        () -> usageScan.addUnappliedRanges(logOwner.listUnappliedRanges()),
-        new IndexScan(context, usageScan, this::selectSteps)::start);
+    CountingStore counts = logOwner.getCountingStore();
+    if (counts.needsRecount() && options.allowsScan) {
+      new IndexRecount(context, counts)
+          .countRecords(
+              chunkCount -> {
+                scannedChunkCount = chunkCount;
+                pruner.pruneRemainingPages(this::startSelection);
+              });
+    } else {
+      pruner.pruneRemainingPages(this::startSelection);
+    }
   }
 
-  private void selectSteps() {
-    StepSelector selector = new StepSelector(log, usageScan.usage);
+  private void startSelection() {
     startPressure = log.getSpacePressure();
-    // The open pages of the steps take no more heap than a batch.
-    int maxStepCount = Math.clamp(maxBatchBytes / pageBytes / 2, 1, Integer.MAX_VALUE);
-    runJob(
-        () -> {
-          MovePlan.deletePages(context.store());
-          selector.selectSteps(usageScan.unindexedRanges, startPressure, stepBytes, maxStepCount);
-        },
-        () -> {
-          needsRepeat = selector.hasPinnedGarbage;
-          hasMoreToFree = selector.hasMoreToFree;
-          unreleasedRanges = selector.emptyRanges;
-          releaseRanges(selector.steps.isEmpty() ? this::finish : () -> planMoves(selector.steps));
-        });
+    List<LogRange> referencedRanges = releaser.listReferencedRanges(options.endPosition);
+    context
+        .loop()
+        .runBlocking(
+            Priority.MAINTENANCE,
+            () -> selectSteps(referencedRanges),
+            selector -> {
+              needsRepeat |= selector.hasPinnedGarbage;
+              hasMoreToFree = selector.hasMoreToFree;
+              unreleasedRanges = selector.emptyRanges;
+              releaseRanges(
+                  selector.steps.isEmpty() ? this::finish : () -> planMoves(selector.steps));
+            });
+  }
+
+  private StepSelector selectSteps(List<LogRange> referencedRanges) {
+    // A position passes from an unapplied entry to an unpublished payload and then to the index.
+    // These reads follow that order, so they miss none that passes on meanwhile.
+    LogRanges unindexedRanges = LogRanges.copyOf(logOwner.listUnappliedRanges());
+    addUnpublishedPayloads(unindexedRanges);
+    LogUsage usage =
+        new LogUsage(
+            referencedRanges, log.getSegmentBytes(), logOwner.getCountingStore().copyLiveBytes());
+    usage.pinRange(options.endPosition, Long.MAX_VALUE);
+    // Otherwise every run would select such a segment again, and free nothing.
+    options.damagedRecords.stream()
+        .filter(this::isStillDamaged)
+        .forEach(move -> usage.pinRange(move.source().position(), move.source().position() + 1));
+    MovePlan.deletePages(context.store());
+    StepSelector selector = new StepSelector(log, usage);
+    selector.findCandidates(unindexedRanges, startPressure);
+    boolean isWorthMoving = selector.isWorthMoving(options.isShortOfSpace);
+    if (isWorthMoving && options.allowsScan) {
+      // The open pages of the steps take no more heap than a batch.
+      selector.selectSteps(
+          options.stepBytes, Math.clamp(maxBatchBytes / pageBytes / 2, 1, Integer.MAX_VALUE));
+    } else {
+      needsRepeat = isWorthMoving;
+      selector.selectEmptyRanges();
+    }
+    return selector;
+  }
+
+  private void addUnpublishedPayloads(LogRanges ranges) {
+    KeyValueStore store = context.store();
+    for (int partitionId = PartitionKeys.findNextPartition(store, -1);
+        partitionId >= 0;
+        partitionId = PartitionKeys.findNextPartition(store, partitionId)) {
+      for (PayloadLocation payload : PayloadLocation.load(store, partitionId)) {
+        ranges.addRange(payload.position(), payload.position() + payload.length());
+      }
+    }
+  }
+
+  private boolean isStillDamaged(RecordMove move) {
+    RecordLocation source = move.source();
+    IndexChunk chunk =
+        PartitionKeys.findChunk(context.store(), move.partitionId(), move.name(), source.offset());
+    return chunk != null
+        && chunk.getPosition(source.offset()) == source.position()
+        && !reader.readRecord(move, Unpooled.buffer());
   }
 
   private void planMoves(List<CleaningStep> steps) {
+    context.counters().increment("cleaner.listed_moves");
     MovePlan plan = new MovePlan(context.store(), steps, pageBytes);
     new IndexScan(
-            context,
+            context.loop(),
+            context.store(),
             (partitionId, name, chunk, liveOffset) ->
                 plan.addRecords(
-                    partitionId, name, chunk, usageScan.getRetainedOffset(name, chunk, liveOffset)),
-            () -> runStep(steps, plan, 0))
-        .start();
+                    partitionId,
+                    name,
+                    chunk,
+                    options.isShortOfSpace ? liveOffset : chunk.getFirstOffset()),
+            chunkCount -> {
+              scannedChunkCount = chunkCount;
+              runStep(steps, plan, 0);
+            })
+        .scanRemainingPages();
   }
 
   private void runStep(List<CleaningStep> steps, MovePlan plan, int stepIndex) {
@@ -178,17 +261,21 @@ final class CleanerRun {
   }
 
   private void finish() {
-    Long2LongMap damagePositions = reader.getDamagePositions();
-    if (!damagePositions.isEmpty()) {
+    List<RecordMove> damagedRecords = reader.listDamagedRecords();
+    if (!damagedRecords.isEmpty()) {
       context.counters().increment("cleaner.stopped_at_damage");
       LogRange damagedRange = reader.getDamagedRange();
       Scrubber.reportDamage(context, damagedRange.start(), damagedRange.end());
     }
-    listener.onFinished(
-        usageScan.chunkCount,
-        needsRepeat || usageScan.hasRecentlyTrimmedRecords || !damagePositions.isEmpty(),
-        hasMoreToFree && hasCompactedRange,
-        damagePositions);
+    listener.accept(
+        new Result(
+            scannedChunkCount,
+            needsRepeat
+                || pruner.hasRetainedRecords
+                || !damagedRecords.isEmpty()
+                || logOwner.getCountingStore().needsRecount(),
+            hasMoreToFree && hasCompactedRange,
+            damagedRecords));
   }
 
   private void runJob(Runnable work, Runnable completion) {

@@ -1,72 +1,72 @@
 package io.tandemlog.server.partition.maintenance;
 
-import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.storage.KeyValueReader;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Visits the stored index of every partition, one page at a time, while checkpoints go on. */
 final class IndexScan {
-  private final LoopContext context;
+  private final NodeLoop loop;
+  private final KeyValueReader store;
   private final Visitor visitor;
-  private final Runnable onDone;
+  private final LongConsumer onDone;
+  private int partitionId = -1;
+  private @Nullable IndexWalk walk;
+  private long chunkCount;
 
+  /** Runs on a worker. */
   interface Visitor {
-    /** Runs on a worker, before the partition's first chunk is read. */
-    default void startPartition(int partitionId) {}
-
-    /** Runs on a worker. See {@link IndexWalk.Visitor}. */
+    /** See {@link IndexWalk.Visitor}. */
     void visitChunk(int partitionId, StreamName name, IndexChunk chunk, long liveOffset);
 
-    /** Runs on the loop after each page. The scan continues with {@code onFinished}. */
-    default void finishPage(int partitionId, Runnable onFinished) {
-      onFinished.run();
-    }
+    default void finishPage(int partitionId) {}
   }
 
-  IndexScan(LoopContext context, Visitor visitor, Runnable onDone) {
-    this.context = context;
+  /** {@code onDone} gets the number of chunks. */
+  IndexScan(NodeLoop loop, KeyValueReader store, Visitor visitor, LongConsumer onDone) {
+    this.loop = loop;
+    this.store = store;
     this.visitor = visitor;
     this.onDone = onDone;
   }
 
-  void start() {
-    scanPartition(0);
+  void scanRemainingPages() {
+    loop.runBlocking(
+        Priority.MAINTENANCE,
+        this::scanPage,
+        hasMore -> {
+          if (hasMore) {
+            scanRemainingPages();
+          } else {
+            onDone.accept(chunkCount);
+          }
+        });
   }
 
-  private void scanPartition(int partitionId) {
-    if (partitionId == context.cluster().getPartitions().getIdLimit()) {
-      onDone.run();
-      return;
+  private boolean scanPage() {
+    if (walk == null) {
+      partitionId = PartitionKeys.findNextPartition(store, partitionId);
+      if (partitionId < 0) {
+        return false;
+      }
+      walk = new IndexWalk(store, partitionId, this::visitChunk);
     }
-    IndexWalk walk =
-        new IndexWalk(
-            context.store(),
-            partitionId,
-            (name, chunk, liveOffset) -> {
-              visitor.visitChunk(partitionId, name, chunk, liveOffset);
-              return true;
-            });
-    scanPage(partitionId, walk, /* isFirstPage= */ true);
+    if (!walk.visitPage()) {
+      walk = null;
+    }
+    visitor.finishPage(partitionId);
+    return true;
   }
 
-  private void scanPage(int partitionId, IndexWalk walk, boolean isFirstPage) {
-    context
-        .loop()
-        .runBlocking(
-            Priority.MAINTENANCE,
-            () -> {
-              if (isFirstPage) {
-                visitor.startPartition(partitionId);
-              }
-              return walk.visitPage();
-            },
-            hasMore ->
-                visitor.finishPage(
-                    partitionId,
-                    hasMore
-                        ? () -> scanPage(partitionId, walk, /* isFirstPage= */ false)
-                        : () -> scanPartition(partitionId + 1)));
+  private boolean visitChunk(StreamName name, IndexChunk chunk, long liveOffset) {
+    chunkCount++;
+    visitor.visitChunk(partitionId, name, chunk, liveOffset);
+    return true;
   }
 }

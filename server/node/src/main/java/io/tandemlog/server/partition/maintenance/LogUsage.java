@@ -2,7 +2,6 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,9 +9,6 @@ import java.util.stream.LongStream;
 
 /** The untrimmed bytes in each segment of the log, and from that the segments to free. */
 final class LogUsage {
-  /** The frame header and the type byte of a moved record. */
-  private static final int COPY_OVERHEAD_BYTES = 13;
-
   /** With enough free space a byte is moved only to free eight, which adds little to the writes. */
   private static final double MIN_LIVE_FRACTION = 1.0 / 8;
 
@@ -27,11 +23,12 @@ final class LogUsage {
 
   private final int segmentBytes;
   private final List<Long> segments;
-  private final Long2LongOpenHashMap liveBytes = new Long2LongOpenHashMap();
+  private final SegmentBytes liveBytes;
   private final LogRanges pins = new LogRanges();
 
   /** Considers the segments that overlap {@code ranges}, which are bounded and ascend. */
-  LogUsage(List<LogRange> ranges, int segmentBytes) {
+  LogUsage(List<LogRange> ranges, int segmentBytes, SegmentBytes liveBytes) {
+    this.liveBytes = liveBytes;
     this.segmentBytes = segmentBytes;
     segments =
         ranges.stream()
@@ -44,18 +41,13 @@ final class LogUsage {
             .toList();
   }
 
-  /** Marks a record that can be moved. */
-  void addRecord(long position, int length) {
-    long end = position + length + COPY_OVERHEAD_BYTES;
-    for (long segment = position / segmentBytes; segment * segmentBytes < end; segment++) {
-      long start = segment * segmentBytes;
-      liveBytes.addTo(segment, Math.min(end, start + segmentBytes) - Math.max(position, start));
-    }
-  }
-
   /** Marks the positions from {@code start} to {@code end} (exclusive) as not releasable. */
   void pinRange(long start, long end) {
     pins.addRange(start, end);
+  }
+
+  int getSegmentCount() {
+    return segments.size();
   }
 
   boolean isPinned(long start, long end) {
@@ -169,6 +161,6 @@ final class LogUsage {
   }
 
   private long getLiveBytes(long segment) {
-    return liveBytes.get(segment);
+    return liveBytes.getBytes(segment);
   }
 }

@@ -45,11 +45,7 @@ final class MovePlan {
 
   /** Deletes the pages of the last plan, which may be from before a restart. */
   static void deletePages(KeyValueStore store) {
-    byte[] startKey = StoreKeys.getTableStart(StoreKeys.NODE_GROUP, StoreKeys.MOVE_PLAN_TABLE);
-    byte[] endKey = StoreKeys.getTableStart(StoreKeys.NODE_GROUP, StoreKeys.MOVE_PLAN_TABLE + 1);
-    if (store.containsAny(startKey, endKey)) {
-      store.write(batch -> batch.deleteRange(startKey, endKey));
-    }
+    StoreKeys.deleteNodeTable(store, StoreKeys.MOVE_PLAN_TABLE);
   }
 
   /** Adds those records of {@code chunk}, from {@code startOffset} on, that lie in a step. */

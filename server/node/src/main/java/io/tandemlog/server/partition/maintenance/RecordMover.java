@@ -126,7 +126,11 @@ public final class RecordMover {
     context
         .store()
         .write(
-            batch -> changed.forEach(next -> next.chunk.store(batch, next.partitionId, next.name)));
+            batch ->
+                changed.forEach(
+                    next ->
+                        next.chunk.replaceStored(
+                            batch, next.partitionId, next.name, next.chunk.getFirstOffset())));
     return changed.size();
   }
 

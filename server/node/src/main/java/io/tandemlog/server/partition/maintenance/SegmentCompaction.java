@@ -108,7 +108,7 @@ final class SegmentCompaction {
     RecordLocation source = copy.move.source();
     byte[] bytes = new byte[source.length()];
     if (!context.log().isReleased(source.position())
-        && reader.readRecord(source, Unpooled.wrappedBuffer(bytes))) {
+        && reader.readRecord(copy.move, Unpooled.wrappedBuffer(bytes))) {
       copy.bytes = bytes;
     }
   }

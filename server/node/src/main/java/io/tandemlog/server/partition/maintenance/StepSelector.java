@@ -17,6 +17,12 @@ final class StepSelector {
   /** The hard limit, for a single segment or for large batches at the edges of the segments. */
   static final int FREE_BYTES_PER_COPIED_BYTE = 2;
 
+  /**
+   * Listing the records to move takes a scan of the whole index. With enough free space, that waits
+   * until it frees one of this many segments, so its cost per freed byte is bounded.
+   */
+  private static final int SEGMENTS_PER_FREED_SEGMENT = 4;
+
   /** The selected ranges that have no record to move. */
   final LogRanges emptyRanges = new LogRanges();
 
@@ -35,20 +41,40 @@ final class StepSelector {
   /** What the run may still copy. That also bounds the size of its {@link MovePlan}. */
   private long remainingBytes;
 
+  /** The segments that are worth freeing, and that no step has yet. */
+  private List<Long> candidates = List.of();
+
   StepSelector(SharedLog log, LogUsage usage) {
     this.log = log;
     this.usage = usage;
     storedRanges = LogRanges.copyOf(log.listStoredRanges());
-    remainingBytes = log.getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE;
   }
 
-  /** Selects steps of about {@code stepBytes} to copy, outside {@code pinnedRanges}. Blocks. */
-  void selectSteps(LogRanges pinnedRanges, double spacePressure, long stepBytes, int maxStepCount) {
-    long targetBytes = Math.min(stepBytes, log.getFreeBytes() / FREE_BYTES_PER_TARGET_BYTE);
+  /** Finds the segments that are worth freeing, outside {@code pinnedRanges}. */
+  void findCandidates(LogRanges pinnedRanges, double spacePressure) {
     int candidateCount = usage.listCandidates(spacePressure).size();
     pinnedRanges.listRanges().forEach(range -> usage.pinRange(range.start(), range.end()));
-    List<Long> candidates = usage.listCandidates(spacePressure);
+    candidates = usage.listCandidates(spacePressure);
     hasPinnedGarbage = candidates.size() < candidateCount;
+  }
+
+  /** Returns whether the candidates pay for a scan of the index. */
+  boolean isWorthMoving(boolean isShortOfSpace) {
+    return !candidates.isEmpty()
+        && (isShortOfSpace
+            || candidates.size() * SEGMENTS_PER_FREED_SEGMENT >= usage.getSegmentCount());
+  }
+
+  /** Selects only {@link #emptyRanges}. Blocks. */
+  void selectEmptyRanges() {
+    addStep(usage.limitCandidates(candidates, 0, 0));
+    hasMoreToFree = false;
+  }
+
+  /** Also selects steps of about {@code stepBytes} to copy. Blocks. */
+  void selectSteps(long stepBytes, int maxStepCount) {
+    long targetBytes = Math.min(stepBytes, log.getFreeBytes() / FREE_BYTES_PER_TARGET_BYTE);
+    remainingBytes = log.getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE;
     while (!candidates.isEmpty() && steps.size() < maxStepCount) {
       List<Long> segments = usage.limitCandidates(candidates, targetBytes, remainingBytes);
       if (segments.isEmpty()) {

@@ -1,9 +1,12 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.StreamValueCodec;
+import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.storage.KeyValueReader;
@@ -28,6 +31,9 @@ final class EndOffsetSearch {
 
   /** Whether the cleaner has dropped the index entry before {@code minOffset}. */
   private boolean hasIndexGap;
+
+  /** After an index gap, the first offset of the last trimmed record's transaction, or else -1. */
+  private long trimmedTransactionOffset = -1;
 
   EndOffsetSearch(StreamName name, long timestamp, long minOffset, long maxOffset) {
     this.name = name;
@@ -74,6 +80,14 @@ final class EndOffsetSearch {
         narrowRange(chunks.getFirst());
       }
     }
+    byte[] value = hasIndexGap ? store.get(PartitionKeys.getStreamKey(partitionId, name)) : null;
+    if (value != null) {
+      StreamValue stored = StreamValueCodec.decode(value);
+      TrimBoundary boundary = TrimBoundary.readFields(stored);
+      if (boundary.timestamp() > timestamp && boundary.ordinal() > 0) {
+        trimmedTransactionOffset = stored.getFirstOffset() - boundary.ordinal();
+      }
+    }
     return this;
   }
 
@@ -82,6 +96,13 @@ final class EndOffsetSearch {
    */
   long getEndOffset() {
     return maxOffset;
+  }
+
+  /**
+   * Like an inexact {@link #getEndOffset}, but not inside a transaction that a trim has divided.
+   */
+  long getTrimmedEndOffset() {
+    return trimmedTransactionOffset >= 0 ? trimmedTransactionOffset : maxOffset;
   }
 
   /** {@code pastFirstOffset} is the stream's first offset at the timestamp. */

@@ -153,6 +153,7 @@ final class StreamListing {
       long firstOffset = history.undoTrimsAfter(candidate.name, candidate.firstOffset, timestamp);
       long nextOffset = candidate.search.getEndOffset();
       if (!candidate.search.isExact(firstOffset)) {
+        nextOffset = candidate.search.getTrimmedEndOffset();
         // Without the index entries that it removed, the later trim or delete cannot be undone.
         isExact = false;
         if (!candidate.isDeleted && nextOffset > candidate.startOffset) {

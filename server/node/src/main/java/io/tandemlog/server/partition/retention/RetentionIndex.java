@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.retention;
 
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.TrimQueue;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
@@ -123,6 +124,13 @@ public final class RetentionIndex {
     long checkpointCount = finishedCheckpointCount + 1;
     return batch -> {
       startedWriteCount = checkpointCount;
+      TrimQueue.addEntries(
+          batch,
+          partitionId,
+          trims.values().stream()
+              .map(trim -> new TrimQueue.Entry(trim.name, trim.oldFirstOffset))
+              .toList(),
+          /* isRecount= */ false);
       return new IndexUpdate(new IndexTable(store, partitionId), batch, trims);
     };
   }

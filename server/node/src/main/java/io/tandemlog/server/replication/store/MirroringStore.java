@@ -1,23 +1,22 @@
 package io.tandemlog.server.replication.store;
 
+import io.tandemlog.storage.ForwardingStore;
 import io.tandemlog.storage.KeyValueStore;
-import io.tandemlog.storage.Verifier;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A store that repeats each write, in the same batch, in the tables of the {@link TableMirror}s.
  */
-public final class MirroringStore implements KeyValueStore {
+public final class MirroringStore extends ForwardingStore {
   private final KeyValueStore store;
   private final List<TableMirror> mirrors = new CopyOnWriteArrayList<>();
   private final AtomicLong finishedMirrorCount = new AtomicLong();
 
   public MirroringStore(KeyValueStore store) {
+    super(store);
     this.store = store;
   }
 
@@ -73,35 +72,5 @@ public final class MirroringStore implements KeyValueStore {
         }
       }
     }
-  }
-
-  @Override
-  public void flush() {
-    store.flush();
-  }
-
-  @Override
-  public void backUpRange(byte[] startKey, byte[] endKey) {
-    store.backUpRange(startKey, endKey);
-  }
-
-  @Override
-  public Snapshot openSnapshot() {
-    return store.openSnapshot();
-  }
-
-  @Override
-  public Verifier openVerifier() {
-    return store.openVerifier();
-  }
-
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    return store.get(key);
-  }
-
-  @Override
-  public void scan(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
-    store.scan(startKey, endKey, visitor);
   }
 }

@@ -55,11 +55,13 @@ class DamageSearchTest {
     RecordLocation last = candidates.get(RECORDS_PER_FRAME - 1).location();
 
     for (Candidate record : candidates.subList(0, RECORDS_PER_FRAME)) {
-      assertThat(reader.readRecord(record.location(), Unpooled.buffer())).isFalse();
+      assertThat(
+              reader.readRecord(new RecordMove(0, null, 0, record.location()), Unpooled.buffer()))
+          .isFalse();
     }
 
     assertThat(readCount).isEqualTo(2);
-    assertThat(reader.getDamagePositions().values()).containsExactly(first.position());
+    assertThat(reader.listDamagedRecords()).map(RecordMove::source).containsExactly(first);
     assertThat(reader.getDamagedRange())
         .isEqualTo(new LogRange(first.position(), last.position() + last.length()));
   }

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class LogUsageTest {
   private static final int SEGMENT = 4096;
 
-  private final LogUsage usage = new LogUsage(List.of(createRange(0, 100)), SEGMENT);
+  private final SegmentBytes liveBytes = new SegmentBytes(SEGMENT);
+  private final LogUsage usage = new LogUsage(List.of(createRange(0, 100)), SEGMENT, liveBytes);
 
   @Test
   void stopsAtTheEdgeOfTheLiveRegion() {
@@ -58,7 +59,7 @@ class LogUsageTest {
 
   private void fillSegments(int firstSegment, int endSegment, double liveFraction) {
     for (int segment = firstSegment; segment < endSegment; segment++) {
-      usage.addRecord((long) segment * SEGMENT, (int) (liveFraction * SEGMENT));
+      liveBytes.addRecord((long) segment * SEGMENT, (int) (liveFraction * SEGMENT), 1);
     }
   }
 

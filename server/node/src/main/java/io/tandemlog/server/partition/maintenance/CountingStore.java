@@ -1,0 +1,173 @@
+package io.tandemlog.server.partition.maintenance;
+
+import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.storage.ForwardingStore;
+import io.tandemlog.storage.KeyValueStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store that counts, for each segment of the log, the bytes to which its index chunks refer. It
+ * derives the counts from the writes themselves, so no writer can make one too low, and the cleaner
+ * may release a segment whose count is 0.
+ *
+ * <p>A count is too high after a range of chunks is deleted, until the next recount, or if a chunk
+ * is overwritten without a {@link Batch#delete} of its key in the same batch.
+ */
+public final class CountingStore extends ForwardingStore {
+  private final KeyValueStore store;
+  private final int segmentBytes;
+
+  /** Orders the writes of chunks with the changes and reads of {@link #liveBytes}. */
+  private final Object lock = new Object();
+
+  private SegmentBytes liveBytes;
+  private volatile boolean isCounting;
+  private volatile boolean needsRecount = true;
+
+  public CountingStore(KeyValueStore store, int segmentBytes) {
+    super(store);
+    this.store = store;
+    this.segmentBytes = segmentBytes;
+    liveBytes = new SegmentBytes(segmentBytes);
+  }
+
+  @Override
+  public void write(Consumer<Batch> writer) {
+    CountingBatch changes = new CountingBatch();
+    writer.accept(changes);
+    if (changes.addedChunks.isEmpty()
+        && changes.deletedChunks.isEmpty()
+        && !changes.hasChunkRange) {
+      store.write(changes::copyTo);
+      return;
+    }
+    synchronized (lock) {
+      SegmentBytes difference =
+          isCounting ? changes.countDifference() : new SegmentBytes(segmentBytes);
+      store.write(changes::copyTo);
+      liveBytes.addAll(difference);
+      needsRecount = needsRecount || changes.hasChunkRange;
+    }
+  }
+
+  boolean needsRecount() {
+    return needsRecount;
+  }
+
+  /**
+   * Resets the counts, and returns the view whose chunks the caller must count and pass to {@link
+   * #finishRecount}. The counts are invalid in between. Blocks.
+   */
+  Snapshot startRecount() {
+    synchronized (lock) {
+      isCounting = true;
+      needsRecount = false;
+      liveBytes = new SegmentBytes(segmentBytes);
+      return store.openSnapshot();
+    }
+  }
+
+  /** Blocks. */
+  void finishRecount(SegmentBytes viewBytes) {
+    synchronized (lock) {
+      liveBytes.addAll(viewBytes);
+    }
+  }
+
+  /** Returns the counts as of a moment between two writes. Blocks. */
+  SegmentBytes copyLiveBytes() {
+    SegmentBytes copy = new SegmentBytes(segmentBytes);
+    synchronized (lock) {
+      copy.addAll(liveBytes);
+    }
+    copy.checkNotNegative();
+    return copy;
+  }
+
+  private static boolean isChunkKey(byte[] key) {
+    return key.length > StoreKeys.PREFIX_BYTES
+        && PartitionKeys.getTable(key) == PartitionKeys.CHUNK_TABLE
+        && StoreKeys.getGroupId(key) < MessageTargets.CONTROLLER_GROUP;
+  }
+
+  private static boolean overlapsChunks(byte[] startKey, byte[] endKey) {
+    int groupId = StoreKeys.getGroupId(startKey);
+    if (PartitionKeys.getTable(startKey) > PartitionKeys.CHUNK_TABLE) {
+      groupId++;
+    }
+    byte[] tableStart = StoreKeys.getTableStart(groupId, PartitionKeys.CHUNK_TABLE);
+    return groupId < MessageTargets.CONTROLLER_GROUP
+        && Arrays.compareUnsigned(endKey, tableStart) > 0;
+  }
+
+  /** Collects the changes first, so that a writer does not hold the lock while it computes them. */
+  private final class CountingBatch implements Batch {
+    final List<Consumer<Batch>> operations = new ArrayList<>();
+    final List<byte[]> addedChunks = new ArrayList<>();
+
+    /** The keys of the deleted chunks, with their values if the writer has supplied them. */
+    final Map<ByteBuffer, byte @Nullable []> deletedChunks = new HashMap<>();
+
+    boolean hasChunkRange;
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      operations.add(batch -> batch.put(key, value));
+      if (isChunkKey(key)) {
+        addedChunks.add(value);
+      }
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      operations.add(batch -> batch.delete(key));
+      if (isChunkKey(key)) {
+        deletedChunks.put(ByteBuffer.wrap(key), null);
+      }
+    }
+
+    @Override
+    public void deleteEntry(byte[] key, byte[] storedValue) {
+      delete(key);
+      deletedChunks.replace(ByteBuffer.wrap(key), storedValue);
+    }
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+      operations.add(batch -> batch.deleteRange(startKey, endKey));
+      hasChunkRange |= overlapsChunks(startKey, endKey);
+    }
+
+    void copyTo(Batch batch) {
+      operations.forEach(operation -> operation.accept(batch));
+    }
+
+    SegmentBytes countDifference() {
+      SegmentBytes difference = new SegmentBytes(segmentBytes);
+      addedChunks.forEach(value -> difference.addChunk(decodeChunk(value), 1));
+      for (Map.Entry<ByteBuffer, byte @Nullable []> entry : deletedChunks.entrySet()) {
+        byte[] value =
+            entry.getValue() != null ? entry.getValue() : store.get(entry.getKey().array());
+        if (value != null) {
+          difference.addChunk(decodeChunk(value), -1);
+        }
+      }
+      return difference;
+    }
+
+    /** The counts do not depend on the offsets. */
+    private static IndexChunk decodeChunk(byte[] value) {
+      return IndexChunk.decode(IndexChunk.MAX_STORED_RECORDS, value);
+    }
+  }
+}
