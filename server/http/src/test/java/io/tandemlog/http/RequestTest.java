@@ -116,7 +116,7 @@ class RequestTest {
     assertThat(records.get(1).path("data_base64").asString()).isEqualTo("/w==");
     assertThat(cluster.send("/v1/stat", "{\"streams\":[\"é/c\"]}").body())
         .isEqualTo(
-            "{\"stream\":\"é/c\",\"first_offset\":0,\"next_offset\":1,\"state\":\"active\",\"cursors\":{\"read\":7}}\n");
+            "{\"stream\":\"é/c\",\"first_offset\":0,\"next_offset\":1,\"state\":\"active\",\"closed\":false,\"metadata\":{},\"cursors\":{\"read\":7}}\n");
     assertThat(cluster.send("/v1/streams?prefix=%C3%A9/", null).body()).hasLineCount(2);
     assertThat(cluster.send("/v1/explain?stream=%C3%A9/c", null).body())
         .contains("\"next_offset\":1");

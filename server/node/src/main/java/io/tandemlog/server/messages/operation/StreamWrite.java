@@ -59,6 +59,9 @@ public final class StreamWrite {
     nameIndex = input.skipBytes(nameLength);
     int indexAndFlags = input.readVarintAsInt();
 
+    if ((indexAndFlags & (CHANGES_FLAG | CONDITIONS_FLAG)) == CHANGES_FLAG) {
+      throw new IllegalArgumentException("a stream write has changes without conditions");
+    }
     streamIndex = indexAndFlags >> FLAG_BITS;
     recordCount = input.readVarintAsInt();
     lengthsIndex = input.getIndex();

@@ -6,6 +6,7 @@ import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -28,11 +29,17 @@ public record WriteConditions(
       cursors.add(CursorChange.read(input));
     }
     return new WriteConditions(
-        expectedOffset,
-        cursors,
-        hasChanges
-            ? StreamChanges.fromFields(TaggedFields.read(Unpooled.wrappedBuffer(input.readBytes())))
-            : StreamChanges.NONE);
+        expectedOffset, cursors, hasChanges ? readChanges(input) : StreamChanges.NONE);
+  }
+
+  private static StreamChanges readChanges(ArrayReader input) {
+    byte[] encoded = input.readBytes();
+    StreamChanges changes =
+        StreamChanges.fromFields(TaggedFields.read(Unpooled.wrappedBuffer(encoded)));
+    if (!Arrays.equals(changes.encode(), encoded)) {
+      throw new IllegalArgumentException("a stream write has an unknown change");
+    }
+    return changes;
   }
 
   public void write(ArrayWriter output) {

@@ -47,6 +47,14 @@ class UnknownCodeTest {
   @Test
   void unknownWriteFlagIsRefused() {
     assertThatThrownBy(() -> new StreamWrite().read(new ArrayReader(new byte[] {1, 'a', 4, 0}, 0)))
-        .hasMessage("a stream write has the unknown flag 4");
+        .hasMessage("a stream write has changes without conditions");
+  }
+
+  @ParameterizedTest
+  @ValueSource(bytes = {2, 7})
+  void unknownChangeIsRefused(byte tag) {
+    byte[] write = {1, 'a', 5, 0, 0, 0, 2, tag, 0};
+    assertThatThrownBy(() -> new StreamWrite().read(new ArrayReader(write, 0)))
+        .hasMessage("a stream write has an unknown change");
   }
 }
