@@ -15,6 +15,11 @@ public interface Connection {
     return 0;
   }
 
+  /** Returns the counts since the previous call, or zeros if the transport does not know them. */
+  default PacketCounts takePacketCounts() {
+    return PacketCounts.NONE;
+  }
+
   /** Suggests the limit on unsent output. A low limit lets the writer reorder what it holds. */
   default void setMaxOutputBytes(int maxOutputBytes) {}
 

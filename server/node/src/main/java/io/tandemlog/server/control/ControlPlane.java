@@ -186,7 +186,7 @@ public final class ControlPlane {
     minority = new MinorityDetector(context, probes);
 
     progress = new ProgressMonitor(context, services, settings.diskTimeout());
-    delays = new DelayMonitor(context, peers, progress, services.cpuWaitShare());
+    delays = new DelayMonitor(context, peers, sessions, progress, services.cpuWaitShare());
     slowNodeDetector = new SlowNodeDetector(nodeId, this::findZone, this::isUp);
     probes.setDelayListener(slowNodeDetector::recordDelay);
     requester =
@@ -432,12 +432,13 @@ public final class ControlPlane {
     if (slowNodeDetector.isSlow() && !wasSlow) {
       context.counters().increment("cluster.node_became_slow");
       LOGGER.warn(
-          "Node {} is slow, and sheds its leaderships and clients: its delay is {} us against a median of {} us, and its CPU wait is {}% against {}%",
+          "Node {} is slow, and sheds its leaderships and clients: its delay is {} us against a median of {} us, its CPU wait is {}% against {}%, and it loses {}% of its packets",
           context.nodeId(),
           delay.delayMicros(),
           slowNodeDetector.getBaselineMicros(),
           delay.cpuWaitPercent(),
-          slowNodeDetector.getMedianCpuWaitPercent());
+          slowNodeDetector.getMedianCpuWaitPercent(),
+          delays.getLossPerMille() / 10.0);
     } else if (wasSlow && !slowNodeDetector.isSlow()) {
       LOGGER.info("Node {} is no longer slow", context.nodeId());
     }

@@ -5,6 +5,7 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.PacketCounts;
 import io.tandemlog.protocol.transport.Timer;
 import io.tandemlog.protocol.transport.TimerScope;
 import io.tandemlog.server.kernel.ClusterTime;
@@ -91,6 +92,10 @@ final class PeerLink implements ConnectionHandler {
 
   boolean isRelayed() {
     return connection instanceof Tunnel;
+  }
+
+  PacketCounts takePacketCounts() {
+    return connection.takePacketCounts();
   }
 
   SilenceDetector getSilenceDetector() {

@@ -3,6 +3,7 @@ package io.tandemlog.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.PacketCounts;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.session.LinkListener.Cause;
 import io.tandemlog.server.session.Outbox.Batch;
@@ -92,6 +93,10 @@ final class PeerSession implements Dial.Outcome {
     } else {
       scheduleDial();
     }
+  }
+
+  PacketCounts takePacketCounts() {
+    return link == null ? PacketCounts.NONE : link.takePacketCounts();
   }
 
   void onAddressChanged() {

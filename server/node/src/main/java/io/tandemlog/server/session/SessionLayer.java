@@ -1,6 +1,7 @@
 package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.PacketCounts;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Counters;
@@ -134,6 +135,16 @@ public final class SessionLayer {
   /** Moves the session to a relay if the node answers there, but not on the direct link. */
   public void checkDirectLink(int nodeId) {
     visitSession(nodeId, PeerSession::checkDirectLink);
+  }
+
+  /** Passes the session's counts since the previous call to {@code consumer}, on loop 0. */
+  public void takePacketCounts(int nodeId, Consumer<PacketCounts> consumer) {
+    visitSession(
+        nodeId,
+        session -> {
+          PacketCounts counts = session.takePacketCounts();
+          getOwningShard(nodeId).mailboxes.post(0, () -> consumer.accept(counts));
+        });
   }
 
   private void visitSession(int nodeId, Consumer<PeerSession> visitor) {

@@ -73,9 +73,15 @@ final class TransientFaults {
 
   void delayNetwork(SimulatedHost host) {
     long delayNanos = MILLISECOND << random.nextInt(9);
+    double lossShare = random.nextBoolean() ? 0 : random.nextDouble(0.1);
     network.setExtraDelay(host, delayNanos);
+    host.setPacketLoss(lossShare, 0);
     scheduleRepair(
-        "network delay of " + delayNanos + " ns at " + host, () -> network.setExtraDelay(host, 0));
+        "network delay of " + delayNanos + " ns and loss of " + lossShare + " at " + host,
+        () -> {
+          network.setExtraDelay(host, 0);
+          host.setPacketLoss(0, 0);
+        });
   }
 
   void partition(List<SimulatedNode> side) {

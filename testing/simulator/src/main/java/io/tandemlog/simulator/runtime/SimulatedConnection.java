@@ -8,6 +8,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
+import io.tandemlog.protocol.transport.PacketCounts;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +51,8 @@ final class SimulatedConnection implements Connection {
   /** How many segments at the head of {@code inTransit} have had their delay. */
   private int dueSegmentCount;
 
+  private long sentSegmentCount;
+  private long retransmittedSegmentCount;
   private long transmitterFreeNanos;
   private long lastArrivalNanos;
   private boolean isWritable = true;
@@ -97,6 +100,14 @@ final class SimulatedConnection implements Connection {
   @Override
   public long getUnsentBytes() {
     return unsentBytes;
+  }
+
+  @Override
+  public PacketCounts takePacketCounts() {
+    PacketCounts counts = new PacketCounts(sentSegmentCount, retransmittedSegmentCount);
+    sentSegmentCount = 0;
+    retransmittedSegmentCount = 0;
+    return counts;
   }
 
   @Override
@@ -227,9 +238,8 @@ final class SimulatedConnection implements Connection {
     transmitterFreeNanos =
         network.transmitSegment(
             getHost(), getRemoteHost(), segment.length, Math.max(transmitterFreeNanos, nowNanos));
-    lastArrivalNanos =
-        Math.max(
-            lastArrivalNanos, transmitterFreeNanos + network.drawDelay(getHost(), getRemoteHost()));
+    lastArrivalNanos = Math.max(lastArrivalNanos, transmitterFreeNanos + drawArrivalDelay());
+    sentSegmentCount++;
     inTransit.add(segment);
     scheduler.schedule(
         lastArrivalNanos - nowNanos,
@@ -237,6 +247,18 @@ final class SimulatedConnection implements Connection {
           dueSegmentCount = Math.min(dueSegmentCount + 1, inTransit.size());
           deliverDueSegments();
         });
+  }
+
+  /** A lost segment takes one more round trip, or sometimes a retransmission timeout. */
+  private long drawArrivalDelay() {
+    long delayNanos = network.drawDelay(getHost(), getRemoteHost());
+    double lossShare = getHost().outboundLossShare + getRemoteHost().inboundLossShare;
+    if (lossShare == 0 || scheduler.getRandom().nextDouble() >= lossShare) {
+      return delayNanos;
+    }
+    retransmittedSegmentCount++;
+    boolean isTimeout = scheduler.getRandom().nextDouble() < lossShare;
+    return delayNanos + (isTimeout ? SimulatedNetwork.RETRANSMISSION_NANOS : 2 * delayNanos);
   }
 
   private void deliverDueSegments() {

@@ -15,6 +15,8 @@ public final class SimulatedHost {
   boolean areReplicaFailuresAllowed;
   boolean isPoweredOn = true;
   double loopUtilization;
+  double outboundLossShare;
+  double inboundLossShare;
   private double cpuWaitShare;
 
   /** A scripted test holds nothing back unless it asks for that. */
@@ -60,6 +62,12 @@ public final class SimulatedHost {
   /** Sets the utilization that the host's loops report. Their tasks still take no time. */
   public void setLoopUtilization(double loopUtilization) {
     this.loopUtilization = loopUtilization;
+  }
+
+  /** Sets the shares of the host's TCP segments that arrive only after a retransmission. */
+  public void setPacketLoss(double outboundShare, double inboundShare) {
+    outboundLossShare = outboundShare;
+    inboundLossShare = inboundShare;
   }
 
   public double getCpuWaitShare() {

@@ -19,7 +19,7 @@ import java.util.function.Function;
 public final class SimulatedNetwork {
   private static final long CONNECT_TIMEOUT_NANOS = 2 * Scheduler.SECOND;
   private static final long SYN_RETRY_NANOS = Scheduler.SECOND;
-  private static final long RETRANSMISSION_NANOS = 200 * Scheduler.MILLISECOND;
+  static final long RETRANSMISSION_NANOS = 200 * Scheduler.MILLISECOND;
 
   final Scheduler scheduler;
   private final MemoryObjectStore objectStore = new MemoryObjectStore(1);

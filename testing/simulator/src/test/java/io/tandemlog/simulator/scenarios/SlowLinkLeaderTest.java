@@ -19,13 +19,7 @@ class SlowLinkLeaderTest {
   private static final long SLOW_BYTES_PER_SECOND = 2 << 20;
   private static final String TRANSFER_COUNTER = "cluster.leader_transfer_started";
 
-  private final Scenario scenario =
-      new Scenario(
-          1,
-          Scenario.changeSettings(
-              ClusterSettings.createDefault(3, 6),
-              3,
-              StorageSettings.forSimulation().withSizes(32 << 20, 4 << 20)));
+  private final Scenario scenario = createScenario(3);
   private final List<SimulatedNode> nodes = scenario.cluster.getNodes();
   private final SimulatedNode slowNode = nodes.get(0);
   private final TandemClient client = scenario.connectClient(nodes.get(1));
@@ -96,6 +90,28 @@ class SlowLinkLeaderTest {
   }
 
   @Test
+  void congestionOfAllMachinesMakesNoNodeSlow() {
+    Scenario large = createScenario(6);
+    large.runFor(5 * SECOND);
+    for (SimulatedNode node : large.cluster.getNodes()) {
+      large.network.limitSharedBandwidth(node.getHost(), SLOW_BYTES_PER_SECOND);
+    }
+    List<Transaction> transactions =
+        large.cluster.getNodes().stream()
+            .map(node -> createLargeTransaction(large.findStream(node, "large")))
+            .toList();
+    List<TandemClient> clients =
+        large.cluster.getNodes().stream().map(large::connectClient).toList();
+    for (int index = 0; index < clients.size(); index++) {
+      var _ = clients.get(index).commit(transactions.get(index));
+    }
+
+    large.runFor(20 * SECOND);
+
+    assertThat(large.getCount("cluster.node_became_slow")).isZero();
+  }
+
+  @Test
   void backlogToAPausedNodeDoesNotCount() {
     var _ = startLargeCommit(nodes.get(1), nodes.get(1));
     slowNode.getProcess().pause();
@@ -115,11 +131,25 @@ class SlowLinkLeaderTest {
   }
 
   private CompletableFuture<?> startLargeCommit(SimulatedNode gateway, SimulatedNode leader) {
-    String stream = scenario.findStream(leader, "large");
+    return scenario
+        .connectClient(gateway)
+        .commit(createLargeTransaction(scenario.findStream(leader, "large")));
+  }
+
+  private static Scenario createScenario(int nodeCount) {
+    return new Scenario(
+        1,
+        Scenario.changeSettings(
+            ClusterSettings.createDefault(nodeCount, 2 * nodeCount),
+            3,
+            StorageSettings.forSimulation().withSizes(32 << 20, 4 << 20)));
+  }
+
+  private static Transaction createLargeTransaction(String stream) {
     Transaction.Builder transaction = Transaction.builder();
     for (int count = 0; count < 3; count++) {
       transaction.append(stream, new byte[4 << 20]);
     }
-    return scenario.connectClient(gateway).commit(transaction.build());
+    return transaction.build();
   }
 }

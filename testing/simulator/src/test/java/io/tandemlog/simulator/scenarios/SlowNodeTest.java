@@ -201,9 +201,9 @@ class SlowNodeTest {
     startCluster(3, 0);
     SimulatedNode node = nodes.get(1);
     node.getHost().setCpuWaitShare(0.6);
-    setSlow(node, Cause.CPU, true);
+    setSlow(node, Cause.LINK, true);
     load.runUntil(() -> countLeaderships(node) == 0, 1400 * MILLISECOND);
-    setSlow(node, Cause.CPU, false);
+    setSlow(node, Cause.LINK, false);
 
     load.runFor(25 * SECOND);
     assertThat(countLeaderships(node) + load.countClients(node)).isZero();
@@ -241,6 +241,32 @@ class SlowNodeTest {
     load.runUntil(() -> countLeaderships(nodes.get(1)) == 0, 4 * SECOND);
 
     assertThat(countLeaderships(nodes.get(2))).isEqualTo(PARTITIONS_PER_NODE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.03, 0", "0, 0.03"})
+  void nodeThatLosesPacketsShedsItsWorkUntilTheLossEnds(double outboundShare, double inboundShare) {
+    startCluster(3, 0);
+    SimulatedNode node = nodes.get(1);
+
+    node.getHost().setPacketLoss(outboundShare, inboundShare);
+
+    load.runUntil(() -> countLeaderships(node) + load.countClients(node) == 0, 6 * SECOND);
+    load.runFor(20 * SECOND);
+    assertThat(countLeaderships(node)).isZero();
+    node.getHost().setPacketLoss(0, 0);
+    load.runUntil(() -> countLeaderships(node) > 0, 20 * SECOND);
+    assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(1);
+  }
+
+  @Test
+  void equalPacketLossMovesNothing() {
+    startCluster(3, 0);
+
+    nodes.forEach(node -> node.getHost().setPacketLoss(0.03, 0));
+    load.runFor(15 * SECOND);
+
+    assertNothingMoved();
   }
 
   private void startCluster(int nodeCount, int zoneCount) {

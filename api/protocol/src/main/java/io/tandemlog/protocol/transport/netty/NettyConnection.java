@@ -6,12 +6,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
+import io.tandemlog.protocol.transport.PacketCounts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import javax.net.ssl.SSLException;
@@ -27,6 +30,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final boolean isCountedAsAccepted;
   private final String remoteAddress;
   private final Runnable flushTask = this::flush;
+
+  // Since the last call of takePacketCounts.
+  private long writtenBytes;
+  private long flushCount;
+
+  private long reportedRetransmissionCount;
   private boolean isFlushDeferred;
   private boolean isAwaitingWritable;
   private boolean isClosed;
@@ -80,6 +89,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       bytes.release();
       return;
     }
+    writtenBytes += bytes.readableBytes();
     channel.write(bytes, channel.voidPromise());
     if (!channel.isWritable()) {
       // A burst within one iteration must not look like a slow receiver.
@@ -101,6 +111,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public long getUnsentBytes() {
     ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
     return output == null ? 0 : output.totalPendingWriteBytes();
+  }
+
+  @Override
+  public PacketCounts takePacketCounts() {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+      return PacketCounts.NONE;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    PacketCounts counts =
+        new PacketCounts(
+            Math.max(flushCount, writtenBytes / Math.max(1, info.sndMss())),
+            Integer.toUnsignedLong((int) (info.totalRetrans() - reportedRetransmissionCount)));
+    reportedRetransmissionCount = info.totalRetrans();
+    writtenBytes = 0;
+    flushCount = 0;
+    return counts;
   }
 
   @Override
@@ -223,6 +249,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void flush() {
     isFlushDeferred = false;
     if (!isClosed) {
+      flushCount++;
       channel.flush();
     }
   }

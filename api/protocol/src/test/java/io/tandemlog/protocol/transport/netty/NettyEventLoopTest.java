@@ -1,11 +1,14 @@
 package io.tandemlog.protocol.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.epoll.Epoll;
 import io.netty.util.NetUtil;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.PacketCounts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,6 +29,7 @@ class NettyEventLoopTest implements ConnectionHandler {
   private final NettyEventLoop loop =
       NettyEventLoop.start("test-loop", failure -> events.add(failure.toString()));
   private volatile int writtenBytes;
+  private Connection openedConnection;
   private Runnable cancelConnect = () -> {};
 
   @AfterEach
@@ -87,6 +91,25 @@ class NettyEventLoopTest implements ConnectionHandler {
   }
 
   @Test
+  void packetsAreCountedOnce() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    try (ServerSocket listener = listen()) {
+      loop.execute(() -> loop.connect("127.0.0.1:" + listener.getLocalPort(), this));
+      assertThat(takeEvent()).isEqualTo("unwritable");
+      BlockingQueue<PacketCounts> counts = new LinkedBlockingQueue<>();
+
+      loop.execute(
+          () -> {
+            counts.add(openedConnection.takePacketCounts());
+            counts.add(openedConnection.takePacketCounts());
+          });
+
+      assertThat(counts.take().sentCount()).isBetween(writtenBytes / 65_536L, writtenBytes / 500L);
+      assertThat(counts.take().sentCount()).isZero();
+    }
+  }
+
+  @Test
   void dialsTheNextAddressOfANameAfterAFailure() throws Exception {
     try (ServerSocket listener = listen();
         Socket unlistening = new Socket()) {
@@ -128,6 +151,7 @@ class NettyEventLoopTest implements ConnectionHandler {
 
   @Override
   public void onOpen(Connection connection) {
+    openedConnection = connection;
     int totalBytes = 0;
     while (connection.isWritable()) {
       connection.write(loop.getAllocator().buffer(FRAME_BYTES).writeZero(FRAME_BYTES));

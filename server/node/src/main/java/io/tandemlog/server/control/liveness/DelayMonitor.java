@@ -7,6 +7,7 @@ import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.session.SessionLayer;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -14,9 +15,9 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Measures how much this node delays commit messages: the round trip on the commit lane to its
- * fastest replica peer, plus the waits for its own loops and log. A slow node raises one round trip
- * of each peer and all of its own, so the minimum attributes the delay. See {@code
- * journal/decisions/node-delay.md}.
+ * fastest replica peer with a penalty for lost packets, plus the waits for its own loops and log. A
+ * slow node raises one round trip of each peer and all of its own, so the minimum attributes the
+ * delay. See {@code journal/decisions/node-delay.md}.
  */
 public final class DelayMonitor {
   private static final int UTILIZATION_TICK_COUNT = 10;
@@ -26,11 +27,18 @@ public final class DelayMonitor {
 
   private static final int TICKS_PER_PROBE = 2;
 
+  /**
+   * A loss rate of 1% counts as 10 ms. The round trips miss it, because only some losses stall a
+   * connection for 200 ms, and mostly the quiet ones to clients and to other nodes than peers.
+   */
+  private static final long NANOS_PER_LOSS_PER_MILLE = TimeUnit.MILLISECONDS.toNanos(1);
+
   /** Covers the waits for the next probe and for its echo, and one late tick. */
   private static final long ECHO_ALLOWANCE_NANOS = (2 * TICKS_PER_PROBE + 1) * INTERVAL_NANOS;
 
   private final ControlContext context;
   private final PeerMonitor peers;
+  private final SessionLayer sessions;
   private final ProgressMonitor progress;
   private final Map<Integer, Link> linksByNode = new TreeMap<>();
   private final DelayWindow localDelays = new DelayWindow();
@@ -45,22 +53,30 @@ public final class DelayMonitor {
    *
    * @param echoNanos the {@code sentNanos} of the last probe received
    * @param heldNanos the time since that probe arrived, or {@link #NO_ECHO}
+   * @param lossPerMille the sender's {@link LossRate} on this link
    */
-  private record DelayProbe(long sentNanos, long echoNanos, long heldNanos) {
+  private record DelayProbe(long sentNanos, long echoNanos, long heldNanos, int lossPerMille) {
     static final MessageType<DelayProbe> TYPE =
         MessageType.of(MessageId.DELAY_PROBE, Lane.COMMIT, DelayProbe::read, DelayProbe::write);
 
     private static DelayProbe read(ByteBuf input) {
-      return new DelayProbe(input.readLong(), input.readLong(), input.readLong());
+      return new DelayProbe(
+          input.readLong(), input.readLong(), input.readLong(), input.readUnsignedShort());
     }
 
     private void write(ByteBuf output) {
-      output.writeLong(sentNanos).writeLong(echoNanos).writeLong(heldNanos);
+      output
+          .writeLong(sentNanos)
+          .writeLong(echoNanos)
+          .writeLong(heldNanos)
+          .writeShort(lossPerMille);
     }
   }
 
   private static final class Link {
     final DelayWindow roundTrips = new DelayWindow();
+    final LossRate ownLoss = new LossRate();
+    int peerLossPerMille;
     boolean hasProbe;
 
     /** The peer's clock in its last probe, and this node's clock when that arrived. */
@@ -76,16 +92,26 @@ public final class DelayMonitor {
     Link(long nowNanos) {
       echoedNanos = nowNanos;
     }
+
+    int getLossPerMille() {
+      return Math.max(ownLoss.getPerMille(), peerLossPerMille);
+    }
+
+    long computeDelayNanos() {
+      return roundTrips.computeUpperQuartile() + NANOS_PER_LOSS_PER_MILLE * getLossPerMille();
+    }
   }
 
   public DelayMonitor(
       ControlContext context,
       PeerMonitor peers,
+      SessionLayer sessions,
       ProgressMonitor progress,
       DoubleSupplier cpuWaitMeter) {
     this.cpuWaitMeter = cpuWaitMeter;
     this.context = context;
     this.peers = peers;
+    this.sessions = sessions;
     this.progress = progress;
     lastTickNanos = context.getNanos();
     context.messenger().register(DelayProbe.TYPE, (source, _, probe) -> onProbe(source, probe));
@@ -109,11 +135,14 @@ public final class DelayMonitor {
         // A congested link shows in the age of its unanswered probes long before they return.
         link.roundTrips.addSample(
             Math.max(link.roundTripNanos, nowNanos - link.echoedNanos - ECHO_ALLOWANCE_NANOS));
-        minRoundTripNanos = Math.min(minRoundTripNanos, link.roundTrips.computeUpperQuartile());
+        minRoundTripNanos = Math.min(minRoundTripNanos, link.computeDelayNanos());
         if (isProbeDue) {
           long heldNanos = link.hasProbe ? nowNanos - link.arrivalNanos : NO_ECHO;
           context.sendMessage(
-              nodeId, DelayProbe.TYPE, new DelayProbe(nowNanos, link.peerSentNanos, heldNanos));
+              nodeId,
+              DelayProbe.TYPE,
+              new DelayProbe(nowNanos, link.peerSentNanos, heldNanos, link.ownLoss.getPerMille()));
+          sessions.takePacketCounts(nodeId, link.ownLoss::recordPackets);
         }
       } else {
         link.hasProbe = false;
@@ -123,11 +152,18 @@ public final class DelayMonitor {
     long delayNanos =
         localDelays.computeUpperQuartile()
             + (minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos);
+    // Without a responsive peer the delay is unknown, and is no evidence that this node is fast.
+    boolean isMeasured = minRoundTripNanos != Long.MAX_VALUE;
     return new NodeDelay(
         Math.clamp(TimeUnit.NANOSECONDS.toMicros(delayNanos), 0, Integer.MAX_VALUE),
         Math.clamp(Math.round(100 * utilization), 0, 100),
         (int) Math.round(100 * cpuWaitShare),
-        isAvailable);
+        isAvailable && isMeasured);
+  }
+
+  /** Returns the loss rate of the best link, in either direction. */
+  public int getLossPerMille() {
+    return linksByNode.values().stream().mapToInt(Link::getLossPerMille).min().orElse(0);
   }
 
   private void onProbe(int sourceId, DelayProbe probe) {
@@ -137,6 +173,7 @@ public final class DelayMonitor {
     }
     long nowNanos = context.getNanos();
     link.hasProbe = true;
+    link.peerLossPerMille = probe.lossPerMille;
     link.peerSentNanos = probe.sentNanos;
     link.arrivalNanos = nowNanos;
     // An echo from the future is of a probe that an earlier process has sent.

@@ -8,7 +8,8 @@ import io.tandemlog.protocol.Wire;
  *
  * @param utilizationPercent that of its busiest loop
  * @param cpuWaitPercent the part of its demand for processors that has recently had to wait
- * @param isAvailable whether it has rejoined, and is neither slow nor stopping
+ * @param isAvailable whether it has rejoined, has a responsive peer, and is neither slow nor
+ *     stopping
  */
 public record NodeDelay(
     int delayMicros, int utilizationPercent, int cpuWaitPercent, boolean isAvailable) {

@@ -32,6 +32,9 @@ public final class SlowNodeDetector {
   /** Above this median utilization, only a starved node limits the rate more than its absence. */
   private static final int MAX_UTILIZATION_PERCENT = 75;
 
+  /** Above this baseline all nodes are congested, and their delays differ by chance. */
+  private static final int MAX_BASELINE_MICROS = 200_000;
+
   /** Lets the reports of the other nodes arrive if all have become slow together. */
   private static final int SLOW_TICK_COUNT = 10;
 
@@ -214,6 +217,7 @@ public final class SlowNodeDetector {
                         && reachabilityTest.test(entry.getKey()))
             .count();
     return 2 * availableCount >= delaysByNode.size()
+        && baselineMicros <= MAX_BASELINE_MICROS
         && (isStarved || medianUtilizationPercent <= MAX_UTILIZATION_PERCENT);
   }
 
