@@ -41,9 +41,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Issues random operations from several clients, in bursts. */
 public final class Workload {
-  /** Earlier calls can hold the buffer, or be dropped, after the faults have ended. */
+  /**
+   * Earlier calls can hold the buffer, or be dropped, after the faults have ended. A client that
+   * fails fast also reports an outage until its gateway has learned of the end.
+   */
   private static final Pattern EARLIER_CALL_ERROR =
-      Pattern.compile("submission buffer is full|earlier transaction.* dropped");
+      Pattern.compile(
+          "submission buffer is full|earlier transaction.* dropped"
+              + "|has no reachable leader|waits for an overdue vote|disk is nearly full");
 
   /** Longer than any run, so that an operation which never finishes is reported as such. */
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
@@ -206,7 +211,7 @@ public final class Workload {
             .formatted(calls.size(), client.getProcess().getHost(), calls.iterator().next());
       }
     }
-    return waitingProbeCount == 0 ? null : "buffer space for " + waitingProbeCount + " probes";
+    return waitingProbeCount == 0 ? null : "the repetition of " + waitingProbeCount + " probes";
   }
 
   /** Has every client commit once more. Only a definite answer about the content may stop it. */

@@ -44,7 +44,7 @@ public final class LoopView implements ClusterView {
   private final BitSet alivePeers = new BitSet();
   private final BitSet suspectPeers = new BitSet();
 
-  /** When each group that has no route lost it. */
+  /** When each group that has no route lost it. The default is the start of this view. */
   private final Int2LongOpenHashMap lostRoutes = new Int2LongOpenHashMap();
 
   private final BitSet retiredIds = new BitSet();
@@ -92,6 +92,7 @@ public final class LoopView implements ClusterView {
     this.misrouteHandler = misrouteHandler;
 
     leaders.defaultReturnValue(NO_NODE);
+    lostRoutes.defaultReturnValue(loop.getNanos());
     alivePeers.set(localNodeId);
     recoveryEndNanos = loop.getNanos();
     setMetadata(metadata);
@@ -228,8 +229,7 @@ public final class LoopView implements ClusterView {
   @Override
   public boolean hasOutage(int partitionId) {
     return getLeader(partitionId) == NO_NODE
-        && (!lostRoutes.containsKey(partitionId)
-            || loop.getNanos() - lostRoutes.get(partitionId) >= OUTAGE_NANOS);
+        && loop.getNanos() - lostRoutes.get(partitionId) >= OUTAGE_NANOS;
   }
 
   @Override
