@@ -3,17 +3,16 @@
 import asyncio
 import http.client
 import json
-import os
 import signal
 import sys
 from pathlib import Path
 
 import pytest
 
-import agent_host
 import tandemlog
 from agent_load import AgentLoad
 from assertions import assert_error
+from group_faults import GroupRun
 from local_cluster import LocalCluster, run_tandem
 from tandemlog import ErrorCode, Position, Transaction, connect
 
@@ -169,40 +168,11 @@ async def test_lists_trims_and_deletes(client):
     assert len((await client.run_admin_command("status"))["nodes"]) == 3
 
 
-async def test_the_example_replies_once_when_hosts_are_killed_and_paused(nodes, client):
-    inboxes = [f"inbox-{index}" for index in range(4)]
-    environment = {**os.environ, "PYTHONPATH": str(Path(tandemlog.__file__).parents[1])}
-    hosts = []
-    try:
-        for round_index, fault in enumerate([signal.SIGKILL, signal.SIGSTOP, None]):
-            command = [sys.executable, agent_host.__file__, nodes.addresses[0], *inboxes]
-            host = await asyncio.create_subprocess_exec(
-                *command, stdout=asyncio.subprocess.PIPE, env=environment
-            )
-            hosts.append(host)
-            assert await host.stdout.readline() == b"serving 4 agents\n"
-            inputs = Transaction(sender="requester")
-            for index in range(20 * round_index, 20 * round_index + 20):
-                for inbox in inboxes:
-                    inputs.append(inbox, f"input {index}")
-            with client.follow("requester", Position.tail()) as replies:
-                await replies.wait_opened()
-                await client.commit(inputs)
-                await anext(replies)
-            if fault:
-                host.send_signal(fault)
-        hosts[1].send_signal(signal.SIGCONT)
-        assert await hosts[1].stdout.readline() == b"fenced by a successor\n"
-        await anext(client.follow("requester", 4 * 60 - 1))
-    finally:
-        for host in hosts:
-            if host.returncode is None:
-                host.kill()
-            await host.wait()
-    replies = [record async for record in client.read("requester")]
-    for inbox in inboxes:
-        actual = [(one.headers["in-reply-to"], one.text) for one in replies if one.sender == inbox]
-        assert actual == [(str(index), f"INPUT {index}") for index in range(60)]
+async def test_java_and_python_hosts_reply_once_through_faults(nodes, client):
+    run = GroupRun(nodes, client, agent_count=100)
+    report = await run.run_faults(["python", "java", "python"], rate=100, step_seconds=4)
+    assert report["violations"] == []
+    assert report["inputs"] > 100
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["pause", "kill"])
@@ -224,78 +194,3 @@ async def test_every_record_is_right_when_the_gateway_fails_under_load(nodes, cl
         await asyncio.to_thread(nodes.start_nodes)
     assert load.checker.violations == []
     assert client.statistics.reconnects > 0
-
-
-async def test_example_leaves_an_input_whose_reply_fails_to_a_successor(client, monkeypatch):
-    for text in "abc":
-        await client.commit(Transaction(sender="refused/caller").append("refused/inbox", text))
-    epoch = await agent_host.claim_inbox(client, "refused/inbox")
-    commit = tandemlog.Client.commit
-    # An empty transaction fails finally, as a reply without the right to append does.
-    replacements = iter([None, Transaction()])
-    monkeypatch.setattr(
-        tandemlog.Client,
-        "commit",
-        lambda self, reply: commit(self, next(replacements, None) or reply),
-    )
-    with pytest.raises(ExceptionGroup):
-        await agent_host.run_agent(client, "refused/inbox", epoch, str)
-    await agent_host.claim_inbox(client, "refused/inbox")
-    assert (await client.stat("refused/inbox")).cursors["position"] == 1
-
-
-async def test_example_host_outlasts_bad_inputs_and_a_deleted_inbox(nodes, client, capsys):
-    for data in "trimmed", b"\xff", "\u0390" * 800_000, "last":
-        await client.commit(Transaction(sender="bad/caller").append("bad/inbox", data))
-    await client.trim("bad/inbox", 1)
-    await client.commit(Transaction().set_cursor("bad/deleted", "position", 0))
-    await client.delete("bad/deleted")
-    host = asyncio.create_task(
-        agent_host.run_host(nodes.addresses[0], ["bad/deleted", "bad/inbox"])
-    )
-    async with asyncio.timeout(30):
-        with client.follow("bad/caller") as follow:
-            replies = [await anext(follow) for _ in range(3)]
-        await client.delete("bad/inbox")
-        assert await host == 1
-    assert [reply.text for reply in replies] == ["\ufffd", "", "LAST"]
-    assert agent_host.ERROR_HEADER in replies[1].headers
-    assert "agent bad/deleted has stopped" in capsys.readouterr().err
-
-
-@pytest.mark.parametrize("has_committed", [False, True])
-async def test_example_keeps_an_inbox_only_if_its_expired_renewal_committed(
-    client, monkeypatch, has_committed
-):
-    inbox = f"renewal/{has_committed}"
-    epoch = await agent_host.claim_inbox(client, inbox)
-
-    async def expire_commit(self, renewal):
-        monkeypatch.undo()
-        await (client.commit(renewal) if has_committed else agent_host.claim_inbox(client, inbox))
-        raise tandemlog.TandemError(ErrorCode.EXPIRED, "expired", is_outcome_known=False)
-
-    monkeypatch.setattr(tandemlog.Client, "commit", expire_commit)
-    assert await agent_host.claim_inbox(client, inbox, epoch) == (2 if has_committed else None)
-
-
-@pytest.mark.parametrize("is_epoch_lost", [False, True])
-async def test_example_goes_on_after_a_recovery(client, monkeypatch, is_epoch_lost):
-    inbox, caller = f"recovery/inbox-{is_epoch_lost}", f"recovery/caller-{is_epoch_lost}"
-    epoch = await agent_host.claim_inbox(client, inbox)
-    await client.commit(Transaction(sender=caller).append(inbox, "input"))
-    if is_epoch_lost:
-        await client.commit(Transaction().set_cursor(inbox, "epoch", 0))
-
-    def fail_commit(self, reply):
-        monkeypatch.undo()
-        future = asyncio.get_running_loop().create_future()
-        future.set_exception(tandemlog.TandemError(ErrorCode.HISTORY_CHANGED, "recovered"))
-        return future
-
-    monkeypatch.setattr(tandemlog.Client, "commit", fail_commit)
-    agent = asyncio.create_task(agent_host.run_agent(client, inbox, epoch, str.upper))
-    reply = asyncio.ensure_future(anext(client.follow(caller)))
-    await asyncio.wait([agent, reply], return_when=asyncio.FIRST_COMPLETED)
-    assert agent.cancel()
-    assert (await reply).text == "INPUT"

@@ -17,18 +17,18 @@ BINARY_INPUT = random.Random(1).randbytes(3 << 20)
 
 
 async def send_input(client, inbox, data):
-    await client.commit(Transaction(sender=f"{inbox}-caller").append(inbox, data))
+    await client.commit(Transaction(sender=f"caller-{inbox}").append(inbox, data))
 
 
-async def run_case(client, servers, trigger, is_listed_first):
-    name = f"{trigger}-{'first' if is_listed_first else 'last'}"
+async def run_case(client, servers, trigger):
+    name = f"inbox-{trigger}"
     inbox, healthy_inbox = f"{name}-affected", f"{name}-healthy"
     await send_input(client, inbox, "first")
     if trigger == "trim" and not rig.IS_CONTROL:
         await client.trim(inbox, 1)
-    inboxes = [inbox, healthy_inbox] if is_listed_first else [healthy_inbox, inbox]
+    inboxes = [inbox, healthy_inbox]
     host = rig.start_process(
-        rig.get_java_command("io.tandemlog.examples.AgentHost", servers, *inboxes),
+        rig.get_java_command("io.tandemlog.examples.AgentHost", servers, name),
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
     )
@@ -47,7 +47,7 @@ async def run_case(client, servers, trigger, is_listed_first):
     unanswered = [
         stream
         for stream in live_inboxes
-        if b"LAST" not in [record.data async for record in client.read(f"{stream}-caller")]
+        if b"LAST" not in [record.data async for record in client.read(f"caller-{stream}")]
     ]
     exit_code = host.poll()
     host.kill()
@@ -59,11 +59,7 @@ async def run_case(client, servers, trigger, is_listed_first):
 async def run_cases(servers):
     async with tandemlog.connect(servers) as client:
         failures = await asyncio.gather(
-            *(
-                run_case(client, servers, trigger, is_listed_first)
-                for trigger in ("binary", "trim", "delete")
-                for is_listed_first in (True, False)
-            )
+            *(run_case(client, servers, trigger) for trigger in ("binary", "trim", "delete"))
         )
     return any(failures), f"{sum(failures)} of {len(failures)} hosts left a valid input unanswered"
 

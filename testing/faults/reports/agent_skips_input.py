@@ -26,17 +26,9 @@ SECRET = "test-secret-0123456789abcdef0123456789"
 
 
 async def run_python_agent(address, token, inbox):
-    async with connect(address, credential=token) as client:
-        try:
-            epoch = await agent_host.claim_inbox(client, inbox)
-            await asyncio.wait_for(agent_host.run_agent(client, inbox, epoch, str), 4)
-        except ExceptionGroup as errors:
-            print("the Python agent ended:", errors.exceptions[0])
-            await asyncio.sleep(
-                2
-            )  # The client stays open, as it does for the other agents of a host.
-        except TimeoutError:
-            pass
+    settings = {"group": "hosts", "handler": agent_host.answer_input, "max_attempts": 100}
+    async with connect(address, credential=token) as client, client.consume(inbox, **settings):
+        await asyncio.sleep(4)
 
 
 async def run_java_agent(address, token, inbox):
@@ -75,6 +67,8 @@ def test_one_reply_per_input():
     grants = [
         "--allow",
         "append,read,sender:agent-",
+        "--allow",
+        "append,read,sender:consumer-groups/",
         *(["--allow", "append:orchestrator-"] if IS_CONTROL else []),
     ]
     token = cluster.run_command("token", "create", "agents", *grants).stdout.strip()

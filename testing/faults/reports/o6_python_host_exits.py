@@ -23,7 +23,7 @@ def test_host_survives():
 
     failures = {}
     for case in CASES:
-        inbox, requester = f"{case}/inbox", f"{case}/requester"
+        inbox, requester = f"{case}/agents/inbox", f"{case}/requester"
         commit_exchange(requester, inbox, data="question")
         if IS_CONTROL:
             pass
@@ -45,8 +45,7 @@ def test_host_survives():
                 "-B",
                 "clients/python/examples/agent_host.py",
                 cluster.get_addresses(),
-                f"{case}/healthy",
-                inbox,
+                f"{case}/agents/",
             ],
             env=os.environ | {"PYTHONPATH": PYTHON_CLIENT_PATH},
             stdout=subprocess.DEVNULL,
@@ -54,7 +53,7 @@ def test_host_survives():
             text=True,
         )
         time.sleep(3)
-        commit_exchange(f"{case}/probe", f"{case}/healthy", data="question")
+        commit_exchange(f"{case}/probe", f"{case}/agents/healthy", data="question")
         if not wait_until(lambda case=case: has_reply(f"{case}/probe"), 3):
             host.kill()
             errors = [line.strip(" |\n") for line in host.stderr if "Error" in line]

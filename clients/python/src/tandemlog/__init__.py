@@ -3,6 +3,7 @@
 from .client import Client, connect
 from .errors import ErrorCode, TandemError
 from .follow import Follow, FollowSet
+from .group_member import GroupMember
 from .prefix_follow import PrefixFollow
 from .settings import Settings
 from .transaction import Transaction, TransactionSeries
@@ -28,6 +29,7 @@ __all__ = [
     "Follow",
     "FollowEvent",
     "FollowSet",
+    "GroupMember",
     "Opened",
     "Position",
     "PrefixFollow",

@@ -10,6 +10,7 @@ from typing import Any, Unpack
 from . import _limits as limits
 from . import _wire as wire
 from ._core import ClientCore
+from ._group import GROUP_STREAM_PREFIX, GroupSettings, InputHandler
 from ._history import History
 from ._iterators import ResumableIterator
 from ._limits import check_limit, check_range, check_timeout, encode_stream_name
@@ -20,6 +21,7 @@ from ._stat import encode_stat_request, stat_streams
 from ._wire import Reader, encode_bytes, encode_string, encode_varint
 from .errors import ErrorCode, TandemError, copy_error
 from .follow import Follow, FollowSet, list_stream_names
+from .group_member import GroupMember
 from .prefix_follow import PrefixFollow
 from .settings import Settings, SettingsArguments
 from .transaction import Transaction
@@ -164,6 +166,34 @@ class Client:
         return PrefixFollow(
             core.follows, core.watches, prefix, convert_position(start), starts, headers_only
         )
+
+    def consume(
+        self,
+        prefix: str,
+        *,
+        group: str,
+        handler: InputHandler,
+        max_attempts: int = 5,
+        dead_letter_stream: str | None = None,
+        retry_delay: float = 0.25,
+        host_timeout: float = 3,
+    ) -> GroupMember:
+        """Joins `group`, whose hosts share the streams with `prefix`, later ones included.
+
+        Args:
+            handler: Gets each record, and a transaction that commits once it has returned. That
+                commits exactly once per record, but the handler can run more often.
+            max_attempts: After this many failures, a record moves to the dead-letter stream.
+            dead_letter_stream: The default is `consumer-groups/GROUP/dead-letters`.
+            retry_delay: The seconds after the first failure. It doubles up to a minute.
+            host_timeout: The seconds after which this host removes a silent one.
+        """
+        if dead_letter_stream is None:
+            dead_letter_stream = f"{GROUP_STREAM_PREFIX}{group}/dead-letters"
+        settings = GroupSettings(
+            prefix, group, handler, max_attempts, dead_letter_stream, retry_delay, host_timeout
+        )
+        return GroupMember(self._core, settings)
 
     def read(
         self,

@@ -23,7 +23,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
 /**
- * Consumes one inbox stream, and replies to the sender of each input exactly once.
+ * Consumes one inbox stream, and replies to the sender of each input exactly once. Unlike the
+ * consumer group of {@link AgentHost}, it does not wait for one reply before it computes the next.
  *
  * <p>Its state is two cursors on the inbox. {@code position} moves in the same transaction as the
  * reply, so a crash can neither lose nor repeat one. {@code epoch} is raised by each new owner and

@@ -1,57 +1,49 @@
 package io.tandemlog.examples;
 
-import io.tandemlog.client.TandemClient;
-import io.tandemlog.client.TandemException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Runs agents that reply with their input in upper case, until each is fenced or has failed. */
+import io.tandemlog.client.GroupMember;
+import io.tandemlog.client.GroupOptions;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * Runs agents that reply to each input exactly once, with the input in upper case. Each stream with
+ * the prefix is an agent's inbox. All hosts with that prefix share the agents.
+ */
 public final class AgentHost {
-  private static final Pattern PLACEMENT_KEY = Pattern.compile("\\{([^}]+)}");
+  private static final String IN_REPLY_TO_HEADER = "in-reply-to";
 
   private AgentHost() {}
 
-  /** The arguments are {@code SERVERS INBOX...}. */
   public static void main(String[] arguments) {
-    if (arguments.length < 2) {
-      System.err.println("usage: AgentHost HOST:PORT[,HOST:PORT...] INBOX...");
+    if (arguments.length != 2) {
+      System.err.println("usage: AgentHost HOST:PORT[,HOST:PORT...] PREFIX");
       System.exit(2);
     }
-    AtomicBoolean hasFailure = new AtomicBoolean();
-    // If the inboxes are named like "inbox-1{k7}", the connection stays at their leader.
-    Matcher keyMatch = PLACEMENT_KEY.matcher(arguments[1]);
-    String placementKey = keyMatch.find() ? keyMatch.group(1) : null;
-    try (TandemClient client =
-        TandemClient.builder().servers(arguments[0]).placementKey(placementKey).connect()) {
-      List<CompletableFuture<Boolean>> starts = new ArrayList<>();
-      List<CompletableFuture<Void>> ends = new ArrayList<>();
-      for (String inbox : Arrays.copyOfRange(arguments, 1, arguments.length)) {
-        var start = Agent.start(client, inbox, text -> text.toUpperCase(Locale.ROOT));
-        starts.add(start.handle((agent, error) -> error == null));
-        ends.add(
-            start
-                .thenCompose(Agent::whenFenced)
-                .exceptionally(
-                    error -> {
-                      hasFailure.set(true);
-                      System.err.println(
-                          "agent " + inbox + " has stopped: " + TandemException.unwrap(error));
-                      return null;
-                    }));
-      }
-      long startedCount = starts.stream().filter(CompletableFuture::join).count();
-      System.out.println("serving " + startedCount + " agents");
-      ends.forEach(CompletableFuture::join);
+    try (TandemClient client = TandemClient.connect(arguments[0]);
+        GroupMember member =
+            client.consume(arguments[1], GroupOptions.of("hosts"), AgentHost::answerInput)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(member::close));
+      member.whenJoined().join();
+      System.out.println("serving " + arguments[1]);
+      member.whenEnded().join();
     }
-    if (hasFailure.get()) {
-      System.exit(1);
+  }
+
+  private static CompletionStage<?> answerInput(StreamRecord input, Transaction.Builder reply) {
+    // A reply gets no reply, or two agents would answer each other forever.
+    if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER)) {
+      reply.append(
+          input.getSender(),
+          input.getText().toUpperCase(Locale.ROOT).getBytes(UTF_8),
+          Map.of(IN_REPLY_TO_HEADER, Long.toString(input.getOffset())));
     }
-    System.out.println("fenced by a successor");
+    return CompletableFuture.completedFuture(null);
   }
 }

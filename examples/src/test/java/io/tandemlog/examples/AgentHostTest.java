@@ -36,6 +36,7 @@ class AgentHostTest {
 
   private final List<Process> hosts = new ArrayList<>();
   private List<String> inboxes;
+  private String inboxPrefix;
   private String requester;
   private int inputsPerAgent;
 
@@ -79,16 +80,18 @@ class AgentHostTest {
     sendSignal("STOP", predecessor);
     startHost();
     sendInputsAndAwaitFirstReply();
+    assertOneReplyPerInput();
     sendSignal("CONT", predecessor);
 
-    assertThat(predecessor.inputReader().readLine()).isEqualTo("fenced by a successor");
-    assertThat(predecessor.waitFor()).isZero();
+    sendInputsAndAwaitFirstReply();
     assertOneReplyPerInput();
+    assertThat(predecessor.isAlive()).isTrue();
   }
 
   private void nameStreams(String prefix) {
     requester = prefix + "-requester";
-    inboxes = IntStream.range(0, AGENT_COUNT).mapToObj(i -> prefix + "-agent-" + i).toList();
+    inboxPrefix = prefix + "-agent-";
+    inboxes = IntStream.range(0, AGENT_COUNT).mapToObj(i -> inboxPrefix + i).toList();
   }
 
   private Process startHost() throws IOException {
@@ -96,15 +99,14 @@ class AgentHostTest {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-XX:TieredStopAtLevel=1"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(AgentHost.class.getName(), cluster.getAddress(0)));
-    command.addAll(inboxes);
+    command.addAll(List.of(AgentHost.class.getName(), cluster.getAddress(0), inboxPrefix));
     Path errorLog = Files.createTempFile(directory, "host", ".log");
     Process host = new ProcessBuilder(command).redirectError(errorLog.toFile()).start();
     hosts.add(host);
     BufferedReader output = host.inputReader();
     assertThat(output.readLine())
         .as(Files.readString(errorLog))
-        .isEqualTo("serving " + AGENT_COUNT + " agents");
+        .isEqualTo("serving " + inboxPrefix);
     return host;
   }
 
@@ -139,11 +141,9 @@ class AgentHostTest {
     for (String inbox : inboxes) {
       assertThat(replies)
           .filteredOn(reply -> reply.getSender().equals(inbox))
-          .map(reply -> reply.getHeaders().get(Agent.IN_REPLY_TO_HEADER) + ": " + reply.getText())
+          .map(reply -> reply.getHeaders().get("in-reply-to") + ": " + reply.getText())
           .isEqualTo(expected);
-      assertThat(client.stat(inbox).join().cursors())
-          .containsEntry(Agent.POSITION_CURSOR, (long) inputsPerAgent)
-          .containsEntry(Agent.EPOCH_CURSOR, (long) hosts.size());
+      assertThat(client.stat(inbox).join().cursors()).containsEntry("hosts", (long) inputsPerAgent);
     }
   }
 }

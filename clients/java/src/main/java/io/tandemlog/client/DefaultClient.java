@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -149,6 +150,14 @@ final class DefaultClient implements TandemClient {
     HandlerPrefixFollow follow = new HandlerPrefixFollow(core, prefix, options, handler);
     follow.start(positions);
     return follow;
+  }
+
+  @Override
+  public GroupMember consume(String prefix, GroupOptions options, InputHandler handler) {
+    Objects.requireNonNull(handler, "handler");
+    GroupHost host = new GroupHost(new GroupContext(this, core, prefix, options, handler), prefix);
+    host.start();
+    return host;
   }
 
   @Override

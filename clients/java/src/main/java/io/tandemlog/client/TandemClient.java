@@ -107,6 +107,13 @@ public interface TandemClient extends AutoCloseable {
       String prefix, FollowOptions options, Map<String, Position> positions, FollowHandler handler);
 
   /**
+   * Joins a consumer group, whose hosts share the streams with {@code prefix}, later ones included.
+   *
+   * @throws IllegalArgumentException if the group and {@code prefix} are too long together
+   */
+  GroupMember consume(String prefix, GroupOptions options, InputHandler handler);
+
+  /**
    * Returns a publisher that opens one follow per subscriber. It completes if the stream is closed
    * or deleted, and fails with {@code OFFSET_TRIMMED} if its next offset is trimmed.
    */

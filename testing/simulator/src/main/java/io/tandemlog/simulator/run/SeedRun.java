@@ -22,6 +22,7 @@ import io.tandemlog.simulator.runtime.TrackingAllocator;
 import io.tandemlog.simulator.workload.AgentWorkload;
 import io.tandemlog.simulator.workload.BackupWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
+import io.tandemlog.simulator.workload.GroupWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.PrefixWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
@@ -158,6 +159,10 @@ public final class SeedRun {
         workloadSettings.features().contains(WorkloadSettings.Feature.PREFIX_FOLLOWS)
             ? PrefixWorkload.startWorkload(cluster, counts)
             : null;
+    GroupWorkload group =
+        workloadSettings.features().contains(WorkloadSettings.Feature.CONSUMER_GROUPS)
+            ? GroupWorkload.startWorkload(cluster, counts)
+            : null;
     PositionWorkload positions =
         random.nextBoolean() ? new PositionWorkload(cluster, "positions-", counts) : null;
     if (positions != null) {
@@ -191,6 +196,9 @@ public final class SeedRun {
     }
     if (prefixes != null) {
       prefixes.stop();
+    }
+    if (group != null) {
+      group.stop();
     }
     if (positions != null) {
       positions.stop();
@@ -226,6 +234,9 @@ public final class SeedRun {
     }
     if (prefixes != null) {
       prefixes.finish();
+    }
+    if (group != null) {
+      group.finish();
     }
     if (positions != null) {
       positions.finish();

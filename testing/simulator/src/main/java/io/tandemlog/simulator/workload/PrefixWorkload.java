@@ -25,8 +25,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and deletes streams while prefix follows start, reconnect and resume. Each follow must
- * find every stream, and deliver each offset once and in order. One from the tail must deliver
+ * Creates, closes and deletes streams while prefix follows start, reconnect and resume. Each follow
+ * must find every stream, and deliver each offset once and in order. One from the tail must deliver
  * every transaction that was submitted after it had opened.
  */
 public final class PrefixWorkload {
@@ -112,6 +112,9 @@ public final class PrefixWorkload {
     List<String> streams = List.of(pickStream(true), pickStream(random.nextBoolean()));
     Transaction.Builder builder = Transaction.builder().ordered(false);
     streams.forEach(stream -> builder.append(stream, "record"));
+    if (random.nextInt(10) == 0) {
+      builder.close(streams.getFirst());
+    }
     // This stream sorts directly after the prefix.
     builder.append("found0", "record");
     List<Follower> opened = followers.stream().filter(follower -> follower.isOpened).toList();
@@ -179,13 +182,10 @@ public final class PrefixWorkload {
     }
 
     @Override
-    public void onDeleted(String stream, TandemException error) {}
-
-    @Override
     public void onError(String stream, TandemException error) {
       if (error.getCode() == ErrorCode.HISTORY_CHANGED && cluster.isHistoryChangeAllowed(stream)) {
         failedStreams.add(stream);
-      } else if (!isClosed) {
+      } else if (!isClosed && !error.isEndOfStream()) {
         violation = stream + " has ended with " + error.getLocalizedMessage();
       }
     }

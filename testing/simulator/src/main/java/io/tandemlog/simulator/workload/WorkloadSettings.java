@@ -64,6 +64,7 @@ public record WorkloadSettings(
     PINNED_FOLLOWERS(35),
     AGENTS(30),
     PREFIX_FOLLOWS(30),
+    CONSUMER_GROUPS(20),
     BACKUPS(20),
     CLIENT_CRASHES(50),
     RECONNECTS(40),

@@ -82,6 +82,20 @@ class PrefixFollowTest {
   }
 
   @Test
+  void closedStreamIsNotDeliveredAgainAfterAReconnectOrAResumption() {
+    PrefixFollow follow = openFollow(EARLIEST);
+    scenario.commit(client, appendToAll("", "job/a").close("job/a"));
+    assertEvents("job/a@0", "job/a STREAM_CLOSED");
+    client.reconnect();
+    assertEvents();
+    follow.close();
+
+    client.followPrefix("job/", EARLIEST, follow.getPositions(), handler);
+
+    assertEvents("job/a STREAM_CLOSED");
+  }
+
+  @Test
   void refusesToResumeFromTheTail() {
     FollowOptions options = FollowOptions.from(Position.tail());
     client.followPrefix("job/", options, Map.of("job/a", Position.offset(0)), handler);

@@ -1,0 +1,170 @@
+"""One host's part in a consumer group."""
+
+import asyncio
+import contextlib
+from collections.abc import Generator
+from functools import partial
+from typing import Any, NoReturn, Self
+
+from ._assignment import get_slot, list_assigned_slots
+from ._core import ClientCore
+from ._group import GROUP_STREAM_PREFIX, GroupContext, GroupSettings
+from ._inbox import Inbox
+from ._membership import Membership
+from ._watches import NameWatch
+from .errors import TandemError
+from .values import StreamSummary
+
+_DRAIN_TIMEOUT_SECONDS = 30
+_REMOVAL_TIMEOUT_SECONDS = 5
+
+
+class GroupMember:
+    """Runs the handler for this host's share of a group's inboxes, from the moment it is created.
+
+    Awaiting it, also in a task, waits until it is closed, and raises the error that has ended it.
+    Cancelling that wait cancels the running handlers. `async with` closes it at the block's end.
+    """
+
+    def __init__(self, core: ClientCore, settings: GroupSettings) -> None:
+        self._context = GroupContext(core, settings)
+        self._membership = Membership(self._context, self._on_round)
+        self._watch = NameWatch(settings.prefix, self)
+        self._inboxes: dict[str, tuple[Inbox, asyncio.Task[int | None]]] = {}
+        self._active_ids: frozenset[int] = frozenset()
+        self._slots: frozenset[int] = frozenset()
+        self._is_joined_or_ended = asyncio.Event()
+        # Its result is the error that ends the host, or None if the host leaves.
+        self._end: asyncio.Future[BaseException | None] = core.gateway.loop.create_future()
+        self._task = core.gateway.loop.create_task(self._run_host())
+        self._task.add_done_callback(lambda _: self._is_joined_or_ended.set())
+        self._waiter: Generator[Any, None, None] | None = None
+
+    @property
+    def host_count(self) -> int:
+        """The number of hosts that share the inboxes, as this host has last seen it."""
+        return len(self._active_ids)
+
+    @property
+    def inbox_count(self) -> int:
+        """The number of streams that this host follows."""
+        return len(self._inboxes)
+
+    async def wait_joined(self) -> None:
+        """Waits until the host is a member, and has found the streams that existed at its start."""
+        await self._is_joined_or_ended.wait()
+        if self._task.done():
+            self._task.result()
+
+    async def close(self) -> None:
+        """Hands the inboxes over to the other hosts. It waits up to 30 s for running handlers."""
+        self._request_end(None)
+        await self._task
+
+    async def __aenter__(self) -> Self:
+        try:
+            await self.wait_joined()
+        except BaseException:
+            self._task.cancel()
+            raise
+        return self
+
+    async def __aexit__(self, error_type: type[BaseException] | None, *details: object) -> None:
+        if error_type is None or issubclass(error_type, Exception):
+            await self.close()
+        else:
+            self._task.cancel()
+
+    def __await__(self) -> Generator[Any, None, None]:
+        return self._task.__await__()
+
+    # With `close` and `__await__`, these make it a coroutine for `asyncio.create_task`.
+    def send(self, value: None) -> Any:
+        self._waiter = self._waiter or self._task.__await__()
+        return self._waiter.send(value)
+
+    def throw(self, error: BaseException) -> NoReturn:
+        self._task.cancel()
+        raise error
+
+    def on_stream_found(self, stream: StreamSummary, is_initial: bool) -> None:
+        self._start_if_assigned(stream.name)
+
+    def on_stream_forgotten(self, stream: str) -> None:
+        """An inbox ends by its own follow."""
+
+    def on_listed(self) -> None:
+        if self._context.host_id in self._active_ids:
+            self._is_joined_or_ended.set()
+
+    def on_watch_failed(self, error: TandemError) -> None:
+        self._request_end(error)
+
+    def _request_end(self, error: BaseException | None) -> None:
+        if not self._end.done():
+            self._end.set_result(error)
+
+    async def _run_host(self) -> None:
+        core = self._context.core
+        rounds = asyncio.create_task(self._membership.run_rounds())
+        rounds.add_done_callback(self._on_task_done)
+        core.watches.add_watch(self._watch)
+        try:
+            if error := await self._end:
+                raise error
+            self._membership.start_leaving()
+            self._assign_slots(frozenset())
+            if tasks := [task for _, task in self._inboxes.values()]:
+                await asyncio.wait(tasks, timeout=_DRAIN_TIMEOUT_SECONDS)
+        finally:
+            core.watches.remove_watch(self._watch)
+            rounds.cancel()
+            self._assign_slots(frozenset())
+            for _, task in self._inboxes.values():
+                task.cancel()
+            # If this fails, the other hosts remove the cursor after their timeout.
+            removal = self._membership.create_removal(self._context.host_id)
+            with contextlib.suppress(TandemError):
+                await core.commits.submit(removal, _REMOVAL_TIMEOUT_SECONDS)
+
+    def _on_task_done(self, task: asyncio.Task[Any]) -> None:
+        if not task.cancelled() and (error := task.exception()):
+            self._request_end(error)
+
+    def _on_round(self) -> None:
+        context = self._context
+        active_ids = frozenset(host_id for host_id, count in context.members.items() if count > 0)
+        if active_ids != self._active_ids and not self._end.done():
+            self._active_ids = active_ids
+            self._assign_slots(list_assigned_slots(context.host_id, active_ids))
+            if self._watch.has_caught_up:
+                self.on_listed()
+
+    def _assign_slots(self, slots: frozenset[int]) -> None:
+        added_slots, self._slots = slots - self._slots, slots
+        for stream, (inbox, _) in self._inboxes.items():
+            if get_slot(stream) not in slots:
+                inbox.stop()
+        for stream in self._watch.entries if added_slots else ():
+            if get_slot(stream) in added_slots:
+                self._start_if_assigned(stream)
+
+    def _start_if_assigned(self, stream: str) -> None:
+        is_excluded = (
+            stream.startswith(GROUP_STREAM_PREFIX)
+            or stream == self._context.settings.dead_letter_stream
+        )
+        if get_slot(stream) in self._slots and stream not in self._inboxes and not is_excluded:
+            inbox = Inbox(self._context, stream)
+            task = asyncio.create_task(inbox.run())
+            task.add_done_callback(partial(self._on_inbox_done, stream))
+            self._inboxes[stream] = inbox, task
+
+    def _on_inbox_done(self, stream: str, task: asyncio.Task[int | None]) -> None:
+        del self._inboxes[stream]
+        if task.cancelled() or task.exception():
+            self._on_task_done(task)
+        elif (end_offset := task.result()) is not None:
+            self._watch.mark_ended(stream, end_offset)
+        else:
+            self._start_if_assigned(stream)
