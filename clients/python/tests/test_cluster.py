@@ -43,6 +43,61 @@ async def test_commits_reads_and_follows(client):
     assert header.transaction_id == records[1].transaction_id
 
 
+async def test_transaction_ends_a_stream_as_the_command_line_would(client, nodes, tmp_path):
+    await client.commit(Transaction().append("ending", "old").set_cursor("ending", "lease", 1))
+    follow = client.follow("ending", Position.tail())
+    await follow.wait_opened()
+    transaction = Transaction(idempotency_key="end").close("ending").close("also-ending")
+    transaction.append("ending", bytes(2000)).trim("ending", 1).remove_cursor("ending", "lease")
+    await client.commit(transaction.set_metadata("ending", {"é": "1", "a": "2"}))
+
+    assert [record.offset async for record in follow] == [1]
+    assert follow.end_reason == ErrorCode.STREAM_CLOSED
+    state = await client.stat("ending")
+    assert (state, state.is_closed, state.metadata) == (
+        (1, 2, False, {}),
+        True,
+        {"a": "2", "é": "1"},
+    )
+    await assert_error(client.commit(Transaction().append("ending", "x")), ErrorCode.STREAM_CLOSED)
+    repeat = {
+        "idempotency_key": "end",
+        "metadata": [{"stream": "ending", "set": {"a": "2", "é": "1"}}],
+        "close": ["also-ending", "ending"],
+        "trims": [{"stream": "ending", "offset": 1}],
+        "cursors": [{"stream": "ending", "name": "lease", "remove": True}],
+        "appends": [{"stream": "ending", "data": "\0" * 2000}],
+    }
+    (tmp_path / "repeat").write_text(json.dumps(repeat))
+    arguments = ("commit", tmp_path / "repeat", "--servers", nodes.addresses[0])
+    assert json.loads(await asyncio.to_thread(run_tandem, *arguments))["duplicate"]
+
+
+async def test_prefix_is_read_by_time_and_ranked_by_lag(client, monkeypatch):
+    monkeypatch.setattr(tandemlog._snapshots, "MAX_LIST_PAGE_STREAMS", 2)
+    streams = ["timed/a", "timed/b", "timed/c"]
+    times = []
+    for text in "012":
+        transaction = Transaction().set_cursor("timed/a", "c", 2)
+        for stream in streams:
+            transaction.append(stream, text)
+        times.append(Position.time((await client.commit(transaction)).timestamp))
+
+    records = client.read_prefix("timed/", Position.parse(str(times[1])), end=times[2])
+    assert [(record.stream, record.text) async for record in records] == [
+        (stream, "1") for stream in streams
+    ]
+    records = client.read_prefix("timed/", Position.last(1))
+    await anext(records)
+    await client.commit(Transaction().append("timed/c", "late"))
+    assert [record.text async for record in records] == ["2", "2"]
+    records = client.read("timed/a", Position.parse("time:-1d"), end=2)
+    assert [record.text async for record in records] == ["0", "1"]
+    with client.follow("timed/a", times[2]) as follow:
+        assert (await anext(follow)).text == "2"
+    assert await client.list_lags("timed/", "c", limit=2) == [("timed/c", 4, 0), ("timed/b", 3, 0)]
+
+
 async def test_final_failure_does_not_abort_a_pipelined_condition(client):
     client.commit(Transaction().append("pipeline", "x").append("worker", "x"))
     failure = client.commit(Transaction().append("pipeline", "y", expected_offset=9))

@@ -16,6 +16,7 @@ from .values import (
     Position,
     Record,
     Statistics,
+    StreamLag,
     StreamState,
     StreamSummary,
 )
@@ -36,6 +37,7 @@ __all__ = [
     "Record",
     "Settings",
     "Statistics",
+    "StreamLag",
     "StreamState",
     "StreamSummary",
     "TandemError",

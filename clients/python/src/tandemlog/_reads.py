@@ -3,13 +3,14 @@
 import asyncio
 import weakref
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Mapping
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import NamedTuple, Protocol
 
 from ._follows import FollowTable
 from ._history import History
 from ._iterators import ResumableIterator, ResumableRequest
+from ._limits import MAX_INT64
 from ._subscription import INITIAL_WINDOW
 from .errors import ErrorCode, TandemError, create_trimmed_error
 from .follow import Follow
@@ -23,6 +24,26 @@ class StatResult(NamedTuple):
     states: dict[str, StreamState]
     # For a snapshot, the history of each state, without an end.
     histories: list[History]
+    # For each state, the offset of each time in the request.
+    time_offsets: list[int]
+    # The streams that must end earlier than their states say.
+    max_end_offsets: Mapping[str, int]
+    # Whether another snapshot follows this one.
+    has_more: bool = False
+
+
+class ReadQuery(NamedTuple):
+    start: Position
+    end: Position
+    limit_per_stream: int
+
+
+class SnapshotSource(Protocol):
+    async def request_snapshot(self) -> StatResult:
+        """Returns a new snapshot of the current streams."""
+
+    def advance_page(self) -> None:
+        """Moves to the next streams, after a snapshot with `has_more`."""
 
 
 class ReadRange(NamedTuple):
@@ -36,10 +57,17 @@ class ReadRange(NamedTuple):
         return min(self.end_offset - self.start.value, INITIAL_WINDOW)
 
 
-def plan_ranges(snapshot: StatResult, start: Position, limit: int) -> deque[ReadRange]:
+def plan_ranges(snapshot: StatResult, query: ReadQuery) -> deque[ReadRange]:
     ranges: deque[ReadRange] = deque()
-    for index, (stream, state) in enumerate(snapshot.states.items()):
-        offset = state.resolve_start(start)
+    start, end, limit = query
+    time_offsets = iter(snapshot.time_offsets)
+    for index, (stream, full_state) in enumerate(snapshot.states.items()):
+        time_offset = next(time_offsets) if start.kind == StartKind.TIME else None
+        state = _limit_end(full_state, snapshot.max_end_offsets.get(stream, MAX_INT64))
+        state = _limit_end(
+            state, next(time_offsets) if end.kind == StartKind.TIME else state.resolve_start(end)
+        )
+        offset = state.resolve_start(start) if time_offset is None else time_offset
         if offset < 0:
             message = (
                 f'cursor "{start.cursor_name}" of stream "{stream}" is {offset}, which is no offset'
@@ -57,6 +85,14 @@ def plan_ranges(snapshot: StatResult, start: Position, limit: int) -> deque[Read
     return ranges
 
 
+def _limit_end(state: StreamState, end_offset: int) -> StreamState:
+    if end_offset >= state.next_offset:
+        return state
+    limited = state._replace(next_offset=max(state.first_offset, end_offset))
+    limited.start_offset = state.start_offset
+    return limited
+
+
 class SnapshotReader(ResumableIterator[Record]):
     """Yields the records stream by stream. Later streams open ahead, within the budget.
 
@@ -67,16 +103,15 @@ class SnapshotReader(ResumableIterator[Record]):
     def __init__(
         self,
         table: FollowTable,
-        request_snapshot: Callable[[], Coroutine[Any, Any, StatResult]],
-        start: Position,
-        limit_per_stream: int,
+        source: SnapshotSource,
+        query: ReadQuery,
         timeout: float,
     ) -> None:
         super().__init__()
         self._table = table
-        self._request_snapshot = request_snapshot
-        self._start = start
-        self._limit_per_stream = limit_per_stream
+        self._source = source
+        self._query = query
+        self._has_more = False
         self._timeout = timeout
         self._request = ResumableRequest[StatResult]()
         self._snapshot_count = 0
@@ -94,10 +129,17 @@ class SnapshotReader(ResumableIterator[Record]):
     async def _take_item(self) -> Record | None:
         while True:
             if self._unopened is None:
-                snapshot = await self._request.wait_for_result(self._request_snapshot)
-                self._unopened = plan_ranges(snapshot, self._start, self._limit_per_stream)
+                snapshot = await self._request.wait_for_result(self._source.request_snapshot)
+                self._unopened = plan_ranges(snapshot, self._query)
+                self._has_more = snapshot.has_more
                 self._snapshot_count += 1
             self._open_ahead(self._unopened)
+            if not self._opened and self._has_more:
+                self._source.advance_page()
+                self._unopened = None
+                self._has_yielded = False
+                self._snapshot_count = 0
+                continue
             if not self._opened:
                 return None
             current_range, follow = self._opened[0]

@@ -4,20 +4,19 @@ import asyncio
 import json
 from collections.abc import AsyncIterator, Iterable, Mapping
 from contextlib import asynccontextmanager
-from functools import partial
 from typing import Any, Unpack
 
 from . import _limits as limits
 from . import _wire as wire
 from ._core import ClientCore
 from ._group import GROUP_STREAM_PREFIX, GroupSettings, InputHandler
-from ._history import History
 from ._iterators import ResumableIterator
 from ._limits import check_limit, check_range, check_timeout, encode_stream_name
 from ._listing import StreamListing
-from ._reads import SnapshotReader, StatResult
-from ._requests import read_stat_result, read_state
-from ._stat import encode_stat_request, stat_streams
+from ._reads import ReadQuery, SnapshotReader
+from ._requests import read_state
+from ._snapshots import NamedSnapshots, PrefixSnapshots, list_lags
+from ._stat import stat_streams
 from ._wire import Reader, encode_bytes, encode_string, encode_varint
 from .errors import ErrorCode, TandemError, copy_error
 from .follow import Follow, FollowSet, list_stream_names
@@ -27,10 +26,12 @@ from .settings import Settings, SettingsArguments
 from .transaction import Transaction
 from .values import (
     EARLIEST,
+    TAIL,
     CommitResult,
     Position,
     Record,
     Statistics,
+    StreamLag,
     StreamState,
     StreamSummary,
     convert_position,
@@ -200,21 +201,41 @@ class Client:
         streams: str | Iterable[str],
         start: Position | int = EARLIEST,
         *,
+        end: Position | int = TAIL,
         limit_per_stream: int = limits.MAX_INT64,
     ) -> ResumableIterator[Record]:
-        """Yields one snapshot of `streams`, stream by stream. A cancelled wait loses no record."""
-        position = convert_position(start)
-        if position.history:
-            message = "start names a history, which only a follow checks"
-            raise TandemError(ErrorCode.INVALID_REQUEST, message)
-        check_range("limit_per_stream", limit_per_stream, 0)
+        """Yields one snapshot of `streams`, stream by stream. A cancelled wait loses no record.
+
+        It stops before `end`, from which a `start` of the last records counts back.
+        """
+        query = _create_query(start, end, limit_per_stream)
         names = list_stream_names(streams)
         check_limit("stream count of a read", len(names), limits.MAX_STAT_STREAMS)
-        request_snapshot = partial(self._request_snapshot, names)
-        timeout = self.settings.request_timeout
-        return SnapshotReader(
-            self._core.follows, request_snapshot, position, limit_per_stream, timeout
-        )
+        source = NamedSnapshots(self._core, names, query)
+        return SnapshotReader(self._core.follows, source, query, self.settings.request_timeout)
+
+    def read_prefix(
+        self,
+        prefix: str,
+        start: Position | int = EARLIEST,
+        *,
+        end: Position | int = TAIL,
+        limit_per_stream: int = limits.MAX_INT64,
+    ) -> ResumableIterator[Record]:
+        """Like `read`, for any number of streams whose names start with `prefix`, in byte order.
+
+        It omits the records that are trimmed before their page of 10,000 streams is read.
+        """
+        query = _create_query(start, end, limit_per_stream)
+        source = PrefixSnapshots(self._core, prefix, query)
+        return SnapshotReader(self._core.follows, source, query, self.settings.request_timeout)
+
+    async def list_lags(
+        self, prefix: str, cursor: str, *, limit: int = limits.MAX_INT64
+    ) -> list[StreamLag]:
+        """Returns the streams whose next offset is furthest above `cursor`, largest first."""
+        check_range("limit", limit, 1)
+        return await list_lags(self._core, prefix, Position.cursor(cursor), limit)
 
     async def stat(self, stream: str) -> StreamState:
         return (await self.stat_many([stream]))[stream]
@@ -260,18 +281,6 @@ class Client:
         text = await self._core.requests.run_request(frame_type, body, Reader.read_string)
         return json.loads(text)
 
-    async def _request_snapshot(self, names: list[str]) -> StatResult:
-        if not names:
-            return StatResult({}, [])
-        body = encode_stat_request(names, is_read=True)
-        timestamp, states, branches = await self._core.requests.run_request(
-            wire.STAT, body, lambda reader: read_stat_result(reader, len(names))
-        )
-        gateway = self._core.gateway
-        gateway.seen_timestamp = max(gateway.seen_timestamp, timestamp)
-        histories = [History(gateway.cluster_id, branch) for branch in branches]
-        return StatResult(dict(zip(names, states, strict=True)), histories)
-
 
 @asynccontextmanager
 async def connect(
@@ -287,6 +296,16 @@ async def connect(
         raise
     finally:
         await client.close()
+
+
+def _create_query(start: Position | int, end: Position | int, limit_per_stream: int) -> ReadQuery:
+    query = ReadQuery(convert_position(start), convert_position(end), limit_per_stream)
+    if query.start.history or query.end.history:
+        name = "start" if query.start.history else "end"
+        message = f"{name} names a history, which only a follow checks"
+        raise TandemError(ErrorCode.INVALID_REQUEST, message)
+    check_range("limit_per_stream", limit_per_stream, 0)
+    return query
 
 
 def _create_closed_error() -> TandemError:

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from enum import IntEnum
 from types import MappingProxyType
 from typing import NamedTuple, TypeAlias
@@ -15,6 +17,10 @@ from ._wire import INT64_PAIR, MalformedFrameError, Reader
 from ._zstd import CODEC, decompress_frame
 from .errors import ErrorCode, TandemError
 
+_EPOCH = datetime.fromtimestamp(0, UTC)
+_MICROSECOND = timedelta(microseconds=1)
+_UNIT_MICROS = {"ms": 10**3, "s": 10**6, "m": 60 * 10**6, "h": 3600 * 10**6, "d": 86_400 * 10**6}
+
 
 class StartKind(IntEnum):
     OFFSET = 0
@@ -22,11 +28,12 @@ class StartKind(IntEnum):
     TAIL = 2
     LAST = 3
     CURSOR = 4
+    TIME = 5
 
 
 @dataclass(frozen=True, slots=True)
 class Position:
-    """Where a follow or a read starts."""
+    """Where a follow or a read starts, or where a read ends."""
 
     kind: StartKind
     value: int = 0
@@ -64,6 +71,19 @@ class Position:
         return Position(StartKind.CURSOR, 0, name)
 
     @staticmethod
+    def time(time: datetime | int) -> Position:
+        """Starts at the first untrimmed record at or after `time`, or else at the tail.
+
+        An `int` is in microseconds since 1970, like `Record.timestamp`.
+        """
+        if isinstance(time, datetime):
+            if time.utcoffset() is None:
+                raise ValueError(f"time is {time.isoformat()}; expected one with a time zone")
+            time = max(0, (time - _EPOCH) // _MICROSECOND)
+        check_range("time", time, 0)
+        return Position(StartKind.TIME, time)
+
+    @staticmethod
     def parse(text: str) -> Position:
         """Parses `str(position)`, which has the syntax of the command line's `--from`."""
         match text.partition(":"):
@@ -75,6 +95,8 @@ class Position:
                 return Position.last(int(record_count))
             case ("cursor", ":", name):
                 return Position.cursor(name)
+            case ("time", ":", time):
+                return Position.time(_parse_time(time))
         offset, separator, history = text.partition("@")
         return Position.offset(int(offset), history if separator else None)
 
@@ -83,12 +105,23 @@ class Position:
             return f"last:{self.value}"
         if self.kind == StartKind.CURSOR:
             return f"cursor:{self.cursor_name}"
+        if self.kind == StartKind.TIME:
+            return f"time:{self.value:016}"
         if self.kind != StartKind.OFFSET:
             return self.kind.name.lower()
         return f"{self.value}@{self.history.encode().hex()}" if self.history else str(self.value)
 
 
 EARLIEST = Position.earliest()
+TAIL = Position.tail()
+
+
+def _parse_time(text: str) -> datetime | int:
+    if match := re.fullmatch("-([0-9]{1,9})(ms|s|m|h|d)", text):
+        now_micros = (datetime.now(UTC) - _EPOCH) // _MICROSECOND
+        return max(0, now_micros - int(match[1]) * _UNIT_MICROS[match[2]])
+    # Fewer digits would be a year, or seconds or milliseconds since 1970.
+    return int(text) if re.fullmatch("0|[0-9]{16,18}", text) else datetime.fromisoformat(text)
 
 
 def convert_position(start: Position | int) -> Position:
@@ -267,12 +300,26 @@ class StreamState(_StreamStateFields):
                 return max(self.first_offset, self.next_offset - start.value)
             case StartKind.CURSOR:
                 return self.cursors.get(start.cursor_name, self.start_offset)
+            case StartKind.TIME:
+                raise ValueError(f"only the leader of a stream can resolve {start}")
 
 
 class StreamSummary(NamedTuple):
     name: str
     first_offset: int
     next_offset: int
+
+
+class StreamLag(NamedTuple):
+    """`cursor` is the offset at which the stream began, if the cursor does not exist."""
+
+    stream: str
+    next_offset: int
+    cursor: int
+
+    @property
+    def lag(self) -> int:
+        return self.next_offset - self.cursor
 
 
 @dataclass(slots=True)

@@ -29,5 +29,8 @@ public final class FieldTag {
    */
   public static final int SNAPSHOT_TIMESTAMP = 1;
 
+  /** The timestamps whose offsets the STAT of a read also returns. */
+  public static final int STAT_TIMES = 3;
+
   private FieldTag() {}
 }

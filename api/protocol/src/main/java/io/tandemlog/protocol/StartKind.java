@@ -8,5 +8,8 @@ public final class StartKind {
   public static final int LAST = 3;
   public static final int CURSOR = 4;
 
+  /** The first record whose timestamp is at least {@code start_value}. */
+  public static final int TIME = 5;
+
   private StartKind() {}
 }

@@ -113,7 +113,9 @@ public record StreamState(
         : ErrorDetail.ofTrimmed(stream, offset, firstOffset);
   }
 
-  /** Returns the offset at which a follow or read with this {@link StartKind} starts. */
+  /**
+   * Returns the offset at which a follow or read with a {@link StartKind} other than a time starts.
+   */
   public long resolveStart(int startKind, long startValue, String cursorName) {
     return switch (startKind) {
       case StartKind.OFFSET -> startValue;

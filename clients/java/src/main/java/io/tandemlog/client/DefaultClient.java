@@ -174,9 +174,42 @@ final class DefaultClient implements TandemClient {
 
   @Override
   public CompletableFuture<Snapshot> read(
-      List<String> streams, Position start, long limitPerStream, Consumer<StreamRecord> consumer) {
+      List<String> streams,
+      Position start,
+      Position end,
+      long limitPerStream,
+      Consumer<StreamRecord> consumer) {
     ClientBuilder.checkAtLeast("limitPerStream", limitPerStream, 0);
-    var query = new ReadCall.Query(List.copyOf(streams), start, limitPerStream);
+    return startRead(
+        new ReadCall.Query(List.copyOf(streams), start, end, limitPerStream, Map.of()), consumer);
+  }
+
+  @Override
+  public CompletableFuture<Long> readPrefix(
+      String prefix,
+      Position start,
+      Position end,
+      long limitPerStream,
+      Consumer<StreamRecord> consumer) {
+    ClientBuilder.checkAtLeast("limitPerStream", limitPerStream, 0);
+    return PrefixScan.readStreams(
+        this,
+        prefix,
+        endOffsets ->
+            startRead(
+                new ReadCall.Query(
+                    List.copyOf(endOffsets.keySet()), start, end, limitPerStream, endOffsets),
+                consumer));
+  }
+
+  @Override
+  public CompletableFuture<List<StreamLag>> listLags(String prefix, String cursorName, int limit) {
+    ClientBuilder.checkAtLeast("limit", limit, 1);
+    return PrefixScan.listLags(this, prefix, Position.cursor(cursorName), limit);
+  }
+
+  private CompletableFuture<Snapshot> startRead(
+      ReadCall.Query query, Consumer<StreamRecord> consumer) {
     return new ReadCall(requests, core.follows, requestTimeoutNanos, query, consumer).start();
   }
 

@@ -3,9 +3,11 @@ package io.tandemlog.client;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.StartKind;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Where a follow or a read starts. */
+/** Where a follow or a read starts, or where a read ends. */
 public final class Position {
   private static final Position EARLIEST = new Position(StartKind.EARLIEST, 0, "");
   private static final Position TAIL = new Position(StartKind.TAIL, 0, "");
@@ -72,8 +74,24 @@ public final class Position {
   }
 
   /**
-   * Parses an offset, {@code OFFSET@HISTORY}, {@code earliest}, {@code tail}, {@code last:N} or
-   * {@code cursor:NAME}.
+   * Starts at the first untrimmed record whose commit timestamp is at least {@code timestamp}, in
+   * microseconds since 1970, or else at the tail.
+   */
+  public static Position time(long timestamp) {
+    ClientBuilder.checkAtLeast("timestamp", timestamp, 0);
+    return new Position(StartKind.TIME, timestamp, "");
+  }
+
+  /** See {@link #time(long)}. */
+  public static Position time(Instant time) {
+    long seconds = Math.max(-1, Math.min(time.getEpochSecond(), Long.MAX_VALUE / 1_000_000 - 1));
+    return time(Math.max(0, seconds * 1_000_000 + (time.getNano() + 999) / 1000));
+  }
+
+  /**
+   * Parses an offset, {@code OFFSET@HISTORY}, {@code earliest}, {@code tail}, {@code last:N},
+   * {@code cursor:NAME} or {@code time:TIME}. A time such as {@code -10m} counts back from this
+   * machine's clock, now.
    *
    * @throws IllegalArgumentException if {@code text} is none of these
    */
@@ -84,6 +102,8 @@ public final class Position {
       return TAIL;
     } else if (text.startsWith("cursor:")) {
       return cursor(text.substring("cursor:".length()));
+    } else if (text.startsWith("time:")) {
+      return TimeSyntax.parseTime(text.substring("time:".length()));
     }
     int separatorIndex = text.indexOf('@');
     try {
@@ -96,7 +116,10 @@ public final class Position {
           : offset(Long.parseLong(text));
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException(
-          "position \"" + text + "\" is not an offset, earliest, tail, last:N or cursor:NAME", e);
+          "position \""
+              + text
+              + "\" is not an offset, earliest, tail, last:N, cursor:NAME or time:TIME",
+          e);
     }
   }
 
@@ -106,6 +129,7 @@ public final class Position {
       case StartKind.EARLIEST -> "earliest";
       case StartKind.TAIL -> "tail";
       case StartKind.LAST -> "last:" + value;
+      case StartKind.TIME -> "time:" + Instant.EPOCH.plus(value, ChronoUnit.MICROS);
       case StartKind.CURSOR -> "cursor:" + cursorName;
       default -> history == null ? Long.toString(value) : value + "@" + history;
     };

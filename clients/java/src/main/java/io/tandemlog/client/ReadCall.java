@@ -1,9 +1,12 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StartKind;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One call of {@link TandemClient#read}. A leader serves a snapshot's records after a trim, but not
@@ -21,7 +24,21 @@ final class ReadCall {
   private final CompletableFuture<Snapshot> future = new CompletableFuture<>();
   private volatile boolean hasDelivered;
 
-  record Query(List<String> streams, Position start, long limitPerStream) {}
+  /** {@code maxEndOffsets} has the streams that must end earlier than the snapshot says. */
+  record Query(
+      List<String> streams,
+      Position start,
+      Position end,
+      long limitPerStream,
+      Map<String, Long> maxEndOffsets) {
+    /** Returns those of {@code start} and {@code end} that only a stream's leader can resolve. */
+    long[] listTimes() {
+      return Stream.of(start, end)
+          .filter(position -> position.kind == StartKind.TIME)
+          .mapToLong(position -> position.value)
+          .toArray();
+    }
+  }
 
   ReadCall(
       RequestSubmitter requests,
@@ -37,10 +54,11 @@ final class ReadCall {
   }
 
   CompletableFuture<Snapshot> start() {
-    if (query.start.history == null) {
+    Position checked = query.start.history != null ? query.start : query.end;
+    if (checked.history == null) {
       takeSnapshot(1);
     } else {
-      String message = "position " + query.start + " names a history, which only a follow checks";
+      String message = "position " + checked + " names a history, which only a follow checks";
       future.completeExceptionally(TandemException.ofFailure(ErrorCode.INVALID_REQUEST, message));
     }
     return future;
@@ -49,7 +67,7 @@ final class ReadCall {
   private void takeSnapshot(int snapshotCount) {
     var unused =
         requests
-            .takeSnapshot(query.streams)
+            .takeSnapshot(query.streams, query.listTimes())
             .thenAccept(
                 snapshot ->
                     table.context.postCompletion(() -> readRecords(snapshot, snapshotCount)))
@@ -78,9 +96,7 @@ final class ReadCall {
           }
         });
     try {
-      new SnapshotReader(
-              table, snapshot, query.start, query.limitPerStream, this::deliverRecord, attempt)
-          .start(timeoutNanos);
+      new SnapshotReader(table, snapshot, query, this::deliverRecord, attempt).start(timeoutNanos);
     } catch (Throwable e) {
       future.completeExceptionally(TandemException.unwrap(e));
     }

@@ -34,10 +34,14 @@ final class RequestSubmitter {
     this.table = table;
   }
 
-  private record StatResult(long timestamp, List<StreamState> states, List<byte[]> branches) {}
+  private record StatResult(
+      long timestamp, List<StreamState> states, List<byte[]> branches, List<Long> timeOffsets) {}
 
-  /** {@code branches} has the branch of a {@link HistoryToken} for each state, in their order. */
-  record SnapshotResult(Snapshot snapshot, List<byte[]> branches) {}
+  /**
+   * {@code branches} has the branch of a {@link HistoryToken} for each state, in their order.
+   * {@code timeOffsets} has for each state the offset of each requested time.
+   */
+  record SnapshotResult(Snapshot snapshot, List<byte[]> branches, List<Long> timeOffsets) {}
 
   record StatPage(long timestamp, List<StreamState> states) {}
 
@@ -48,7 +52,8 @@ final class RequestSubmitter {
     }
     return streams.size() > PagedStat.PAGE_STREAMS
         ? new PagedStat(this, streams, pageConsumer).start()
-        : submitStat(streams, false).thenAccept(result -> pageConsumer.accept(result.states, 0));
+        : submitStat(streams, false, new long[0])
+            .thenAccept(result -> pageConsumer.accept(result.states, 0));
   }
 
   /**
@@ -64,16 +69,16 @@ final class RequestSubmitter {
   }
 
   /** Returns the states of the distinct {@code streams} at one timestamp, with no record count. */
-  CompletableFuture<SnapshotResult> takeSnapshot(List<String> streams) {
+  CompletableFuture<SnapshotResult> takeSnapshot(List<String> streams, long[] times) {
     List<String> names = List.copyOf(new LinkedHashSet<>(streams));
     if (names.isEmpty()) {
       return CompletableFuture.completedFuture(
-          new SnapshotResult(new Snapshot(0, Map.of(), 0), List.of()));
+          new SnapshotResult(new Snapshot(0, Map.of(), 0), List.of(), List.of()));
     } else if (names.size() > Limits.MAX_STAT_STREAMS) {
       return refuse(
           ErrorDetail.ofLimit("stream count of a read", names.size(), Limits.MAX_STAT_STREAMS));
     }
-    return submitStat(names, true)
+    return submitStat(names, true, times)
         .thenApply(
             result -> {
               Map<String, StreamState> states = new LinkedHashMap<>();
@@ -82,7 +87,8 @@ final class RequestSubmitter {
               }
               return new SnapshotResult(
                   new Snapshot(result.timestamp, Collections.unmodifiableMap(states), 0),
-                  result.branches);
+                  result.branches,
+                  result.timeOffsets);
             });
   }
 
@@ -146,10 +152,17 @@ final class RequestSubmitter {
     }
   }
 
-  private CompletableFuture<StatResult> submitStat(List<String> streams, boolean isRead) {
+  private CompletableFuture<StatResult> submitStat(
+      List<String> streams, boolean isRead, long[] times) {
     int streamCount = streams.size();
     return submitStat(
-        streams, isRead, TaggedFields.NONE, input -> readStatResult(input, streamCount, isRead));
+        streams,
+        isRead,
+        times.length == 0
+            ? TaggedFields.NONE
+            : TaggedFields.NONE.withField(
+                FieldTag.STAT_TIMES, value -> Wire.writeVarints(value, times)),
+        input -> readStatResult(input, streamCount, isRead, times.length));
   }
 
   private <T> CompletableFuture<T> submitStat(
@@ -183,13 +196,17 @@ final class RequestSubmitter {
     return new StatPage(timestamp, states);
   }
 
-  private StatResult readStatResult(ByteBuf input, int streamCount, boolean isRead) {
+  private StatResult readStatResult(ByteBuf input, int streamCount, boolean isRead, int timeCount) {
     StatPage page = readStatPage(input, streamCount, /* mayBeEmpty= */ false);
     List<byte[]> branches = new ArrayList<>();
     for (int i = 0; isRead && i < streamCount; i++) {
       branches.add(Wire.readBytes(input));
     }
-    return new StatResult(page.timestamp, page.states, branches);
+    List<Long> timeOffsets = new ArrayList<>();
+    while (timeOffsets.size() < streamCount * timeCount) {
+      timeOffsets.add(Wire.readVarint(input));
+    }
+    return new StatResult(page.timestamp, page.states, branches, timeOffsets);
   }
 
   private static StreamPage readStreamPage(ByteBuf input) {

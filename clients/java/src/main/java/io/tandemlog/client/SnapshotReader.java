@@ -6,8 +6,10 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StartKind;
 import io.tandemlog.protocol.StreamState;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -99,8 +101,7 @@ final class SnapshotReader implements Runnable {
   SnapshotReader(
       FollowTable table,
       RequestSubmitter.SnapshotResult source,
-      Position start,
-      long limitPerStream,
+      ReadCall.Query query,
       Consumer<StreamRecord> consumer,
       CompletableFuture<Snapshot> future) {
     this.table = table;
@@ -109,15 +110,29 @@ final class SnapshotReader implements Runnable {
     Snapshot snapshot = source.snapshot();
     long totalCount = 0;
     int streamIndex = 0;
+    Position start = query.start();
+    Position end = query.end();
+    Iterator<Long> timeOffsets = source.timeOffsets().iterator();
     for (Map.Entry<String, StreamState> entry : snapshot.states().entrySet()) {
       StreamState state = entry.getValue();
       byte[] branch = source.branches().get(streamIndex++);
-      long offset = state.resolveStart(start.kind, start.value, start.cursorName);
+      long timeOffset = start.kind == StartKind.TIME ? timeOffsets.next() : 0;
+      state = limitEnd(state, query.maxEndOffsets().getOrDefault(entry.getKey(), Long.MAX_VALUE));
+      state =
+          limitEnd(
+              state,
+              end.kind == StartKind.TIME
+                  ? timeOffsets.next()
+                  : state.resolveStart(end.kind, end.value, end.cursorName));
+      long offset =
+          start.kind == StartKind.TIME
+              ? timeOffset
+              : state.resolveStart(start.kind, start.value, start.cursorName);
       ErrorDetail error = state.checkStart(entry.getKey(), offset, start.cursorName);
       if (error != null) {
         throw TandemException.ofFailure(error);
       }
-      long recordCount = Math.min(limitPerStream, state.nextOffset() - offset);
+      long recordCount = Math.min(query.limitPerStream(), state.nextOffset() - offset);
       if (recordCount > 0) {
         var history =
             new HistoryToken(
@@ -128,6 +143,12 @@ final class SnapshotReader implements Runnable {
       }
     }
     result = new Snapshot(snapshot.timestamp(), snapshot.states(), totalCount);
+  }
+
+  private static StreamState limitEnd(StreamState state, long endOffset) {
+    return endOffset >= state.nextOffset()
+        ? state
+        : state.withOffsets(state.firstOffset(), Math.max(state.firstOffset(), endOffset));
   }
 
   /** Starts the read, which fails if it waits for the cluster for {@code timeoutNanos}. */

@@ -128,8 +128,36 @@ public interface TandemClient extends AutoCloseable {
    *
    * @param limitPerStream the most records to read from each stream, or {@link Long#MAX_VALUE}
    */
+  default CompletableFuture<Snapshot> read(
+      List<String> streams, Position start, long limitPerStream, Consumer<StreamRecord> consumer) {
+    return read(streams, start, Position.tail(), limitPerStream, consumer);
+  }
+
+  /** Reads only the records before {@code end}. A start of {@code last} counts back from there. */
   CompletableFuture<Snapshot> read(
-      List<String> streams, Position start, long limitPerStream, Consumer<StreamRecord> consumer);
+      List<String> streams,
+      Position start,
+      Position end,
+      long limitPerStream,
+      Consumer<StreamRecord> consumer);
+
+  /**
+   * Reads any number of streams whose names start with {@code prefix}, in byte order, and returns
+   * the number of records. They are those of one {@linkplain #listPage listing}'s timestamp,
+   * without any that are trimmed before their page of 10,000 streams is read.
+   */
+  CompletableFuture<Long> readPrefix(
+      String prefix,
+      Position start,
+      Position end,
+      long limitPerStream,
+      Consumer<StreamRecord> consumer);
+
+  /**
+   * Returns the {@code limit} streams with {@code prefix} whose next offset is furthest above their
+   * cursor {@code cursorName}, largest first.
+   */
+  CompletableFuture<List<StreamLag>> listLags(String prefix, String cursorName, int limit);
 
   /** Collects one snapshot of {@code streams} in memory. */
   default CompletableFuture<List<StreamRecord>> readAll(List<String> streams, Position start) {

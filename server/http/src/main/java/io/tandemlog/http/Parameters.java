@@ -145,10 +145,14 @@ final class Parameters {
 
   /** Returns the parameter {@code from}. */
   Position getStart() {
+    return getPosition("from", "earliest");
+  }
+
+  Position getPosition(String name, String defaultValue) {
     try {
-      return Position.parse(getString("from", "earliest"));
+      return Position.parse(getString(name, defaultValue));
     } catch (IllegalArgumentException e) {
-      throw HttpError.ofInvalidRequest("from: " + e.getMessage());
+      throw HttpError.ofInvalidRequest(name + ": " + e.getMessage());
     }
   }
 

@@ -40,6 +40,7 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
               new Route(GET_OR_POST, ClientUse.EXCLUSIVE, StreamEndpoints::readStreams)),
           Map.entry(
               "/v1/stat", new Route(GET_OR_POST, ClientUse.SHARED, StreamEndpoints::statStreams)),
+          Map.entry("/v1/lag", new Route(GET, ClientUse.SHARED, StreamEndpoints::listLags)),
           Map.entry("/v1/streams", new Route(GET, ClientUse.SHARED, StreamEndpoints::listStreams)),
           Map.entry(
               "/v1/explain", new Route(GET, ClientUse.SHARED, StreamEndpoints::explainStream)),

@@ -1,16 +1,22 @@
 package io.tandemlog.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.json.StreamFormat;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.ListingSnapshot;
+import io.tandemlog.protocol.Names;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, describes and lists streams. A response has the JSON lines of the matching command. */
@@ -22,38 +28,53 @@ final class StreamEndpoints {
   /** What a typical stream's name, state and response line take. Any excess is charged later. */
   private static final long BYTES_PER_STREAM = 256;
 
+  /** The heap that the read of a page takes, in units of the page's encoded size. */
+  private static final long PAGE_EXPANSION = 16;
+
   private StreamEndpoints() {}
 
   static void readStreams(HttpCall call) {
-    Parameters parameters = call.getParameters().checkNames("streams", "from", "limit");
-    List<String> streams = reserveStreams(call, parameters);
+    Parameters parameters =
+        call.getParameters().checkNames("streams", "prefix", "from", "to", "limit");
+    boolean hasPrefix = parameters.hasValue("prefix");
+    if (hasPrefix && parameters.hasValue("streams")) {
+      throw HttpError.ofInvalidRequest("prefix cannot be combined with stream or streams");
+    }
+    List<String> streams = hasPrefix ? List.of() : reserveStreams(call, parameters);
+    Position start = parameters.getStart();
+    Position endPosition = parameters.getPosition("to", "tail");
+    long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
     BatchedOutput output = new BatchedOutput(call, DefaultHttpContent::new);
     CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
     call.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
-    // The read holds its streams' cursors until it ends.
+    long[] reservedBytes = {streams.size() * BYTES_PER_STREAM};
+    // The read holds its streams' cursors until it ends, or with a prefix those of one page.
     call.getBridgedClient()
         .setResponseListener(
             stateBytes -> {
               try {
-                call.reserveMemory(Math.max(0, stateBytes - streams.size() * BYTES_PER_STREAM));
+                long neededBytes = hasPrefix ? PAGE_EXPANSION * stateBytes : stateBytes;
+                call.reserveMemory(Math.max(0, neededBytes - reservedBytes[0]));
+                reservedBytes[0] = Math.max(reservedBytes[0], neededBytes);
               } catch (HttpError e) {
                 end.complete(e);
               }
             });
+    Consumer<StreamRecord> consumer =
+        record -> {
+          if (!end.isDone()) {
+            writeRecord(call, output, record);
+          }
+        };
+    CompletableFuture<?> read =
+        hasPrefix
+            ? call.getClient()
+                .readPrefix(parameters.getString("prefix", ""), start, endPosition, limit, consumer)
+            : call.getClient().read(streams, start, endPosition, limit, consumer);
     var _ =
-        call.getClient()
-            .read(
-                streams,
-                parameters.getStart(),
-                parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
-                record -> {
-                  if (!end.isDone()) {
-                    writeRecord(call, output, record);
-                  }
-                })
-            .whenComplete(
-                (_, failure) ->
-                    end.complete(failure == null ? null : HttpError.fromClientFailure(failure)));
+        read.whenComplete(
+            (_, failure) ->
+                end.complete(failure == null ? null : HttpError.fromClientFailure(failure)));
     call.respondWhenDone(
         end,
         error -> {
@@ -121,6 +142,25 @@ final class StreamEndpoints {
                     StreamFormat.writeOffsets(
                         json, stream.name(), stream.firstOffset(), stream.nextOffset()));
           }
+          lines.sendResponse();
+        });
+  }
+
+  static void listLags(HttpCall call) {
+    Parameters parameters = call.getQuery().checkNames("prefix", "cursor", "limit");
+    int limit =
+        (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
+    String cursorName = parameters.getString("cursor", "");
+    ErrorDetail error = Names.checkName("cursor", cursorName.getBytes(UTF_8));
+    if (error != null) {
+      throw new HttpError(error);
+    }
+    call.reserveMemory((limit + Limits.MAX_LIST_PAGE_STREAMS) * BYTES_PER_STREAM);
+    call.respondWhenDone(
+        call.getClient().listLags(parameters.getString("prefix", ""), cursorName, limit),
+        lags -> {
+          ResponseLines lines = new ResponseLines(call, limit * BYTES_PER_STREAM);
+          lags.forEach(lag -> lines.addLine(json -> StreamFormat.writeLag(json, lag)));
           lines.sendResponse();
         });
   }

@@ -53,8 +53,10 @@ paths:
       operationId: read
       summary: Read one snapshot of streams
       parameters:
-        - $ref: "#/components/parameters/Streams"
+        - { name: stream, in: query, schema: { $ref: "#/components/schemas/StreamNames" } }
+        - { name: prefix, in: query, description: Replaces stream., schema: { type: string } }
         - $ref: "#/components/parameters/From"
+        - { name: to, in: query, description: "The position before which the read ends. Default: tail.", schema: { type: [string, integer] } }
         - name: limit
           in: query
           description: The most records of each stream.
@@ -75,11 +77,13 @@ paths:
           application/json:
             schema:
               type: object
-              required: [streams]
+              description: Has either streams or prefix.
               additionalProperties: false
               properties:
                 streams: { $ref: "#/components/schemas/StreamNames" }
+                prefix: { type: string }
                 from: { $ref: "#/components/schemas/Position" }
+                to: { type: [string, integer] }
                 limit: { type: integer, format: int64, minimum: 0 }
       responses: *records
   /v1/stat:
@@ -119,6 +123,28 @@ paths:
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
         - { name: snapshot, in: query, description: The Tandem-Snapshot header of the previous page., schema: { type: string } }
       responses: *states
+  /v1/lag:
+    get:
+      operationId: listLags
+      summary: List the streams whose next offset is furthest above a cursor, largest first
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: cursor, in: query, required: true, schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+      responses:
+        "200":
+          description: One stream per line.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [stream, next_offset, cursor, lag]
+                properties:
+                  stream: { type: string }
+                  next_offset: { $ref: "#/components/schemas/Offset" }
+                  cursor: { $ref: "#/components/schemas/CursorValue" }
+                  lag: { $ref: "#/components/schemas/CursorValue" }
+        default: *error
   /v1/explain:
     get:
       operationId: explain
@@ -241,7 +267,7 @@ components:
     Position:
       type: [string, integer]
       default: earliest
-      description: An offset, earliest, tail, last:N or cursor:NAME.
+      description: An offset, earliest, tail, last:N, cursor:NAME, or a time such as time:2027-01-08T10:00:00Z or time:-10m.
     Transaction:
       type: object
       additionalProperties: false

@@ -88,6 +88,34 @@ class FollowTest {
   }
 
   @Test
+  void closedStreamEndsItsFollowsAndIsReadByTime() throws Exception {
+    cluster.append("ends/a", "0");
+    String close =
+        "{'idempotency_key':'k','appends':[{'stream':'ends/a','data':'1'}],'close':['ends/a']}"
+            .replace('\'', '"');
+    String time =
+        "time:"
+            + HttpCluster.JSON
+                .readTree(cluster.send("/v1/commit", close).body())
+                .path("timestamp")
+                .asString();
+    try (JsonSocket socket = openSocket()) {
+      socket.send("{'type':'follow','streams':['ends/a'],'from':'" + time + "'}");
+      assertNextEvents(socket, "opened 1", "record 1", "ended STREAM_CLOSED");
+    }
+    assertThat(cluster.send("/v1/follow?stream=ends/a", null).body())
+        .containsSubsequence("event: record", "event: ended", "STREAM_CLOSED");
+    assertThat(cluster.send("/v1/commit", HttpCluster.formatAppend("ends/a", "late")).statusCode())
+        .isEqualTo(410);
+    assertThat(
+            HttpCluster.parseLines(cluster.send("/v1/read?prefix=ends/&to=" + time, null).body()))
+        .extracting(line -> line.path("data").asString())
+        .containsExactly("0");
+    assertThat(cluster.send("/v1/lag?prefix=ends/&cursor=c", null).body()).contains("\"lag\":2");
+    assertThat(cluster.send("/v1/lag?prefix=ends/", null).statusCode()).isEqualTo(400);
+  }
+
+  @Test
   void socketFollowsAPrefixWithCreditAndResumes() throws Exception {
     cluster.append("job/a", "0", "1");
     try (JsonSocket socket = openSocket()) {

@@ -44,10 +44,14 @@ class ArchitectureTest {
       resideInAnyPackage("io.tandemlog.raft..", "io.tandemlog.server..")
           .and(not(resideInAnyPackage("..server.node.runtime..")));
 
-  /** Excludes the classes that create the default threads or block an application's thread. */
+  /**
+   * Excludes the classes that create the default threads, block an application's thread, or read
+   * its clock to parse a relative time.
+   */
   private static final DescribedPredicate<JavaClass> CLIENT_CORE =
       resideInAPackage("io.tandemlog.client..")
-          .and(not(hasName("ClientBuilder|DefaultClient|IteratorFollow|HandlerThreads")));
+          .and(
+              not(hasName("ClientBuilder|DefaultClient|IteratorFollow|HandlerThreads|TimeSyntax")));
 
   /** The rest of the client's core also hands work to and from an application's threads. */
   private static final DescribedPredicate<JavaClass> CLIENT_STATE_MACHINES =

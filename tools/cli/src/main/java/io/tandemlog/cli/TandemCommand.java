@@ -20,6 +20,7 @@ import io.tandemlog.cli.server.ServerCommand;
 import io.tandemlog.cli.stream.DeleteCommand;
 import io.tandemlog.cli.stream.ExplainCommand;
 import io.tandemlog.cli.stream.FollowCommand;
+import io.tandemlog.cli.stream.LagCommand;
 import io.tandemlog.cli.stream.ReadCommand;
 import io.tandemlog.cli.stream.StatCommand;
 import io.tandemlog.cli.stream.StreamsCommand;
@@ -71,6 +72,7 @@ public final class TandemCommand {
           FollowCommand.class,
           StatCommand.class,
           StreamsCommand.class,
+          LagCommand.class,
           ExplainCommand.class,
           TrimCommand.class,
           DeleteCommand.class,

@@ -42,6 +42,70 @@ class StreamCommandsTest {
   }
 
   @Test
+  void transactionEndsAStream() {
+    appendRecords("ending", 2);
+    cluster
+        .commitLines(
+            ("{'close':['ending'],'trims':[{'stream':'ending','offset':1}],'metadata':[{'stream':'ending','set':{'k':'v'}}],"
+                    + "'cursors':[{'stream':'ending','name':'c','expect':0,'remove':true}]}")
+                .replace('\'', '"'))
+        .assertExitCode(0);
+
+    assertThat(cluster.runSuccessfully("stat", "ending", "--json").output())
+        .contains("\"first_offset\":1", "\"closed\":true,\"metadata\":{\"k\":\"v\"}");
+    assertThat(cluster.runSuccessfully("stat", "ending").output()).contains("closed", "k=v");
+    CommandResult follow = cluster.runSuccessfully("follow", "ending");
+    assertThat(follow.getLines()).hasSize(1);
+    assertThat(follow.error()).contains("is closed");
+    assertThat(cluster.runCommand("append", "ending", "x").assertExitCode(1).error())
+        .contains("STREAM_CLOSED");
+  }
+
+  @Test
+  void prefixIsReadByTimeAndRankedByLag() {
+    cluster.runSuccessfully("append", "timed/a", "0", "timed/b", "1");
+    String time =
+        "time:"
+            + cluster
+                .runSuccessfully("append", "timed/b", "2")
+                .parseJson()
+                .get("timestamp")
+                .asString();
+
+    assertThat(cluster.runSuccessfully("read", "--prefix", "timed/", "--to", time).getLines())
+        .containsExactly("timed/a\t0\t0", "timed/b\t0\t1");
+    assertThat(readOffsets("timed/b", "--from", time)).containsExactly(1L);
+    assertThat(readOffsets("timed/b", "--from", "time:-1d")).containsExactly(0L, 1L);
+    assertThat(readOffsets("timed/b", "--to", "time:2020-01-08T10:00:00+01:00")).isEmpty();
+    assertThat(
+            cluster.runCommand("read", "timed/b", "--from", "time:10m").assertExitCode(2).error())
+        .contains("-10m");
+    assertThat(
+            cluster
+                .runSuccessfully("lag", "--prefix", "timed/", "--cursor", "c", "--json")
+                .getLines())
+        .containsExactly(
+            "{\"stream\":\"timed/b\",\"next_offset\":2,\"cursor\":0,\"lag\":2}",
+            "{\"stream\":\"timed/a\",\"next_offset\":1,\"cursor\":0,\"lag\":1}");
+  }
+
+  @Test
+  void deleteOfAPrefixShowsItsStreamsAndAsksFirst() {
+    cluster.runSuccessfully("append", "doomed/a", "0", "doomed/b", "1", "doomed", "2");
+    String[] command = cluster.addServers("delete", "--prefix", "doomed/");
+
+    for (String answer : List.of("", "\n", "no\n")) {
+      assertThat(
+              CommandResult.runWithInput(answer.getBytes(UTF_8), command).assertExitCode(1).error())
+          .contains("2 streams with 2 records", "doomed/b", "--yes");
+    }
+    cluster.runCommand("delete", "--prefix", "", "--yes").assertExitCode(2);
+    assertThat(cluster.runSuccessfully("streams", "doomed").getLines()).hasSize(3);
+    CommandResult.runWithInput("y\r\n".getBytes(UTF_8), command).assertExitCode(0);
+    assertThat(cluster.runSuccessfully("streams", "doomed").getLines()).containsExactly("doomed");
+  }
+
+  @Test
   void streamsFileAcceptsWindowsText(@TempDir Path directory) throws IOException {
     cluster.runSuccessfully("append", "file-é", "1", "file b", "2");
     Path file =

@@ -1,5 +1,6 @@
 package io.tandemlog.json;
 
+import io.tandemlog.client.StreamLag;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.protocol.StreamState;
 import java.util.Base64;
@@ -54,6 +55,13 @@ public final class StreamFormat {
     json.writeObjectPropertyStart("cursors");
     state.cursors().forEach((name, value) -> JsonNumbers.writeExactProperty(json, name, value));
     json.writeEndObject();
+  }
+
+  public static void writeLag(JsonGenerator json, StreamLag lag) {
+    json.writeStringProperty("stream", lag.stream());
+    json.writeNumberProperty("next_offset", lag.nextOffset());
+    JsonNumbers.writeExactProperty(json, "cursor", lag.cursor());
+    JsonNumbers.writeExactProperty(json, "lag", lag.lag());
   }
 
   public static String getStateLabel(StreamState state) {

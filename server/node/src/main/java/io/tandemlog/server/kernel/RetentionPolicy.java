@@ -144,6 +144,7 @@ public record RetentionPolicy(
   private static boolean isAtLeastAsStrict(RetentionRule rule, RetentionRule other) {
     return isWithinLimit(rule.maxAgeMicros(), other.maxAgeMicros())
         && isWithinLimit(rule.maxBytes(), other.maxBytes())
+        && isWithinLimit(rule.maxIdleMicros(), other.maxIdleMicros())
         && isWithinLimit(rule.maxStreamBytes(), other.maxStreamBytes());
   }
 

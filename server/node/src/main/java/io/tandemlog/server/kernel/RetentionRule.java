@@ -65,6 +65,11 @@ public record RetentionRule(
   }
 
   public boolean hasLimit() {
+    return hasRecordLimit() || maxIdleMicros > 0;
+  }
+
+  /** Returns whether it trims single records. */
+  public boolean hasRecordLimit() {
     return maxAgeMicros > 0 || maxBytes > 0 || maxStreamBytes > 0;
   }
 }

@@ -60,6 +60,11 @@ public record StartFollow(
     }
   }
 
+  public StartFollow withLastRecords(long recordCount) {
+    return new StartFollow(
+        name, StartKind.LAST, recordCount, "", isResumed, needsTail, acceptsTrimmed, history);
+  }
+
   private static StartFollow read(ByteBuf input) {
     StartFollow request =
         new StartFollow(
@@ -71,7 +76,7 @@ public record StartFollow(
             input.readBoolean(),
             input.readBoolean(),
             input.readBoolean() ? HistoryToken.read(input) : null);
-    if (request.startKind > (request.needsTail ? StartKind.CURSOR : StartKind.OFFSET)
+    if (request.startKind > (request.needsTail ? StartKind.TIME : StartKind.OFFSET)
         || request.startValue < 0) {
       throw new MalformedMessageException("invalid start in " + request);
     }

@@ -70,8 +70,11 @@ public final class StreamMessages {
   /**
    * Reads a stream at {@code timestamp}. The result is empty if the leader lacks that state, or has
    * left the timeline of its {@link SnapshotStart}.
+   *
+   * @param times timestamps, for each of which the result has the first offset at or after it
    */
-  public record StatAt(StreamName name, long timestamp, long timelineId) {
+  @SuppressWarnings("ArrayRecordComponent")
+  public record StatAt(StreamName name, long timestamp, long timelineId, long[] times) {
     public static final long ANY_TIMELINE = -1;
 
     public static final RequestType<StatAt, Optional<PastState>> TYPE =
@@ -83,12 +86,17 @@ public final class StreamMessages {
             (result, output) -> result.ifPresent(state -> state.write(output)));
 
     private static StatAt read(ByteBuf input) {
-      return new StatAt(StreamName.read(input), input.readLong(), Wire.readVarint(input));
+      return new StatAt(
+          StreamName.read(input),
+          input.readLong(),
+          Wire.readVarint(input),
+          Wire.readVarints(input));
     }
 
     private void write(ByteBuf output) {
       name.writeName(output);
       Wire.writeVarint(output.writeLong(timestamp), timelineId);
+      Wire.writeVarints(output, times);
     }
   }
 
@@ -97,16 +105,22 @@ public final class StreamMessages {
    *
    * @param unconfirmedTerm the leader's term, or 0 if a committed ceiling covers the timestamp
    */
-  public record PastState(long unconfirmedTerm, StreamState state, HistoryBranch branch) {
+  @SuppressWarnings("ArrayRecordComponent")
+  public record PastState(
+      long unconfirmedTerm, StreamState state, HistoryBranch branch, long[] timeOffsets) {
     private static PastState read(ByteBuf input) {
       return new PastState(
-          Wire.readVarint(input), StreamState.readCompact(input), HistoryBranch.read(input));
+          Wire.readVarint(input),
+          StreamState.readCompact(input),
+          HistoryBranch.read(input),
+          Wire.readVarints(input));
     }
 
     private void write(ByteBuf output) {
       Wire.writeVarint(output, unconfirmedTerm);
       state.write(output);
       branch.write(output);
+      Wire.writeVarints(output, timeOffsets);
     }
   }
 

@@ -98,7 +98,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         new RetentionEnforcer(
             context,
             state.getRetentionIndex(),
-            new RetentionAdapter(replica, state, commits.getEntries(), batchBytes));
+            new RetentionAdapter(replica, state, commits, batchBytes));
   }
 
   public void start() {

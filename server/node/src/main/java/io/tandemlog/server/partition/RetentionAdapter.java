@@ -3,17 +3,18 @@ package io.tandemlog.server.partition;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.partition.commit.EntryWriter;
+import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.retention.RetainedPartition;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
+import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /** Gives retention its view of a partition's leader. */
 record RetentionAdapter(
-    Replica replica, PartitionState state, EntryWriter entries, LongSupplier batchBudgetBytes)
+    Replica replica, PartitionState state, CommitDriver commits, LongSupplier batchBudgetBytes)
     implements RetainedPartition {
   @Override
   public long getExpiredTimestamp(long ageMicros) {
@@ -37,13 +38,27 @@ record RetentionAdapter(
 
   @Override
   public void appendTrim(StreamName name, long firstOffset, RecordStamp stamp, int stateBytes) {
-    entries.reserveStreamState(name, stateBytes);
-    Rows.writeTrim(entries.addRemovalRow(/* seenTimestamp= */ 0), name, firstOffset, stamp);
+    commits.getEntries().reserveStreamState(name, stateBytes);
+    Rows.writeTrim(
+        commits.getEntries().addRemovalRow(/* seenTimestamp= */ 0), name, firstOffset, stamp);
+  }
+
+  /** A transaction's conditions hold for the state before the row, so none may span it. */
+  @Override
+  public boolean tryAppendExpiry(StreamName name, long cutoff) {
+    Stream stream = state.getStreams().find(name);
+    if (stream != null && stream.isActiveAfter(cutoff)) {
+      return false;
+    }
+    commits.startDeletion(name);
+    Rows.writeExpire(commits.getEntries().addRemovalRow(/* seenTimestamp= */ 0), name, cutoff);
+    commits.getEntries().commitRows(() -> commits.finishDeletion(name));
+    return true;
   }
 
   @Override
   public void whenApplied(Runnable callback) {
-    entries.commitEntry(callback);
+    commits.getEntries().commitEntry(callback);
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.tandemlog.simulator.workload.AgentWorkload;
 import io.tandemlog.simulator.workload.BackupWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.GroupWorkload;
+import io.tandemlog.simulator.workload.LifeCycleWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.PrefixWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
@@ -139,6 +140,10 @@ public final class SeedRun {
     }
     ExpiryWorkload expiry =
         random.nextBoolean() ? ExpiryWorkload.startWorkload(cluster, counts) : null;
+    LifeCycleWorkload lifeCycles =
+        workloadSettings.features().contains(WorkloadSettings.Feature.LIFE_CYCLES)
+            ? LifeCycleWorkload.startWorkload(cluster, counts)
+            : null;
     if (workloadSettings.features().contains(WorkloadSettings.Feature.PLACEMENT_KEYS)
         && random.nextInt(3) == 0) {
       // As after an upgrade, the controller decides the rule under the workload and the faults.
@@ -188,6 +193,9 @@ public final class SeedRun {
     if (expiry != null) {
       expiry.stop();
     }
+    if (lifeCycles != null) {
+      lifeCycles.stop();
+    }
     if (retention != null) {
       retention.stop();
     }
@@ -225,6 +233,9 @@ public final class SeedRun {
     }
     if (expiry != null) {
       expiry.finish();
+    }
+    if (lifeCycles != null) {
+      lifeCycles.finish();
     }
     if (retention != null) {
       retention.finish();

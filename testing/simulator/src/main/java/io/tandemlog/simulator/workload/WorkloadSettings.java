@@ -66,6 +66,8 @@ public record WorkloadSettings(
     PREFIX_FOLLOWS(30),
     CONSUMER_GROUPS(20),
     BACKUPS(20),
+    /** Streams close and expire, and their names are used again. */
+    LIFE_CYCLES(30),
     CLIENT_CRASHES(50),
     RECONNECTS(40),
     PAUSED_SOCKETS(25),

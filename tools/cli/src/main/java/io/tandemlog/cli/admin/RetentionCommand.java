@@ -44,7 +44,7 @@ public final class RetentionCommand {
         console.printResult(result.toString());
         return ExitCode.OK;
       }
-      Table table = new Table("PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES");
+      Table table = new Table("PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES", "MAX IDLE");
       for (JsonNode rule : result.path("rules")) {
         table.addRow(
             '"'
@@ -53,7 +53,8 @@ public final class RetentionCommand {
                 + (rule.path("superseded").asBoolean(false) ? " (superseded)" : ""),
             formatLimit(rule.path("max_age_s"), seconds -> seconds + " s"),
             formatLimit(rule.path("max_bytes"), ByteSizes::formatSize),
-            formatLimit(rule.path("max_stream_bytes"), ByteSizes::formatSize));
+            formatLimit(rule.path("max_stream_bytes"), ByteSizes::formatSize),
+            formatLimit(rule.path("max_idle_s"), seconds -> seconds + " s"));
       }
       try (ResultWriter writer = new ResultWriter(console)) {
         table.writeTo(writer);
@@ -115,6 +116,13 @@ public final class RetentionCommand {
     private long maxStreamBytes;
 
     @Option(
+        names = "--max-idle",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "Expire whole streams that have not changed for this long, such as 7d.")
+    private Duration maxIdle = Duration.ZERO;
+
+    @Option(
         names = "--replace",
         description = "Remove the rule's other limits, which otherwise stay.")
     private boolean isReplacement;
@@ -133,10 +141,11 @@ public final class RetentionCommand {
 
     @Override
     public Integer call() {
-      boolean hasLimit = !maxAge.isZero() || maxBytes != 0 || maxStreamBytes != 0;
+      boolean hasLimit =
+          !maxAge.isZero() || !maxIdle.isZero() || maxBytes != 0 || maxStreamBytes != 0;
       if (hasLimit ? isOff || isKeptForever : isOff == isKeptForever) {
         throw new BadInputException(
-            "expected --max-age, --max-bytes or --max-stream-bytes, or else one of --keep-forever and --off");
+            "expected --max-age, --max-bytes, --max-stream-bytes or --max-idle, or else one of --keep-forever and --off");
       }
       ObjectNode arguments =
           AdminClient.createArguments()
@@ -145,6 +154,7 @@ public final class RetentionCommand {
               .put("remove", isOff)
               .put("replace", isReplacement);
       putLimit(arguments, "max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000));
+      putLimit(arguments, "max_idle_s", Math.ceilDiv(maxIdle.toMillis(), 1000));
       putLimit(arguments, "max_bytes", maxBytes);
       putLimit(arguments, "max_stream_bytes", maxStreamBytes);
       return printRules(arguments);

@@ -37,8 +37,10 @@ public final class StreamNames {
     return name;
   }
 
-  public boolean isGiven() {
-    return !arguments.isEmpty() || file != null;
+  public void checkAbsentWithPrefix() {
+    if (!arguments.isEmpty() || file != null) {
+      throw new BadInputException("--prefix cannot be combined with STREAM or --streams-file");
+    }
   }
 
   /** Returns the distinct names in order. Only an empty file makes the list empty. */

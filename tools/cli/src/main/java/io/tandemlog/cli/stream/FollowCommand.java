@@ -104,9 +104,7 @@ public final class FollowCommand implements Callable<Integer> {
 
   private BiConsumer<TandemClient, RecordPrinter> createPrefixSource(
       String namePrefix, Position start) throws IOException {
-    if (streamNames.isGiven()) {
-      throw new BadInputException("--prefix cannot be combined with STREAM or --streams-file");
-    }
+    streamNames.checkAbsentWithPrefix();
     Map<String, Position> positions =
         resumeFile == null ? Map.of() : ResumeFile.readPositions(console, resumeFile);
     var query = new PrefixPrinter.Query(namePrefix, start, positions);

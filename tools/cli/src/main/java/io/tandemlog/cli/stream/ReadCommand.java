@@ -9,6 +9,8 @@ import io.tandemlog.client.Position;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,6 +32,18 @@ public final class ReadCommand implements Callable<Integer> {
   @Option(names = "--limit", paramLabel = "N", description = "The most records of each stream.")
   private long limit = Long.MAX_VALUE;
 
+  @Option(
+      names = "--to",
+      paramLabel = "POSITION",
+      description = "End before this position. Default: tail.")
+  private String endPosition = "tail";
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "PREFIX",
+      description = "Read every stream with this prefix.")
+  private @Nullable String prefix;
+
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final CompressionOption compression = new CompressionOption();
 
@@ -43,8 +57,13 @@ public final class ReadCommand implements Callable<Integer> {
       throw new BadInputException("--limit is " + limit + "; expected at least 0");
     }
     Position start = recordOptions.parsePosition();
-    List<String> streams = streamNames.readNames(console);
-    if (streams.isEmpty()) {
+    Position end = BadInputException.checkInput(() -> Position.parse(endPosition));
+    String namePrefix = prefix;
+    if (namePrefix != null) {
+      streamNames.checkAbsentWithPrefix();
+    }
+    List<String> streams = namePrefix == null ? streamNames.readNames(console) : List.of();
+    if (namePrefix == null && streams.isEmpty()) {
       return ExitCode.OK;
     }
     RecordPrinter.printRecords(
@@ -53,10 +72,11 @@ public final class ReadCommand implements Callable<Integer> {
         recordOptions,
         Long.MAX_VALUE,
         (client, printer) -> {
-          var _ =
-              client
-                  .read(streams, start, limit, printer::printRecord)
-                  .whenComplete((_, error) -> printer.finishPrinting(error));
+          CompletableFuture<?> read =
+              namePrefix == null
+                  ? client.read(streams, start, end, limit, printer::printRecord)
+                  : client.readPrefix(namePrefix, start, end, limit, printer::printRecord);
+          var _ = read.whenComplete((_, error) -> printer.finishPrinting(error));
         });
     return ExitCode.OK;
   }

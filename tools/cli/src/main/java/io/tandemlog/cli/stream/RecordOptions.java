@@ -15,7 +15,8 @@ final class RecordOptions {
   @Option(
       names = "--from",
       paramLabel = "POSITION",
-      description = "An offset, earliest (the default), tail, last:N or cursor:NAME.")
+      description =
+          "An offset, earliest (the default), tail, last:N, cursor:NAME, or a time such as time:2027-01-08T10:00:00Z or time:-10m.")
   private String position = "earliest";
 
   @Option(

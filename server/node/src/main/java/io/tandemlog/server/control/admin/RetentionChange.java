@@ -31,6 +31,7 @@ final class RetentionChange {
           "max_age_s",
           "max_bytes",
           "max_stream_bytes",
+          "max_idle_s",
           CHANGE_ID,
           AdminService.BASE_VERSION);
 
@@ -48,7 +49,8 @@ final class RetentionChange {
   enum Limit {
     MAX_AGE("max_age_s"),
     MAX_BYTES("max_bytes"),
-    MAX_STREAM_BYTES("max_stream_bytes");
+    MAX_STREAM_BYTES("max_stream_bytes"),
+    MAX_IDLE("max_idle_s");
 
     final String field;
 
@@ -62,6 +64,7 @@ final class RetentionChange {
           ? 0
           : switch (this) {
             case MAX_AGE -> TimeUnit.MICROSECONDS.toSeconds(rule.maxAgeMicros());
+            case MAX_IDLE -> TimeUnit.MICROSECONDS.toSeconds(rule.maxIdleMicros());
             case MAX_BYTES -> rule.maxBytes();
             case MAX_STREAM_BYTES -> rule.maxStreamBytes();
           };
@@ -117,7 +120,9 @@ final class RetentionChange {
         prefix,
         TimeUnit.SECONDS.toMicros(computeLimit(Limit.MAX_AGE, oldRule)),
         computeLimit(Limit.MAX_BYTES, oldRule),
-        computeLimit(Limit.MAX_STREAM_BYTES, oldRule));
+        computeLimit(Limit.MAX_STREAM_BYTES, oldRule),
+        TimeUnit.SECONDS.toMicros(computeLimit(Limit.MAX_IDLE, oldRule)),
+        0);
   }
 
   /** Describes what the author of this change may not expect of the resulting {@code policy}. */
@@ -130,7 +135,7 @@ final class RetentionChange {
             ("the rule for \"%s\" keeps its limit %s = %d; --replace (\"replace\": true) removes"
                     + " the limits that are not given")
                 .formatted(prefix, limit.field, value));
-      } else if (value > 0 && value < MIN_USUAL_BYTES && limit != Limit.MAX_AGE) {
+      } else if (value > 0 && value < MIN_USUAL_BYTES && limit.field.endsWith("_bytes")) {
         notices.add(
             "%s of the rule for \"%s\" is only %d bytes, so it keeps few records or none"
                 .formatted(limit.field, prefix, value));

@@ -67,7 +67,10 @@ public final class RetentionCommand implements CommandHandler {
   private static JsonObject describeRule(RetentionRule rule) {
     JsonObject json = new JsonObject().put("prefix", rule.prefix());
     for (RetentionChange.Limit limit : RetentionChange.Limit.values()) {
-      json.put(limit.field, limit.getValue(rule));
+      // A backup stores this object, and a restore compares it with those of the cluster.
+      if (limit != RetentionChange.Limit.MAX_IDLE || limit.getValue(rule) > 0) {
+        json.put(limit.field, limit.getValue(rule));
+      }
     }
     return json;
   }

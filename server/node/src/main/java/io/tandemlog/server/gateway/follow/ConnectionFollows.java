@@ -385,7 +385,7 @@ public final class ConnectionFollows {
       int limit = Limits.MAX_FOLLOWS_PER_CONNECTION;
       return ErrorDetail.ofLimit("the connection's follow count", follows.size() + 1L, limit);
     }
-    if (startKind > StartKind.CURSOR || startValue < 0) {
+    if (startKind > StartKind.TIME || startValue < 0) {
       String message = "invalid start_kind " + startKind + " or start_value " + startValue;
       return ErrorDetail.of(ErrorCode.INVALID_REQUEST, message);
     }

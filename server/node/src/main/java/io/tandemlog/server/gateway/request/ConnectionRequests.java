@@ -270,7 +270,7 @@ public final class ConnectionRequests {
     }
   }
 
-  /** Reads the tagged fields of STAT or LIST_STREAMS, and returns the snapshot's. */
+  /** Reads the tagged fields of LIST_STREAMS, and returns the snapshot's. */
   static @Nullable ByteBuf readSnapshotField(ByteBuf body) throws InvalidRequestException {
     return InvalidRequestException.readTaggedFields(body, Set.of(FieldTag.SNAPSHOT_TIMESTAMP))
         .findValue(FieldTag.SNAPSHOT_TIMESTAMP);

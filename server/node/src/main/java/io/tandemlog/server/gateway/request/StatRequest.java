@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.security.Access;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,9 @@ final class StatRequest {
   /** The most streams in one request of the first phase. */
   private static final int MAX_BATCH_SIZE = 128;
 
+  private static final Set<Integer> KNOWN_TAGS =
+      Set.of(FieldTag.SNAPSHOT_TIMESTAMP, FieldTag.STAT_TIMES);
+
   private final ClientRequest request;
   private final RequestServices services;
   private final boolean isRead;
@@ -51,6 +57,12 @@ final class StatRequest {
   private final EncodedNames names;
   private final byte[][] encodedStates;
   private final HistoryBranch[] branches;
+
+  /** The timestamps whose offsets a read needs. */
+  private final long[] times;
+
+  /** By stream and then by time. */
+  private final long[] timeOffsets;
 
   /** The streams of a partition share one instance. */
   private final ObjectOpenHashSet<HistoryBranch> distinctBranches = new ObjectOpenHashSet<>(2);
@@ -86,7 +98,17 @@ final class StatRequest {
         "the request's stream count", count, Limits.MAX_STAT_STREAMS);
     names = new EncodedNames(body, count, services, access);
     request.setEndListener(names::release);
-    ByteBuf timestampField = ConnectionRequests.readSnapshotField(body);
+    TaggedFields fields = InvalidRequestException.readTaggedFields(body, KNOWN_TAGS);
+    ByteBuf timesField = fields.findValue(FieldTag.STAT_TIMES);
+    times = timesField == null ? new long[0] : Wire.readVarints(timesField);
+    if (times.length > (isRead ? Limits.MAX_STAT_TIMES : 0)
+        || Arrays.stream(times).anyMatch(time -> time < 0)) {
+      throw new InvalidRequestException(
+          "times must be at most %d timestamps from 0 to 2^63-1, and need is_read"
+              .formatted(Limits.MAX_STAT_TIMES));
+    }
+    timeOffsets = new long[count * times.length];
+    ByteBuf timestampField = fields.findValue(FieldTag.SNAPSHOT_TIMESTAMP);
     if (timestampField == null) {
       phases = isRead || count > 1 ? Phases.BOTH : Phases.LINEARIZABLE;
     } else if (isRead) {
@@ -99,7 +121,7 @@ final class StatRequest {
     branches = new HistoryBranch[isRead ? count : 0];
     timelineIds.defaultReturnValue(StatAt.ANY_TIMELINE);
     request.setWeight(count);
-    request.chargeBytes(names.getHeldBytes());
+    request.chargeBytes(names.getHeldBytes() + (long) Long.BYTES * timeOffsets.length);
   }
 
   void start() {
@@ -186,7 +208,9 @@ final class StatRequest {
     isTimestampTooOld = false;
     confirmation = new TermConfirmation();
     remainingCount = encodedStates.length;
-    resultBytes = (long) HistoryBranch.ESTIMATED_BYTES * branches.length;
+    resultBytes =
+        (long) HistoryBranch.ESTIMATED_BYTES * branches.length
+            + (long) Long.BYTES * timeOffsets.length;
     nextIndex = 0;
     while (nextIndex < Math.min(encodedStates.length, MAX_OUTSTANDING_STREAMS)) {
       sendStatAt(nextIndex++);
@@ -199,13 +223,19 @@ final class StatRequest {
     request.sendPartitionRequest(
         partitionId,
         StatAt.TYPE,
-        () -> new StatAt(name, timestamp, timelineIds.get(partitionId)),
+        () -> new StatAt(name, timestamp, timelineIds.get(partitionId), times),
         result -> {
           isTimestampTooOld |= result.isEmpty();
           if (result.isPresent()) {
             confirmation.addTerm(partitionId, result.get().unconfirmedTerm());
             if (isRead) {
               branches[index] = distinctBranches.addOrGet(result.get().branch());
+              System.arraycopy(
+                  Arrays.copyOf(result.get().timeOffsets(), times.length),
+                  0,
+                  timeOffsets,
+                  index * times.length,
+                  times.length);
             }
           }
           collectState(index, result.map(PastState::state).orElse(null), this::confirmTerms);
@@ -264,6 +294,7 @@ final class StatRequest {
           Arrays.stream(encodedStates).forEach(output::writeBytes);
           Arrays.stream(branches)
               .forEach(branch -> Wire.writeBytes(output, branch.encodeForClient()));
+          Arrays.stream(timeOffsets).forEach(offset -> Wire.writeVarint(output, offset));
         });
   }
 }

@@ -5,8 +5,8 @@ import io.tandemlog.archive.schema.StreamEntry;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.StreamValueCodec;
-import io.tandemlog.server.partition.state.StreamAttributes;
 
 /**
  * Converts between a stream's stored value and its entry in an archive. Every field passes through,

@@ -1,6 +1,8 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
@@ -66,6 +68,25 @@ final class EndOffsetSearch {
 
   boolean isComplete() {
     return minOffset >= maxOffset;
+  }
+
+  /** Runs {@code callback} once all {@code searches} are complete, at once if they are. */
+  static void completeSearches(
+      LoopContext context, int partitionId, List<EndOffsetSearch> searches, Runnable callback) {
+    if (searches.stream().allMatch(EndOffsetSearch::isComplete)) {
+      callback.run();
+      return;
+    }
+    context.counters().increment("read.snapshot_end_from_store");
+    context
+        .loop()
+        .runBlocking(
+            Priority.DELIVERY,
+            () ->
+                searches.stream()
+                    .map(search -> search.searchStore(context.store(), partitionId))
+                    .toList(),
+            _ -> callback.run());
   }
 
   /** Completes the search in the stored index. Blocks. */

@@ -89,7 +89,33 @@ public final class FollowStarter {
     requests.readLinearizably(
         responder,
         request.name(),
-        stream -> resolveStart(responder, request, stream, responder::sendError));
+        stream -> {
+          if (request.startKind() == StartKind.TIME) {
+            startAtTime(responder, request, stream);
+          } else {
+            resolveStart(responder, request, stream, responder::sendError);
+          }
+        });
+  }
+
+  /** Starts with the last records, from the first whose timestamp is at least the start value. */
+  private void startAtTime(RequestResponder<Result> responder, StartFollow request, Stream stream) {
+    var search =
+        EndOffsetSearch.searchMemory(
+            state, stream, request.startValue() - 1, stream.getFirstOffset());
+    EndOffsetSearch.completeSearches(
+        context,
+        state.getPartitionId(),
+        List.of(search),
+        () ->
+            barriers.whenOffsetsLoaded(
+                request.name(),
+                current ->
+                    resolveStart(
+                        responder,
+                        request.withLastRecords(current.getNextOffset() - search.getEndOffset()),
+                        current,
+                        responder::sendError)));
   }
 
   private void resolveStart(

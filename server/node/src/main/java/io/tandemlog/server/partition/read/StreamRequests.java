@@ -6,7 +6,6 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
@@ -22,6 +21,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Rows;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.replication.api.Replica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -113,7 +113,7 @@ public final class StreamRequests {
                 name,
                 timestamp,
                 () -> refuseToWait(responder),
-                stream -> sendStateAt(responder, stream, timestamp)));
+                stream -> sendStateAt(responder, stream, request)));
   }
 
   /**
@@ -224,26 +224,26 @@ public final class StreamRequests {
   }
 
   private void sendStateAt(
-      RequestResponder<Optional<PastState>> responder, Stream stream, long timestamp) {
+      RequestResponder<Optional<PastState>> responder, Stream stream, StatAt request) {
+    long timestamp = request.timestamp();
     StreamState past = history.undoChangesAfter(stream, timestamp);
     if (past == null) {
       requestNewSnapshot(responder);
       return;
     }
     var untilTail =
-        new PastState(commits.getUnconfirmedTerm(timestamp), past, state.getBranch(stream));
-    var search = EndOffsetSearch.searchMemory(state, stream, timestamp, past.firstOffset());
-    if (search.isComplete()) {
-      sendPastState(responder, untilTail, search);
-      return;
+        new PastState(
+            commits.getUnconfirmedTerm(timestamp), past, state.getBranch(stream), request.times());
+    List<EndOffsetSearch> searches = new ArrayList<>();
+    searches.add(EndOffsetSearch.searchMemory(state, stream, timestamp, past.firstOffset()));
+    for (long time : request.times()) {
+      searches.add(EndOffsetSearch.searchMemory(state, stream, time - 1, past.firstOffset()));
     }
-    context.counters().increment("read.snapshot_end_from_store");
-    context
-        .loop()
-        .runBlocking(
-            Priority.DELIVERY,
-            () -> search.searchStore(context.store(), state.getPartitionId()),
-            completed -> sendPastState(responder, untilTail, completed));
+    EndOffsetSearch.completeSearches(
+        context,
+        state.getPartitionId(),
+        searches,
+        () -> sendPastState(responder, untilTail, searches));
   }
 
   private void requestNewSnapshot(RequestResponder<Optional<PastState>> responder) {
@@ -256,18 +256,28 @@ public final class StreamRequests {
     sendState(responder, state, state);
   }
 
-  /** Replaces the next offset in {@code untilTail} by the result of {@code search}. */
+  /** Replaces the next offset and the offsets of times by the results of {@code searches}. */
   private void sendPastState(
       RequestResponder<Optional<PastState>> responder,
       PastState untilTail,
-      EndOffsetSearch search) {
+      List<EndOffsetSearch> searches) {
+    EndOffsetSearch search = searches.getFirst();
     StreamState past = untilTail.state();
-    if (search.isExact(past.firstOffset())) {
+    if (searches.stream().allMatch(each -> each.isExact(past.firstOffset()))) {
+      long[] timeOffsets =
+          searches.stream()
+              .skip(1)
+              .mapToLong(
+                  each ->
+                      Math.max(
+                          past.firstOffset(), Math.min(each.getEndOffset(), search.getEndOffset())))
+              .toArray();
       var result = past.withOffsets(past.firstOffset(), search.getEndOffset());
       sendState(
           responder,
           result,
-          Optional.of(new PastState(untilTail.unconfirmedTerm(), result, untilTail.branch())));
+          Optional.of(
+              new PastState(untilTail.unconfirmedTerm(), result, untilTail.branch(), timeOffsets)));
     } else {
       requestNewSnapshot(responder);
     }

@@ -43,7 +43,11 @@ public final class IndexBuilder {
         .runInStoreOrder(
             () ->
                 IndexBuildStep.advanceIndex(
-                    context.store(), index.partitionId, NameRange.listRanges(policy).keySet()),
+                        context.store(), index.partitionId, NameRange.listRanges(policy).keySet())
+                    && IdleIndex.advanceIndex(
+                        context.store(),
+                        index.partitionId,
+                        NameRange.listIdleRanges(policy).keySet()),
             isBuilt -> {
               index.onBuildStep(policy, isBuilt);
               runNextStep();

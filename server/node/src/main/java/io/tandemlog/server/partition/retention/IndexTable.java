@@ -268,6 +268,10 @@ record IndexTable(KeyValueReader store, int partitionId) {
   }
 
   private ByteBuffer allocateKey(int kind, int rangeId, int suffixBytes) {
+    return allocateKey(partitionId, kind, rangeId, suffixBytes);
+  }
+
+  static ByteBuffer allocateKey(int partitionId, int kind, int rangeId, int suffixBytes) {
     return StoreKeys.allocateKey(
             partitionId, PartitionKeys.RETENTION_TABLE, 1 + Integer.BYTES + suffixBytes)
         .put((byte) kind)

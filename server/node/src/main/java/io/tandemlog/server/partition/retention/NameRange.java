@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Consecutive stream names that one rule governs. It has only the limit that its index depends on,
@@ -32,12 +34,27 @@ public record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
   private static final Map<List<RetentionRule>, Map<NameRange, RetentionRule>> RANGES_BY_RULES =
       Collections.synchronizedMap(new WeakHashMap<>());
 
-  /** Returns the ranges of the rules that have a limit, in order of name. */
+  private static final Map<List<RetentionRule>, Map<NameRange, RetentionRule>>
+      IDLE_RANGES_BY_RULES = Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** Returns the ranges of the rules that trim single records, in order of name. */
   static Map<NameRange, RetentionRule> listRanges(RetentionPolicy policy) {
-    return RANGES_BY_RULES.computeIfAbsent(policy.rules(), NameRange::computeRanges);
+    return RANGES_BY_RULES.computeIfAbsent(
+        policy.rules(),
+        rules ->
+            computeRanges(rules, RetentionRule::hasRecordLimit, RetentionRule::maxStreamBytes));
   }
 
-  private static Map<NameRange, RetentionRule> computeRanges(List<RetentionRule> rules) {
+  /** Returns the ranges of the rules with an idle limit. Their {@code maxStreamBytes} is 0. */
+  static Map<NameRange, RetentionRule> listIdleRanges(RetentionPolicy policy) {
+    return IDLE_RANGES_BY_RULES.computeIfAbsent(
+        policy.rules(), rules -> computeRanges(rules, rule -> rule.maxIdleMicros() > 0, _ -> 0));
+  }
+
+  private static Map<NameRange, RetentionRule> computeRanges(
+      List<RetentionRule> rules,
+      Predicate<RetentionRule> filter,
+      ToLongFunction<RetentionRule> maxStreamBytes) {
     NavigableMap<byte[], RetentionRule> boundaries = new TreeMap<>(Arrays::compareUnsigned);
     for (RetentionRule rule : rules) {
       byte[] prefix = rule.prefix().getBytes(UTF_8);
@@ -52,8 +69,8 @@ public record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
     for (Map.Entry<byte[], RetentionRule> boundary : boundaries.entrySet()) {
       StreamName end = new StreamName(boundary.getKey());
       RetentionRule rule = enclosingRules.peek();
-      if (rule != null && rule.hasLimit()) {
-        ranges.put(new NameRange(start, end, rule.maxStreamBytes()), rule);
+      if (rule != null && filter.test(rule)) {
+        ranges.put(new NameRange(start, end, maxStreamBytes.applyAsLong(rule)), rule);
       }
       if (boundary.getValue().equals(rule)) {
         enclosingRules.pop();

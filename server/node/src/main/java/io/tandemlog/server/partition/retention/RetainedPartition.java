@@ -25,6 +25,9 @@ public interface RetainedPartition {
   /** {@code stateBytes} is the size of the stream's stored state. */
   void appendTrim(StreamName name, long firstOffset, RecordStamp stamp, int stateBytes);
 
+  /** Logs the expiry of a stream, unless it has changed after {@code cutoff} or is changing. */
+  boolean tryAppendExpiry(StreamName name, long cutoff);
+
   /** Appends an entry, and runs {@code callback} once that and all before it are applied. */
   void whenApplied(Runnable callback);
 

@@ -5,6 +5,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -76,6 +77,7 @@ public final class RetentionEnforcer {
     private SizeMeter.Measurement measurement = SizeMeter.Measurement.EMPTY;
     private long measuredChangeCount = -1;
     private boolean isMeasuring;
+    private boolean isExpiring;
 
     Epoch(long policyVersion) {
       this.policyVersion = policyVersion;
@@ -104,6 +106,10 @@ public final class RetentionEnforcer {
       }
       long nowMicros = context.loop().readClockNanos() / 1000;
       publicationAges.addSample(nowMicros, partition.getClock(), partition.getExpiredTimestamp(0));
+      RetentionPolicy policy = context.cluster().getRetentionPolicy();
+      if (!isExpiring && policy.version() == policyVersion) {
+        expireNextPage(new IdlePass(policy, partition));
+      }
       if (!runningPasses.isEmpty()) {
         return;
       }
@@ -169,6 +175,47 @@ public final class RetentionEnforcer {
           .send(nodeId, MessageTargets.CONTROL_LOOP, RetentionMessages.Report.TYPE, report);
     }
 
+    private void expireNextPage(IdlePass pass) {
+      isExpiring = !pass.isFinished();
+      if (isExpiring) {
+        readIndex(
+            table -> pass.selectStreams(new IdleIndex(table.store(), index.partitionId)),
+            page -> appendExpiries(pass, page));
+      }
+    }
+
+    private void appendExpiries(IdlePass pass, IdlePass.Page page) {
+      if (!context.cluster().isAcceptingWrites()) {
+        isExpiring = false;
+        return;
+      }
+      boolean hasRows = false;
+      for (StreamName name : page.names()) {
+        hasRows |= partition.tryAppendExpiry(name, page.cutoff());
+      }
+      if (hasRows) {
+        context.counters().increment("retention.expired");
+        awaitPage(
+            () -> {
+              if (!isClosed) {
+                expireNextPage(pass);
+              }
+            });
+      } else {
+        expireNextPage(pass);
+      }
+    }
+
+    /** Runs {@code callback} once the rows so far are applied. Until then, no poll is answered. */
+    private void awaitPage(Runnable callback) {
+      unappliedPageCount++;
+      partition.whenApplied(
+          () -> {
+            unappliedPageCount--;
+            callback.run();
+          });
+    }
+
     private void runNextPage() {
       if (!runningPasses.isEmpty() && runningPasses.element().isFinished()) {
         runningPasses.remove();
@@ -204,10 +251,8 @@ public final class RetentionEnforcer {
           trim ->
               partition.appendTrim(
                   trim.name(), trim.firstOffset(), trim.stamp(), trim.stateBytes()));
-      unappliedPageCount++;
-      partition.whenApplied(
+      awaitPage(
           () -> {
-            unappliedPageCount--;
             pass.trimChangeCount = index.recordAppliedPage(page);
             if (!isClosed) {
               runNextPage();

@@ -4,6 +4,7 @@ import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.server.partition.keys.KeyResult;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.state;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.partition.index.RecentIndex;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;

@@ -30,7 +30,7 @@ final class CursorMap extends TreeMap<String, Long> {
       Limits.MAX_CURSORS_PER_STREAM * (ENCODED_CURSOR_BYTES + Limits.MAX_NAME_BYTES);
 
   /** The store keeps each value of a batch, and then copies them all into one array. */
-  static final int BATCH_COPY_COUNT = 2;
+  private static final int BATCH_COPY_COUNT = 2;
 
   private static final int UNKNOWN_COUNT = -1;
 

@@ -11,6 +11,7 @@ import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.keys.KeyPolicy;
+import io.tandemlog.server.partition.retention.IdleIndex;
 import io.tandemlog.server.partition.retention.IndexUpdate;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
@@ -89,11 +90,15 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     List<Stream> streams = changes.getStreams();
     RecentIndex.SlotGroups records = index.groupBySlot(streams.size());
     int[] slots = changes.sortSlots();
+    IdleIndex idleIndex = new IdleIndex(store, partitionId);
     for (int slot : slots) {
       byte[] key = PartitionKeys.getStreamKey(partitionId, streams.get(slot));
-      StreamValue.Builder value = changes.createValue(slot, records);
-      batch.put(key, StreamValueCodec.encode(value.setCursors(encodeCursors(slot, key)).build()));
+      StreamValue value =
+          changes.createValue(slot, records).setCursors(encodeCursors(slot, key)).build();
+      batch.put(key, StreamValueCodec.encode(value));
+      idleIndex.updateStream(batch, streams.get(slot), value);
     }
+    idleIndex.storeRanges(batch);
     IndexUpdate retention = retentionUpdater.apply(batch);
     for (int slot : slots) {
       long nextOffset = changes.getStartOffset(slot) + records.getRecordCount(slot);

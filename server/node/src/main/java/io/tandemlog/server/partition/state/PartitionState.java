@@ -7,6 +7,7 @@ import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.RecentIndex;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.server.partition.keys.KeyTable;
 import io.tandemlog.server.partition.retention.RetentionIndex;

@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.RecentIndex;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import java.util.Arrays;
@@ -105,8 +106,13 @@ public final class Stream extends StreamName {
     return overlay == null ? attributes : overlay.getAttributes(attributes);
   }
 
+  /** Returns whether memory shows that the stream cannot expire at {@code cutoff}. */
+  public boolean isActiveAfter(long cutoff) {
+    return hasUnappliedWrites() || (isLoaded && findLastActivity() > cutoff);
+  }
+
   /** Returns the timestamp of the last applied transaction that changed this loaded stream. */
-  public long findLastActivity() {
+  long findLastActivity() {
     return attributes.findLastActivity(nextOffset, lastTimestamp, cursors != null);
   }
 
@@ -136,7 +142,7 @@ public final class Stream extends StreamName {
     return hasDeleteRow() && !hasUnappliedWrites();
   }
 
-  public boolean hasUnappliedWrites() {
+  boolean hasUnappliedWrites() {
     return overlay != null || unappliedRecordCount > 0;
   }
 

@@ -8,6 +8,7 @@ import io.tandemlog.server.messages.NameTable;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;

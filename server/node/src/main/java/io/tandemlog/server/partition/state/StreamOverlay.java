@@ -6,6 +6,7 @@ import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import java.util.HashMap;
 import java.util.Map;

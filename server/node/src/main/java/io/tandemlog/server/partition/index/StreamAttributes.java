@@ -1,4 +1,4 @@
-package io.tandemlog.server.partition.state;
+package io.tandemlog.server.partition.index;
 
 import com.google.protobuf.ByteString;
 import io.tandemlog.protocol.RecordStamp;
@@ -24,7 +24,7 @@ public record StreamAttributes(
     StreamMetadata metadata,
     long startOffset,
     long activityTimestamp) {
-  static final StreamAttributes DEFAULT =
+  public static final StreamAttributes DEFAULT =
       new StreamAttributes(0, false, 0, StreamMetadata.EMPTY, 0, 0);
 
   /** The last activity of a stream that is deleted, or has nothing that could expire. */
@@ -73,7 +73,7 @@ public record StreamAttributes(
   }
 
   /** {@code lastTimestamp} is that of the {@link RecordStamp} at {@code nextOffset}. */
-  long findLastActivity(long nextOffset, long lastTimestamp, boolean hasCursors) {
+  public long findLastActivity(long nextOffset, long lastTimestamp, boolean hasCursors) {
     if (hasDeleteRow || (nextOffset == startOffset && activityTimestamp == 0 && !hasCursors)) {
       return NEVER_IDLE;
     }
@@ -82,7 +82,7 @@ public record StreamAttributes(
         : Math.max(activityTimestamp, Math.max(lastTimestamp, UNKNOWN_ACTIVITY));
   }
 
-  StreamAttributes withChanges(StreamChanges changes, long timestamp) {
+  public StreamAttributes withChanges(StreamChanges changes, long timestamp) {
     return new StreamAttributes(
         historyVersion,
         hasDeleteRow,
@@ -92,17 +92,17 @@ public record StreamAttributes(
         Math.max(activityTimestamp, timestamp));
   }
 
-  StreamAttributes withNextHistoryVersion() {
+  public StreamAttributes withNextHistoryVersion() {
     return new StreamAttributes(
         historyVersion + 1, hasDeleteRow, closeVersion, metadata, startOffset, activityTimestamp);
   }
 
-  StreamAttributes toDeleted() {
+  public StreamAttributes toDeleted() {
     return new StreamAttributes(
         historyVersion, true, closeVersion, metadata, startOffset, activityTimestamp);
   }
 
-  StreamAttributes toExpired(long nextOffset) {
+  public StreamAttributes toExpired(long nextOffset) {
     return new StreamAttributes(
         historyVersion,
         false,
@@ -113,15 +113,15 @@ public record StreamAttributes(
   }
 
   @SuppressWarnings("ReferenceEquality") // Only that instance is shared.
-  int getHeapBytes() {
+  public int getHeapBytes() {
     return this == DEFAULT
         ? 0
         : OBJECT_BYTES
             + (metadata.isEmpty() ? 0 : METADATA_OVERHEAD_BYTES + metadata.getEncoded().length);
   }
 
-  /** Returns the heap that the batch of a checkpoint needs for the metadata. */
-  int getCheckpointBytes() {
-    return CursorMap.BATCH_COPY_COUNT * metadata.getEncoded().length;
+  /** Returns the heap for the metadata in a checkpoint's batch, which keeps two copies. */
+  public int getCheckpointBytes() {
+    return 2 * metadata.getEncoded().length;
   }
 }
