@@ -155,7 +155,9 @@ final class ContentGenerator {
   private Content.CursorOperation createCursorOperation(String stream) {
     String name = CURSOR_NAMES.get(random.nextInt(CURSOR_NAMES.size()));
     long value = cursorValues.getOrDefault(stream + "/" + name, 0L);
-    long newValue = value + random.nextInt(1, 4);
+    // 0 removes the cursor. Without a record, that would make the name unused again.
+    long newValue =
+        getNextOffset(stream) > 0 && random.nextInt(6) == 0 ? 0 : value + random.nextInt(1, 4);
     return switch (random.nextInt(5)) {
       case 0 -> new Content.CursorOperation(stream, name, null, newValue);
       case 1, 2 -> new Content.CursorOperation(stream, name, value, null);

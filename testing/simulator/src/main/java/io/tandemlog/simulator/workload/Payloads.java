@@ -7,6 +7,7 @@ import io.tandemlog.client.Transaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
@@ -54,7 +55,9 @@ final class Payloads {
       if (cursor.expectedValue() != null) {
         builder.expectCursor(cursor.stream(), cursor.name(), cursor.expectedValue());
       }
-      if (cursor.newValue() != null) {
+      if (Objects.equals(cursor.newValue(), 0L)) {
+        builder.removeCursor(cursor.stream(), cursor.name());
+      } else if (cursor.newValue() != null) {
         builder.setCursor(cursor.stream(), cursor.name(), cursor.newValue());
       }
     }
