@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -65,6 +66,11 @@ public final class ClusterAdmin {
         .valueStream()
         .map(JsonNode::asString)
         .toList();
+  }
+
+  /** Completes once every partition of {@code streams} has a leader, or the request times out. */
+  CompletableFuture<?> waitUntilServed(List<String> streams) {
+    return client.stat(streams);
   }
 
   public Placement getPlacement(Duration timeout) throws IOException, InterruptedException {

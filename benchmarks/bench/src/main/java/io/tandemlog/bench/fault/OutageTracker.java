@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Tells the load which streams the injected faults leave without a majority. Thread-safe. */
 final class OutageTracker {
   /** How long before a fault the load must know it, so that no exchange in flight is unmarked. */
   static final long NOTICE_MICROS = 250_000;
+
+  private static final int PROBE_STREAM_COUNT = 1000;
 
   private final LocalCluster nodes;
   private final ClusterAdmin admin;
@@ -40,14 +44,30 @@ final class OutageTracker {
   private Runnable addUnavailableStreams(List<String> notes) throws InterruptedException {
     try {
       if (stoppedAddresses.size() > 1 || nodes.getNodeCount() < 3) {
-        return outage.addStreams(
+        Predicate<String> isUnavailable =
             admin
                 .getPlacement(TargetSelector.STATUS_TIMEOUT)
-                .selectUnavailableStreams(Set.copyOf(stoppedAddresses)));
+                .selectUnavailableStreams(Set.copyOf(stoppedAddresses));
+        Runnable removeStreams = outage.addStreams(isUnavailable);
+        return () -> runWhenServed(isUnavailable, removeStreams);
       }
     } catch (IOException e) {
       notes.add("the affected exchanges are unknown: " + e.getMessage());
     }
     return () -> {};
+  }
+
+  /** A killed node takes seconds to start, and the outage lasts until then. */
+  private void runWhenServed(Predicate<String> isUnavailable, Runnable task) {
+    List<String> probes =
+        IntStream.range(0, PROBE_STREAM_COUNT)
+            .mapToObj(index -> "outage-probe-" + index)
+            .filter(isUnavailable)
+            .toList();
+    if (probes.isEmpty()) {
+      task.run();
+    } else {
+      var _ = admin.waitUntilServed(probes).whenComplete((_, _) -> task.run());
+    }
   }
 }
