@@ -43,6 +43,7 @@ final class CommitPipeline {
   private final boolean failsFast;
   private final Map<Object, SenderChain> chains = new LinkedHashMap<>();
   private final SendQueues sendQueues = new SendQueues();
+  private final BacklogWindow backlogWindow;
 
   /** Set from a refusal by the whole gateway until it has answered every transmission. */
   private @Nullable String cutOffReason;
@@ -52,9 +53,6 @@ final class CommitPipeline {
   private long submissionCount;
   private long windowBytes;
   private long chargedBytes;
-
-  /** The part of {@link #chargedBytes} that belongs to the backlog of an outage. */
-  private long backlogBytes;
 
   private boolean hasAnswerInOutage;
   private boolean isSendDeferred;
@@ -76,6 +74,7 @@ final class CommitPipeline {
         new CommitDeadlines(
             loop, settings.restartsTimeoutOnProgress, this::getAllCommits, this::onDeadline);
     this.failsFast = settings.failsFast;
+    this.backlogWindow = new BacklogWindow(loop.getNanos());
   }
 
   void submit(PendingCommit commit, Waiter waiter) {
@@ -140,7 +139,7 @@ final class CommitPipeline {
 
   void onDisconnected() {
     chargedBytes = 0;
-    backlogBytes = 0;
+    backlogWindow.clearTransmissions();
     cutOffReason = null;
     for (PendingCommit commit : sequences.getUnfinished()) {
       if (commit.state == State.IN_FLIGHT) {
@@ -178,7 +177,7 @@ final class CommitPipeline {
       default -> throw new MalformedFrameException("COMMIT_RESULT has unknown status " + status);
     }
     chargedBytes -= commit.chargedBytes;
-    backlogBytes -= commit.isBacklog ? commit.chargedBytes : 0;
+    backlogWindow.recordAnswer(commit, status == CommitStatus.COMMITTED, loop.getNanos());
     queueToSend(chain);
     // A node sends GOAWAY when it is cut off, which a client that connects later has missed.
     if (refusal != null
@@ -194,7 +193,7 @@ final class CommitPipeline {
   }
 
   void deferSend() {
-    if (!isSendDeferred && hasQueuedChains()) {
+    if (!isSendDeferred && (hasQueuedChains() || sendQueues.hasRetransmission())) {
       isSendDeferred = true;
       loop.deferWork(this::sendQueued);
     }
@@ -360,7 +359,7 @@ final class CommitPipeline {
 
   private void finishWithAnswer(PendingCommit commit, @Nullable TandemException error) {
     SenderChain chain = requireNonNull(commit.chain);
-    chain.growWindow();
+    chain.recordAnswer();
     chain.progressNanos = loop.getNanos();
     retries.onProgress(chain);
     hasAnswerInOutage = retries.hasOutage();
@@ -413,9 +412,8 @@ final class CommitPipeline {
     return sendQueues.hasChain(canSendBacklog());
   }
 
-  /** A backlog goes first, but leaves half of the window to the other senders. */
   private boolean canSendBacklog() {
-    return 2 * backlogBytes < windowBytes;
+    return backlogWindow.hasCapacity(windowBytes, chargedBytes);
   }
 
   boolean hasUnresolvedCommits() {
@@ -427,17 +425,29 @@ final class CommitPipeline {
   }
 
   private boolean canSend() {
-    return cutOffReason == null && chargedBytes < windowBytes && gateway.isWritable();
+    return chargedBytes < windowBytes && canRetransmit();
+  }
+
+  private boolean canRetransmit() {
+    return cutOffReason == null && gateway.isWritable();
   }
 
   /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
   private void sendQueued() {
     isSendDeferred = false;
-    if (!hasQueuedChains() || !canSend() || !gateway.confirmClusterTime()) {
+    boolean isSendable =
+        sendQueues.hasRetransmission() ? canRetransmit() : hasQueuedChains() && canSend();
+    if (!isSendable || !gateway.confirmClusterTime()) {
       return;
     }
     // Opens are paced and commits are not, so commits get only the remaining output buffer.
     sendFollowOpens.run();
+    while (sendQueues.hasRetransmission() && canRetransmit()) {
+      SenderChain chain = sendQueues.takeRetransmission();
+      if (chain.hasUnresolved() && sendNextCommit(chain)) {
+        sendQueues.addChain(chain);
+      }
+    }
     while (hasQueuedChains() && canSend()) {
       SenderChain chain = requireNonNull(sendQueues.pollChain(canSendBacklog()));
       if (sendTurn(chain)) {
@@ -449,17 +459,25 @@ final class CommitPipeline {
   /** Returns whether {@code chain} may have more to send. */
   private boolean sendTurn(SenderChain chain) {
     for (int count = 0; count < COMMITS_PER_TURN && canSend(); count++) {
-      PendingCommit commit = chain.pollSendable();
-      if (commit == null) {
-        return false;
+      if (chain.hasBacklog() && !canSendBacklog()) {
+        return true;
       }
-      if (commit.isCancelled) {
-        finishCommit(commit, commit.createCancellationError());
-      } else {
-        writeCommit(commit);
+      if (!sendNextCommit(chain)) {
+        return false;
       }
     }
     return true;
+  }
+
+  /** Returns false if {@code chain} has nothing to send now. */
+  private boolean sendNextCommit(SenderChain chain) {
+    PendingCommit commit = chain.pollSendable();
+    if (commit != null && commit.isCancelled) {
+      finishCommit(commit, commit.createCancellationError());
+    } else if (commit != null) {
+      writeCommit(commit);
+    }
+    return commit != null;
   }
 
   private void writeCommit(PendingCommit commit) {
@@ -487,7 +505,8 @@ final class CommitPipeline {
     commit.chargedBytes =
         Wire.endFrame(output, startIndex) - 1 + body.savedBytes + Limits.COMMIT_OVERHEAD_BYTES;
     chargedBytes += commit.chargedBytes;
-    backlogBytes += commit.isBacklog ? commit.chargedBytes : 0;
+    commit.sentNanos = loop.getNanos();
+    backlogWindow.recordTransmission(commit);
     if (commit.isRetransmitted) {
       context.statistics.increment(Counter.RESENDS);
     }

@@ -33,12 +33,12 @@ final class GatewayConnection {
   private static final int SILENT_TICKS_BEFORE_PING = 2;
 
   /** The limit for a gateway that has been punctual: it has not been silent for LATE_TICKS. */
-  private static final int MIN_TIMEOUT_TICKS = 6;
+  private static final int MIN_TIMEOUT_TICKS = 5;
 
   /** This many timeouts, or those of half of the known nodes, may be the outage of a zone. */
   private static final int MAX_OUTAGE_TIMEOUTS = 8;
 
-  private static final int LATE_TICKS = 4;
+  private static final int LATE_TICKS = 3;
   private static final long EXTENDED_TIMEOUT_PERIOD_NANOS = 30_000_000_000L;
 
   private static final long KEEPALIVE_NANOS = 5_000_000_000L;

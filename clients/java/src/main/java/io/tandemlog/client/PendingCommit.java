@@ -73,6 +73,8 @@ final class PendingCommit {
   /** What the transmission in flight is charged against the commit window. */
   int chargedBytes;
 
+  long sentNanos;
+
   /** Whether the transmission in flight belongs to the backlog of an outage. */
   boolean isBacklog;
 

@@ -19,6 +19,12 @@ final class SendQueues {
   private final PriorityQueue<SenderChain> retryQueue =
       new PriorityQueue<>(Comparator.comparingLong(chain -> chain.retryOrdinal));
 
+  /**
+   * The chains with transactions of unknown outcome. Other transactions can wait for those at the
+   * leaders, and fill the window meanwhile, so a retransmission does not wait for the window.
+   */
+  private final ArrayDeque<SenderChain> retransmissionQueue = new ArrayDeque<>();
+
   /** The chains with the backlog of an outage, oldest first. It can take long to drain. */
   private final PriorityQueue<SenderChain> backlogQueue =
       new PriorityQueue<>(Comparator.comparingLong(chain -> chain.backlogOrdinal));
@@ -27,6 +33,10 @@ final class SendQueues {
     PendingCommit head = chain.getHead();
     if (chain.isBackingOff || head == null) {
       return;
+    }
+    if (chain.hasUnresolved() && !chain.isQueuedToRetransmit) {
+      chain.isQueuedToRetransmit = true;
+      retransmissionQueue.add(chain);
     }
     if (chain.hasBacklog()) {
       if (!chain.isQueuedAsBacklog) {
@@ -44,6 +54,15 @@ final class SendQueues {
       chain.retryOrdinal = head.ordinal;
       retryQueue.add(chain);
     }
+  }
+
+  boolean hasRetransmission() {
+    return !retransmissionQueue.isEmpty();
+  }
+
+  SenderChain takeRetransmission() {
+    retransmissionQueue.element().isQueuedToRetransmit = false;
+    return retransmissionQueue.remove();
   }
 
   boolean hasChain(boolean includesBacklog) {

@@ -3,6 +3,7 @@ package io.tandemlog.client;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.PendingCommit.State;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,18 @@ final class SenderChain {
   /** A chain whose window has grown past this has recovered, and loses its priority. */
   private static final int MAX_RETRYING_WINDOW = 64;
 
+  /** The window after the first answer that ends a failure. */
+  private static final int RESUMED_WINDOW = 32;
+
   /** The sender's name, or the transaction itself if it is exempt from sender order. */
   final Object key;
 
   boolean isQueuedToSend;
   boolean isQueuedToRetry;
   boolean isQueuedAsBacklog;
+  boolean isQueuedToRetransmit;
 
-  // The ordinal of the head when the chain entered each of those queues.
+  // The ordinal of the head when the chain entered the queues of retries and of the backlog.
   long retryOrdinal;
   long backlogOrdinal;
 
@@ -52,7 +57,7 @@ final class SenderChain {
   /** Null until a transaction checks a stream other than the sender. */
   private @Nullable StreamUses streamUses;
 
-  /** The transactions with lower ordinals have waited for an outage. */
+  /** The transactions with lower ordinals have waited for an outage, or behind its backlog. */
   private long backlogEndOrdinal;
 
   private long bufferBytes;
@@ -92,12 +97,19 @@ final class SenderChain {
     return abortedCount > 0;
   }
 
+  boolean hasUnresolved() {
+    return unresolvedCount > 0;
+  }
+
   boolean isRetrying() {
     return unresolvedCount > 0 || window <= MAX_RETRYING_WINDOW;
   }
 
   void append(PendingCommit commit) {
     OutageChains index = leaveOutageChains();
+    if (sendCursor != null && hasBacklog()) {
+      backlogEndOrdinal = commit.ordinal + 1;
+    }
     bufferBytes += commit.content.getBufferBytes();
     commit.chain = this;
     commit.previous = tail;
@@ -202,6 +214,15 @@ final class SenderChain {
   /** One more per answer doubles the window in each round trip. */
   void growWindow() {
     window = Math.min(MAX_WINDOW, window + 1);
+  }
+
+  /** Grows the window for a final answer. Only a contended cause calls for a slow start. */
+  void recordAnswer() {
+    growWindow();
+    ErrorCode cause = lastError == null ? null : lastError.code();
+    if (failureCount > 0 && cause != ErrorCode.CONFLICT && cause != ErrorCode.OVERLOADED) {
+      window = Math.max(window, RESUMED_WINDOW);
+    }
   }
 
   void resetWindow() {

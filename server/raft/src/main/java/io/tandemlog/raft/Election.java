@@ -154,6 +154,10 @@ final class Election {
   void onPreVoteRequest(int senderId, VoteRequest request) {
     if (request.term() > state.getTerm()) {
       suspectLeader(senderId);
+      // Each voter has its own timeout for the leader's node, and the shorter one suffices.
+      if (leaderId != Raft.NO_MEMBER && environment.isSuspect(leaderId)) {
+        suspectLeader(leaderId);
+      }
     }
     boolean isGranted =
         leaderId == Raft.NO_MEMBER

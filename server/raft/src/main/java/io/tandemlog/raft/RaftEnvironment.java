@@ -15,6 +15,11 @@ public interface RaftEnvironment {
    */
   boolean isAlive(int memberId);
 
+  /** Returns whether the member's node is alive, but its heartbeat is overdue. */
+  default boolean isSuspect(int memberId) {
+    return false;
+  }
+
   /** Returns false once this member cannot apply entries. It then votes, but never campaigns. */
   default boolean canLead() {
     return true;

@@ -9,6 +9,8 @@ import io.tandemlog.raft.RaftMessage.VoteResponse;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sections 5.2 and 5.4.1 of the Raft paper, pre-vote, and elections without heartbeats. */
 class ElectionTest {
@@ -30,6 +32,17 @@ class ElectionTest {
     assertThat(group.deliveredCount).isEqualTo(deliveredCount);
     assertThat(group.members)
         .allMatch(member -> member.raft.getDeadlineNanos() == Raft.NO_DEADLINE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void preVoteIsGrantedBeforeTheVotersOwnTimeoutOnlyIfTheLeaderIsSuspect(boolean isSuspect) {
+    third.suspectId = isSuspect ? 1 : Raft.NO_MEMBER;
+    long term = third.raft.getTerm() + 1;
+    third.raft.onMessage(2, new VoteRequest(term, true, new EntryId(8, 8), 1));
+
+    assertThat(((VoteResponse) group.packets.iterator().next().message()).isGranted())
+        .isEqualTo(isSuspect);
   }
 
   @Test

@@ -16,6 +16,7 @@ final class TestMember implements RaftEnvironment {
   }
 
   final int id;
+  int suspectId = Raft.NO_MEMBER;
   final List<Entry> entries = new ArrayList<>();
   Raft raft;
   boolean isStorageFull;
@@ -150,6 +151,11 @@ final class TestMember implements RaftEnvironment {
   @Override
   public boolean isAlive(int memberId) {
     return group.isConnected(id, memberId);
+  }
+
+  @Override
+  public boolean isSuspect(int memberId) {
+    return memberId == suspectId;
   }
 
   @Override

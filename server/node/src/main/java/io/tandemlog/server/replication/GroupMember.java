@@ -260,6 +260,11 @@ final class GroupMember implements RaftEnvironment {
   }
 
   @Override
+  public boolean isSuspect(int memberId) {
+    return host.cluster.isPeerSuspect(memberId);
+  }
+
+  @Override
   public boolean canLead() {
     return !failureHandler.isHalted() && !isResetDue;
   }

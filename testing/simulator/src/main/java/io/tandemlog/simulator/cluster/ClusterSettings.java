@@ -108,11 +108,19 @@ public record ClusterSettings(
   }
 
   public ClusterSettings withReplicaCount(int newReplicaCount) {
+    return withCounts(newReplicaCount, loopCount);
+  }
+
+  public ClusterSettings withLoopCount(int newLoopCount) {
+    return withCounts(replicaCount, newLoopCount);
+  }
+
+  private ClusterSettings withCounts(int newReplicaCount, int newLoopCount) {
     return new ClusterSettings(
         nodeCount,
         newReplicaCount,
         partitionCount,
-        loopCount,
+        newLoopCount,
         zoneCount,
         syncDelayNanos,
         wakeDelayNanos,

@@ -310,6 +310,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void splitFrames(byte[] segment) {
+    loop.chargeInput(segment.length);
     if (!splitter.feed(loop.getAllocator().buffer(segment.length).writeBytes(segment))) {
       close();
     }

@@ -18,6 +18,7 @@ public final class SimulatedHost {
   double outboundLossShare;
   double inboundLossShare;
   private double cpuWaitShare;
+  long inputNanosPerByte;
 
   /** A scripted test holds nothing back unless it asks for that. */
   CycleSettings cycleSettings = new CycleSettings(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1);
@@ -77,6 +78,14 @@ public final class SimulatedHost {
   /** Sets the wait for processors that the kernel reports. It delays no task. */
   public void setCpuWaitShare(double cpuWaitShare) {
     this.cpuWaitShare = cpuWaitShare;
+  }
+
+  /**
+   * Makes the host's loops take time: after an iteration, a loop is busy for {@code nanosPerByte}
+   * for each byte that it has read, and reports that as its utilization.
+   */
+  public void setInputCost(long nanosPerByte) {
+    inputNanosPerByte = nanosPerByte;
   }
 
   /** Sets the intervals of the processes that start later. */

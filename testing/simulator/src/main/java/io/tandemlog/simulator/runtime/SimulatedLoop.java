@@ -32,6 +32,11 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   private boolean isIterationPending;
   private boolean isBlocked;
 
+  /** The time that the input of the latest iteration takes. */
+  private long workNanos;
+
+  private double utilization;
+
   SimulatedLoop(SimulatedProcess process, int index) {
     this.process = process;
     this.index = index;
@@ -62,7 +67,7 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
 
   @Override
   public double getUtilization() {
-    return process.host.loopUtilization;
+    return Math.max(utilization, process.host.loopUtilization);
   }
 
   @Override
@@ -167,6 +172,10 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
         this, () -> work.apply(process.host.network.getObjectStore()), completion);
   }
 
+  void chargeInput(int byteCount) {
+    workNanos += byteCount * process.host.inputNanosPerByte;
+  }
+
   void setBlocked(boolean isBlocked) {
     this.isBlocked = isBlocked;
     requestIteration();
@@ -182,8 +191,10 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   private void requestIteration() {
     if (!isIterationPending) {
       isIterationPending = true;
-      long pauseNanos =
-          Math.max(0, process.cycle.getIterationNanos(lastIterationNanos) - getNanos());
+      long startNanos =
+          Math.max(
+              lastIterationNanos + workNanos, process.cycle.getIterationNanos(lastIterationNanos));
+      long pauseNanos = Math.max(0, startNanos - getNanos());
       process.schedule(pauseNanos + process.drawWakeDelay(), iteration);
     }
   }
@@ -193,6 +204,11 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
       isIterationPending = false;
       return;
     }
+    long elapsedNanos = Math.max(1, getNanos() - lastIterationNanos);
+    utilization =
+        Cycle.updateAverage(
+            utilization, Math.min(1, (double) workNanos / elapsedNanos), elapsedNanos);
+    workNanos = 0;
     lastIterationNanos = getNanos();
     process.sampleLoad(lastIterationNanos);
     Iteration.runPhases(List.of(this));

@@ -63,10 +63,11 @@ class ClientCommitTest extends ScriptedClientFixture {
   }
 
   @Test
-  void renumbersAnAbortedChainInOrderWithADoublingWindow() {
+  void renumbersAChainAfterAConflictInOrderWithADoublingWindow() {
     commitAll("a", "b", "c", "d");
     List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<1", "c:3<2", "d:4<3");
-    sent.subList(0, 3).forEach(commit -> commit.answerAborted(ErrorCode.ABORTED));
+    sent.getFirst().answerAborted(ErrorCode.CONFLICT);
+    sent.subList(1, 3).forEach(commit -> commit.answerAborted(ErrorCode.ABORTED));
     runUntilQuiet();
     commitAll("e");
     expectCommits();
@@ -324,10 +325,10 @@ class ClientCommitTest extends ScriptedClientFixture {
     cluster.commitWindowBytes = 1;
     TandemClient narrow = connect(createBuilder());
     List.of("a", "b", "c", "d").forEach(name -> narrow.commit(createAppend(name, name).build()));
-    expectCommits("a:1<0").getFirst().answer(CommitStatus.RESEND);
+    expectCommits("a:1<0").getFirst().answerAborted(ErrorCode.ABORTED);
     expectCommits("b:2<0").getFirst().answerCommitted(0);
-    expectCommits("a:1<0").getFirst().answerCommitted(0);
-    expectCommits("c:3<0");
+    expectCommits("a:3<0").getFirst().answerCommitted(0);
+    expectCommits("c:4<0");
   }
 
   @Test

@@ -129,13 +129,13 @@ class ClientConnectionTest extends ScriptedClientFixture {
     scheduler.runFor(6 * SECOND);
     String firstAddress = client.getGatewayAddress();
     nodes.get(firstAddress).pause();
-    assertMovesWithin(client, 650 * MILLISECOND);
+    assertMovesWithin(client, 550 * MILLISECOND);
     nodes.get(firstAddress).resume();
 
     scheduler.runFor(6 * SECOND);
     String address = client.getGatewayAddress();
     // The first stall ends just before the short limit, and the second exceeds that limit.
-    for (long stallMillis : new long[] {450, 750}) {
+    for (long stallMillis : new long[] {350, 750}) {
       cluster.getGateway().send(FrameType.PONG, body -> body.writeLong(0));
       scheduler.runFor(5 * MILLISECOND);
       nodes.get(address).pause();

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.client;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,21 +70,8 @@ class OutageContainmentTest extends ScriptedClientFixture {
   @Test
   void backlogOfAnOutageLeavesHalfOfTheWindowToOtherSenders() {
     TandemClient client = connect(createBuilder());
-    for (int index = 0; index < 100; index++) {
-      var _ = client.commit(createAppend("s" + index, "a").build());
-    }
-    refuseCommits(OUTAGE, 2 * SECOND);
-    cluster
-        .getGateway()
-        .send(
-            FrameType.COMMIT_WINDOW,
-            body -> {
-              Wire.writeVarint(body, 20_000);
-              TaggedFields.writeField(
-                  body,
-                  FieldTag.COMMIT_WINDOW_PARTITION,
-                  value -> Wire.writeVarint(value, PARTITION));
-            });
+    createBacklog(client, 100);
+    endOutage(/* windowBytes= */ 20_000);
     runUntilQuiet();
     assertThat(cluster.commits).hasSizeBetween(15, 20);
     cluster.commits.clear();
@@ -91,6 +79,46 @@ class OutageContainmentTest extends ScriptedClientFixture {
     var _ = client.commit(createAppend("other", "b").build());
     runUntilQuiet();
     assertThat(cluster.commits).map(ReceivedCommit::data).containsExactly("b");
+  }
+
+  @Test
+  void backlogGrowsOnlyWhileItsCommitsAreFast() {
+    TandemClient client = connect(createBuilder());
+    createBacklog(client, 1500);
+    endOutage(/* windowBytes= */ 1 << 20);
+
+    assertThat(answerRounds(4, 50 * MILLISECOND)).isLessThan(40);
+    assertThat(answerRounds(8, 10 * MILLISECOND)).isGreaterThan(100);
+    assertThat(answerRounds(4, 50 * MILLISECOND)).isLessThan(40);
+  }
+
+  @Test
+  void retransmissionDoesNotWaitForTheWindow() {
+    TandemClient client = connect(createBuilder());
+    var _ = client.commit(createAppend("s", "a").build());
+    var _ = client.commit(createAppend("t", "b").build());
+    List<ReceivedCommit> sent = expectCommits("a:1<0", "b:2<0");
+    setCommitWindow(1);
+    var _ = client.commit(createAppend("s", "c").build());
+    sent.getFirst().answer(CommitStatus.RESEND);
+
+    expectCommits("a:1<0");
+  }
+
+  @Test
+  void senderResumesPipeliningAfterOneCommit() {
+    TandemClient client = connect(createBuilder());
+    var _ = client.commit(createAppend("s", "a").build());
+    expectCommits("a:1<0").getFirst().answerRefused(PARTITION);
+    ReceivedCommit probe = expectCommits("a:2<0").getFirst();
+    for (int index = 0; index < 40; index++) {
+      var _ = client.commit(createAppend("s", "b").build());
+    }
+    expectCommits();
+    probe.answerCommitted(0);
+    runUntilQuiet();
+
+    assertThat(cluster.commits).hasSize(32);
   }
 
   @Test
@@ -106,6 +134,39 @@ class OutageContainmentTest extends ScriptedClientFixture {
     assertThat(commits.subList(0, 18)).noneMatch(commit -> commit.isDone());
     assertThat(commits.subList(20, 38))
         .allMatch(commit -> awaitError(commit).getCode() == ErrorCode.DISK_FULL);
+  }
+
+  private void createBacklog(TandemClient client, int senderCount) {
+    for (int index = 0; index < senderCount; index++) {
+      var _ = client.commit(createAppend("s" + index, "a").build());
+    }
+    refuseCommits(OUTAGE, 2 * SECOND);
+  }
+
+  private void endOutage(int windowBytes) {
+    cluster
+        .getGateway()
+        .send(
+            FrameType.COMMIT_WINDOW,
+            body -> {
+              Wire.writeVarint(body, windowBytes);
+              TaggedFields.writeField(
+                  body,
+                  FieldTag.COMMIT_WINDOW_PARTITION,
+                  value -> Wire.writeVarint(value, PARTITION));
+            });
+  }
+
+  /** Commits all transmissions after each interval, and returns their number in the last one. */
+  private int answerRounds(int roundCount, long intervalNanos) {
+    int commitCount = 0;
+    for (int round = 0; round < roundCount; round++) {
+      scheduler.runFor(intervalNanos);
+      commitCount = cluster.commits.size();
+      cluster.commits.forEach(commit -> commit.answerCommitted(0));
+      cluster.commits.clear();
+    }
+    return commitCount;
   }
 
   private void refuseCommits(ErrorDetail error, long durationNanos) {

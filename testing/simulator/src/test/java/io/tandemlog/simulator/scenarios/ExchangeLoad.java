@@ -15,14 +15,13 @@ import java.util.stream.IntStream;
 
 /** One client's exchanges between random streams, at a fixed rate whatever their latency is. */
 final class ExchangeLoad {
-  private static final String DATA = ".".repeat(1000);
-
   private final Scenario scenario;
   private final TandemClient client;
   private final List<String> senders;
   private final List<String> receivers;
   private final Random random = new Random(1);
   private final List<Exchange> exchanges = new ArrayList<>();
+  private String data = ".".repeat(1000);
   private long intervalNanos;
 
   private static final class Exchange {
@@ -44,6 +43,11 @@ final class ExchangeLoad {
     return IntStream.range(0, count * leaders.length)
         .mapToObj(index -> scenario.findStream(leaders[index % leaders.length], prefix + index))
         .toList();
+  }
+
+  ExchangeLoad setResultBytes(int byteCount) {
+    data = ".".repeat(byteCount);
+    return this;
   }
 
   /** A rate of 0 ends the load. */
@@ -92,7 +96,7 @@ final class ExchangeLoad {
     exchanges.add(exchange);
     Transaction transaction =
         appendToAll("receipt", senders.get(random.nextInt(senders.size())))
-            .append(receivers.get(random.nextInt(receivers.size())), DATA)
+            .append(receivers.get(random.nextInt(receivers.size())), data)
             .build();
     var _ = client.commit(transaction).thenRun(() -> exchange.endNanos = scenario.getNanos());
     scenario.cluster.getScheduler().schedule(intervalNanos, this::submitExchange);

@@ -1,6 +1,7 @@
 package io.tandemlog.server.gateway.commit;
 
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.server.kernel.NodeLoop;
 
 /**
  * One loop's memory for the transactions that it holds or has in flight, shared equally among the
@@ -19,8 +20,7 @@ public final class CommitBudget {
   /** Each active connection's part of the budget. It can be far below the smallest window. */
   private long shareBytes;
 
-  /** Each active connection's part of the {@link WindowSizer}. */
-  private long windowBytes;
+  private int connectionCount;
 
   public CommitBudget(long budgetBytes, long nowNanos) {
     windowSizer = new WindowSizer(budgetBytes, nowNanos);
@@ -40,6 +40,7 @@ public final class CommitBudget {
 
   /** Returns the window of a connection whose {@code waitingBytes} are held for slow partitions. */
   public long getWindowBytes(long waitingBytes) {
+    long windowBytes = windowSizer.getWindowBytes() / connectionCount;
     return Math.max(minWindowBytes, Math.min(shareBytes, windowBytes + waitingBytes));
   }
 
@@ -49,9 +50,21 @@ public final class CommitBudget {
 
   public void updateShares(
       int activeConnectionCount, double utilization, int nodeCount, long nowNanos) {
-    int divisor = Math.max(1, activeConnectionCount);
-    shareBytes = Math.max(1, budgetBytes / divisor);
-    windowBytes = windowSizer.updateWindow(utilization, nodeCount, nowNanos) / divisor;
+    connectionCount = Math.max(1, activeConnectionCount);
+    shareBytes = Math.max(1, budgetBytes / connectionCount);
+    windowSizer.updateWindow(utilization, nodeCount, nowNanos);
+  }
+
+  public boolean isOverloadStarting(NodeLoop loop) {
+    return windowSizer.isOverloadStarting(usedBytes, loop);
+  }
+
+  /**
+   * Shrinks the windows at once, so that a backlog stays in the clients. Their oldest transactions
+   * then finish first, instead of sharing the loops with all the others.
+   */
+  public void expectBacklog() {
+    windowSizer.markBusy();
   }
 
   void recordCommit(GatewayCommit commit, long nowNanos) {

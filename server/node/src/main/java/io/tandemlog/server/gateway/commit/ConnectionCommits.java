@@ -107,7 +107,6 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     startMicros = context.cluster().getClusterMicros();
     this.output = output;
     this.clientId = clientId;
-    grantedWindowBytes = budget.getWindowBytes(/* waitingBytes= */ 0);
     activeUntilNanos = context.loop().getNanos();
     nextFinishNanos = activeUntilNanos;
   }
@@ -132,7 +131,12 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       sampledChargedBytes += chargedBytes;
       GatewayCommit commit =
           new GatewayCommit(
-              sequence, frame.getContentDigest(), chargedBytes, partitions, nowNanos, nowNanos);
+              sequence,
+              frame.getContentDigest(),
+              chargedBytes,
+              partitions,
+              nowNanos,
+              nowNanos);
       checkRoutes(commit);
       checkDisks(commit);
       if (!budget.canAdmitTransaction(usedBytes, chargedBytes)) {
@@ -145,7 +149,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
         output.endFrame();
         return;
       }
-      if (!held.tryHold(commit, body, startIndex)) {
+      if (!held.tryHold(commit, body, startIndex, mayBeRetransmission(commit))) {
         sendPrepares(commit);
       }
       chargeBytes(chargedBytes);
@@ -289,7 +293,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     return usedBytes > 0 || nowNanos - activeUntilNanos < 0;
   }
 
-  /** Runs timeouts, and tells the client of a new window. */
+  /** Runs timeouts, and updates the window. */
   public void onTick(long nowNanos) {
     while (!inFlight.isEmpty()) {
       GatewayCommit oldest = requireNonNull(inFlight.get(inFlight.firstLongKey()));
@@ -306,6 +310,17 @@ public final class ConnectionCommits implements HeldCommits.Owner {
         && (unforwardedFinish.exceptions().length > 0 || !isActive(nowNanos))) {
       forwardFinish();
     }
+    updateWindow(nowNanos);
+  }
+
+  /** Returns the window for the WELCOME, which can be sent long after the connection began. */
+  public long grantFirstWindow() {
+    grantedWindowBytes = scaleWindow();
+    return grantedWindowBytes;
+  }
+
+  /** Tells an active client of a window that has changed by more than an eighth. */
+  public void updateWindow(long nowNanos) {
     long windowBytes = scaleWindow();
     if (isActive(nowNanos) && Math.abs(windowBytes - grantedWindowBytes) > grantedWindowBytes / 8) {
       grantedWindowBytes = windowBytes;
@@ -379,11 +394,16 @@ public final class ConnectionCommits implements HeldCommits.Owner {
    * They log at most one fence for it, after which the client uses a new sequence.
    */
   private void checkDisks(GatewayCommit commit) throws InvalidRequestException {
-    if (frame.getSubmitMicros() >= startMicros && commit.sequence() > highestResentSequence) {
+    if (!mayBeRetransmission(commit)) {
       for (int partitionId : commit.partitions()) {
         InvalidRequestException.throwIfPresent(fullPartitions.findRefusal(partitionId));
       }
     }
+  }
+
+  /** Returns whether an earlier transmission of the shared frame may have reached a leader. */
+  private boolean mayBeRetransmission(GatewayCommit commit) {
+    return frame.getSubmitMicros() < startMicros || commit.sequence() <= highestResentSequence;
   }
 
   /**

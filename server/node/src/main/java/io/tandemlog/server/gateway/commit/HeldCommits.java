@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * while its predecessor is held, and is refused here if that does not commit.
  */
 final class HeldCommits implements CommitScheduler.Sender {
-  private static final ErrorDetail PREDECESSOR_REFUSED =
+  static final ErrorDetail PREDECESSOR_REFUSED =
       ErrorDetail.of(ErrorCode.ABORTED, "the sender's preceding transaction has not committed");
 
   /** A held transaction keeps its client's watermark back, and so the leaders' memory. */
@@ -106,8 +106,10 @@ final class HeldCommits implements CommitScheduler.Sender {
   /**
    * Returns false if the transaction in the shared frame may be sent now. Otherwise it copies
    * {@code body} from {@code startIndex}, which is after the sequence.
+   *
+   * @param mayBeInDoubt exempts it from the limits, because the bytes in flight may wait for it
    */
-  boolean tryHold(GatewayCommit commit, ByteBuf body, int startIndex)
+  boolean tryHold(GatewayCommit commit, ByteBuf body, int startIndex, boolean mayBeInDoubt)
       throws InvalidRequestException {
     CommitFrame frame = services.frame();
     long previousSequence = frame.getPreviousSequence();
@@ -115,7 +117,7 @@ final class HeldCommits implements CommitScheduler.Sender {
     if (frame.isBacklog()) {
       scheduler.onBacklog(commit);
     }
-    int stageIndex = scheduler.findFullStage(commit, 0, commit.arrivalNanos());
+    int stageIndex = mayBeInDoubt ? CommitScheduler.NO_STAGE : scheduler.findFullStage(commit, 0, commit.arrivalNanos());
     if (stageIndex == CommitScheduler.NO_STAGE && !hasHeld()) {
       return false;
     }

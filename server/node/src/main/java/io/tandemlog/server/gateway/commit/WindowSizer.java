@@ -1,5 +1,6 @@
 package io.tandemlog.server.gateway.commit;
 
+import io.tandemlog.server.kernel.NodeLoop;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,7 +18,7 @@ final class WindowSizer {
   private static final int BUSY_LATENCY_FACTOR = 6;
 
   /** Being busy never takes them below this part of the budget, so it cannot collapse the rate. */
-  private static final int BUSY_BUDGET_DIVISOR = 4;
+  private static final int BUSY_BUDGET_DIVISOR = 12;
 
   /** If most commits take longer, the slower ones start recoveries, which add to the overload. */
   private static final long MAX_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -33,6 +34,8 @@ final class WindowSizer {
   /** What keeps most commits within {@link #MAX_LATENCY_NANOS}. */
   private long maxWindowBytes;
 
+  private long busyWindowBytes;
+
   // Since the last update.
   private long startNanos;
   private long committedBytes;
@@ -42,6 +45,7 @@ final class WindowSizer {
   WindowSizer(long budgetBytes, long nowNanos) {
     this.budgetBytes = budgetBytes;
     maxWindowBytes = budgetBytes;
+    busyWindowBytes = budgetBytes / BUSY_BUDGET_DIVISOR;
     startNanos = nowNanos;
   }
 
@@ -52,8 +56,23 @@ final class WindowSizer {
     slowCountExcess += latencyNanos > MAX_LATENCY_NANOS ? 1 : -1;
   }
 
-  /** Returns the sum of the windows until the next call. */
-  long updateWindow(double loopUtilization, int nodeCount, long nowNanos) {
+  /** Makes the loop count as busy, until its utilization shows that it is not. */
+  void markBusy() {
+    utilization = 1;
+    isBusy = true;
+  }
+
+  /** Returns whether an overload has begun that the smoothed utilization does not show yet. */
+  boolean isOverloadStarting(long usedBytes, NodeLoop loop) {
+    return !isBusy && usedBytes > busyWindowBytes && loop.getUtilization() >= BUSY_UTILIZATION;
+  }
+
+  /** Returns the sum of the windows. */
+  long getWindowBytes() {
+    return isBusy ? Math.min(maxWindowBytes, busyWindowBytes) : maxWindowBytes;
+  }
+
+  void updateWindow(double loopUtilization, int nodeCount, long nowNanos) {
     utilization += UPDATE_WEIGHT * (loopUtilization - utilization);
     isBusy = utilization >= (isBusy ? IDLE_UTILIZATION : BUSY_UTILIZATION);
     double latestRate = (double) committedBytes / Math.max(1, nowNanos - startNanos);
@@ -69,14 +88,13 @@ final class WindowSizer {
     long minBytes =
         Math.max(InFlightLimit.MIN_LIMIT_BYTES, 3 * budgetBytes / 8 / Math.max(3, nodeCount));
     maxWindowBytes = Math.min(budgetBytes, Math.max(minBytes, maxWindowBytes));
-    long busyBytes =
+    busyWindowBytes =
         Math.max(
             budgetBytes / BUSY_BUDGET_DIVISOR,
             getCoveredBytes(BUSY_COVERED_NANOS, BUSY_LATENCY_FACTOR));
     startNanos = nowNanos;
     committedBytes = 0;
     slowCountExcess = 0;
-    return isBusy ? Math.min(maxWindowBytes, busyBytes) : maxWindowBytes;
   }
 
   private long getCoveredBytes(long minNanos, int latencyFactor) {

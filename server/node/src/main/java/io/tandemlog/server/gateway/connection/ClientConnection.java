@@ -143,7 +143,10 @@ final class ClientConnection implements ConnectionHandler {
       onFrameWithoutCluster(frameType);
     } else {
       switch (frameType) {
-        case FrameType.COMMIT -> commits.onCommit(body);
+        case FrameType.COMMIT -> {
+          commits.onCommit(body);
+          gateway.onCommitReceived();
+        }
         case FrameType.FINISHED -> commits.onFinished(body);
         case FrameType.FOLLOW_OPEN -> follows.onOpen(body);
         case FrameType.FOLLOW_CREDIT -> follows.onCredit(body);

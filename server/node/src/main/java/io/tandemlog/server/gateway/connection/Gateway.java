@@ -101,6 +101,7 @@ public final class Gateway {
               public void onRouteReset(int partitionId) {
                 follows.onRouteReset(partitionId);
                 scheduler.onRouteReset(partitionId);
+                expectBacklog();
                 for (ClientConnection client : clients.values()) {
                   if (client.commits != null) {
                     client.commits.onRouteReset(partitionId);
@@ -122,6 +123,7 @@ public final class Gateway {
 
               @Override
               public void onSuspicionEnded() {
+                expectBacklog();
                 for (ClientConnection client : clients.values()) {
                   if (client.commits != null) {
                     client.commits.announceAvailablePartitions();
@@ -208,7 +210,10 @@ public final class Gateway {
         cluster == null ? 0 : cluster.getCluster().clusterId(),
         cluster == null ? 0 : cluster.getLocalNodeId(),
         getClusterMicros(),
-        Math.toIntExact(budget.getWindowBytes(/* waitingBytes= */ 0)),
+        Math.toIntExact(
+            client.commits == null
+                ? budget.getWindowBytes(/* waitingBytes= */ 0)
+                : client.commits.grantFirstWindow()),
         assigned == null ? getGatewayAddresses() : assigned,
         client.clientId,
         cluster == null ? 0 : cluster.getCluster().incarnationId());
@@ -236,6 +241,21 @@ public final class Gateway {
           WELCOME_POLL_NANOS, () -> sendWelcomeAfterElections(client, remainingPolls - 1));
     } else {
       client.sendWelcome();
+    }
+  }
+
+  void onCommitReceived() {
+    if (budget.isOverloadStarting(loop)) {
+      expectBacklog();
+    }
+  }
+
+  private void expectBacklog() {
+    budget.expectBacklog();
+    for (ClientConnection client : clients.values()) {
+      if (client.commits != null) {
+        client.commits.updateWindow(loop.getNanos());
+      }
     }
   }
 

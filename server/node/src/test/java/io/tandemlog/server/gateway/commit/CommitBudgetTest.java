@@ -22,9 +22,9 @@ class CommitBudgetTest {
   @Test
   void onlyABusyLoopKeepsABacklogInItsClients() {
     assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
-    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
-    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
-    assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 4 + 1000);
+    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 12);
+    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 12);
+    assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 12 + 1000);
     assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
   }
 
@@ -47,7 +47,8 @@ class CommitBudgetTest {
         long sentNanos =
             nowNanos - TimeUnit.MILLISECONDS.toNanos(index == 0 ? lowestMillis : latencyMillis);
         budget.recordCommit(
-            new GatewayCommit(index, 0, COMMIT_BYTES, new int[1], sentNanos, sentNanos), nowNanos);
+            new GatewayCommit(index, 0, COMMIT_BYTES, new int[1], sentNanos, sentNanos),
+            nowNanos);
       }
       budget.updateShares(1, utilization, 1000, nowNanos);
     }
