@@ -501,7 +501,7 @@ class Cluster:
 
     def run_without_faults(self) -> None:
         """Run until all clients have results or, without clients, until all state has expired."""
-        for iteration in range(300 if self.isolated_stream is None else 30):
+        for iteration in range(300 if self.isolated_stream is None else 100):
             self.step, self.time = self.step + 1, self.time + (0 if self.clients else RETRY_WINDOW)
             for client in self.clients.values():
                 for transaction in client.in_flight.values():

@@ -175,7 +175,11 @@ class Leader:
 
     def is_last_voter(self, attempt: Attempt) -> bool:
         """Return whether this leader withholds its vote, and so may abort by itself."""
-        return attempt.transaction.id in self.last_voter_ids
+        return attempt.transaction.id in self.last_voter_ids or (
+            self.mutation == "last_coordinator_inherits_flag"
+            and self.is_coordinator(attempt.transaction)
+            and attempt.prepare_index < self.first_index
+        )
 
     def must_abort_alone(self, attempt: Attempt) -> bool:
         """Return whether a withheld vote blocks the record of a committed transaction."""
@@ -345,6 +349,10 @@ class Leader:
             subject.id
         ):  # A repeated "prepare" or a "query" repeats the reports.
             attempt.last_reports, attempt.needs_report = {}, True
+            is_peer_withholding = kind == "query" and value
+            if is_peer_withholding and self.mutation != "last_voter_ignores_withholding_peer":
+                self.cluster.count_path("both sides withheld votes", self.is_last_voter(attempt))
+                self.last_voter_ids.discard(subject.id)
         elif self.is_obsolete(subject):
             if kind == "query":
                 self.send_message(source, "vote", subject, (Vote(ABORT, self.recovery_number), {}))
@@ -385,6 +393,7 @@ class Leader:
         awaits_vote = (
             self.partition.streams.start in self.cluster.holding_receivers
             and transaction.id in self.last_voter_ids
+            and not self.is_coordinator(transaction)
         )
         if (
             previous in self.held
@@ -492,6 +501,8 @@ class Leader:
         transaction, outcome = attempt.transaction, self.get_effective_outcome(attempt)
         reports: dict[int | None, tuple[str, object]] = {}
         withholds_vote = not outcome and self.is_last_voter(attempt)
+        if self.mutation == "last_coordinator_sends_proposal" and self.is_coordinator(transaction):
+            withholds_vote = False
         peers, routes = self.get_peers(transaction), self.get_routes(transaction)
         # Each of several participants needs all other votes, and so waits for the outcome.
         sends_proposal = attempt.outcome is None and len({routes[peer] for peer in peers}) == 1
@@ -591,14 +602,23 @@ class Leader:
             if self.is_settled(attempt) and self.is_obsolete(transaction):
                 del self.attempts[transaction.id]
             elif self.must_abort_alone(attempt) and self.random.random() < 0.5:
+                self.cluster.count_path(
+                    "coordinator aborted alone", self.is_coordinator(transaction)
+                )
+                self.cluster.count_path("successor aborted alone", transaction.previous)
                 self.abort_attempt(attempt)
             elif (
                 attempt.outcome is None
                 or (self.is_coordinator(transaction) and None not in attempt.last_reports)
                 or (attempt.offsets and self.random.random() < 0.2)
             ):  # A redundant query must be harmless.
+                is_withholding = (
+                    "busier side" in self.cluster.features
+                    and attempt.outcome is None
+                    and self.is_last_voter(attempt)
+                )
                 for peer in self.get_peers(transaction):
-                    self.send_message(peer, "query", transaction)
+                    self.send_message(peer, "query", transaction, is_withholding)
         if self.random.random() < self.cluster.idle_entry_rate:
             index = self.random.choice(
                 (self.random.randint(self.store.mark[0], len(self.log)), len(self.log))

@@ -21,6 +21,9 @@ MUTATIONS: dict[str, tuple[str, ...]] = {
     "peers_not_recomputed": (),
     "last_voter_ignores_split": (),
     "last_voter_trusts_stale_flag": (),
+    "last_coordinator_sends_proposal": ("busier side",),
+    "last_coordinator_inherits_flag": ("busier side",),
+    "last_voter_ignores_withholding_peer": ("busier side",),
     "split_with_transaction_in_doubt": (),
     "split_before_publication": (),
     "split_before_peers_are_durable": (),
@@ -39,7 +42,7 @@ MUTATIONS: dict[str, tuple[str, ...]] = {
     "child_drops_epoch": ("follows", "data loss"),
     "backup_continues_in_child": ("removals", "backups"),
 }
-FEATURES = ("failures", "agents", "removals", "follows", "backups")
+FEATURES = ("failures", "agents", "removals", "follows", "backups", "busier side")
 
 
 def drop_inherited_state(log: list[LogEntry], category: str) -> list[LogEntry]:

@@ -154,6 +154,12 @@ class SplittingLeader(Leader):
             and not self.is_coordinator(transaction)
             and len({gateway_routes[stream] for stream in streams}) == 2
         )
+        if "busier side" in self.cluster.features:
+            # Each transmission can name another side, whether or not it has a predecessor.
+            has_flag = self.random.random() < 0.6 and (
+                self.is_coordinator(transaction)
+                or len({gateway_routes[stream] for stream in streams}) == 2
+            )
         if has_flag and transaction.id not in self.attempts and transaction.id not in self.held:
             is_current = gateway_routes[streams[0]] == self.routes[streams[0]]
             self.cluster.count_path("split: flag of another map ignored", not is_current)

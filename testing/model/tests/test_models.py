@@ -13,11 +13,14 @@ FIRST_SEEDS = {
 }
 
 
-def test_rules_hold_on_every_path_of_a_split() -> None:
+def test_rules_hold_on_every_path() -> None:
     path_counts: Counter[str] = Counter()
 
     assert find_violation(range(24), "", path_counts) is None
     assert (+path_counts).keys() >= {
+        "both sides withheld votes",
+        "coordinator aborted alone",
+        "successor aborted alone",
         "split: answer from an inherited result",
         "split: committed by a later leader",
         "split: drain timed out",

@@ -98,6 +98,94 @@ class LastVoterTest {
   }
 
   @Test
+  void busyInboxOfASenderIsFreedFromAnUnavailableReceiver() {
+    for (int index = 0; index < 10; index++) {
+      rawClient.commit(RawClient.Commit.of(10 + index, "", inbox, sender));
+    }
+    assertOutageOfReceiverFreesSender(RawClient.Commit.of(20, "lost", sender, inbox));
+  }
+
+  @Test
+  void senderOfAWideTransactionIsFreedFromAnUnavailableReceiver() {
+    String third = scenario.findStream(cluster.getNode(2), "third");
+    assertOutageOfReceiverFreesSender(RawClient.Commit.of(2, "lost", sender, inbox, third));
+  }
+
+  @Test
+  void senderThatVotesLastWaitsForASlowReceiver() {
+    RawClient.Commit successor = slow.withPredecessor();
+    scenario.holdMessages(participant, coordinator);
+    rawClient.sendCommit(successor);
+    scenario.runFor(10 * MILLISECOND);
+    var other = otherClient.commit(appendToAll("other", sender).build());
+    scenario.runFor(5 * STEP_NANOS);
+    scenario.network.heal();
+
+    cluster.waitFor(other);
+    assertThat(scenario.readTexts(sender, inbox)).containsExactly("slow", "other", "slow");
+  }
+
+  @Test
+  void silentSenderWithAPredecessorDoesNotBlockABusyInbox() {
+    String otherSender = scenario.findStream(participant, "other");
+    for (int index = 0; index < 10; index++) {
+      rawClient.commit(RawClient.Commit.of(10 + index, "", otherSender, inbox));
+    }
+    scenario.holdMessages(coordinator, participant);
+    rawClient.sendCommit(RawClient.Commit.of(20, "slow", sender, inbox).withPredecessor());
+    scenario.runFor(10 * MILLISECOND);
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    scenario.runFor(350 * MILLISECOND);
+
+    assertThat(other).isCompleted();
+  }
+
+  @Test
+  void inboxWithoutWaitingRecordsIsFreedInAnOutageOfTheSender() {
+    scenario.holdMessages(coordinator, participant);
+    rawClient.sendCommit(slow);
+    scenario.runFor(10 * MILLISECOND);
+    coordinator.kill();
+    scenario.network.heal();
+    scenario.runFor(5 * SECOND);
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(other).isCompleted();
+  }
+
+  @Test
+  void successorOfATransactionInDoubtDoesNotBlockItsReceiver() {
+    String third = scenario.findStream(cluster.getNode(2), "third");
+    TandemClient client = scenario.connectClient(gateway);
+    scenario.holdMessages(participant, coordinator);
+    var _ = client.commit(appendToAll("in doubt", sender, inbox).build());
+    scenario.runFor(10 * MILLISECOND);
+    participant.kill();
+    scenario.runFor(STEP_NANOS);
+    var _ = client.commit(appendToAll("successor", sender, third).build());
+    scenario.runFor(10 * MILLISECOND);
+    var other = otherClient.commit(appendToAll("other", third).build());
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(other).isCompleted();
+  }
+
+  private void assertOutageOfReceiverFreesSender(RawClient.Commit commit) {
+    scenario.holdMessages(gateway, participant);
+    rawClient.sendCommit(commit);
+    scenario.runFor(10 * MILLISECOND);
+    participant.kill();
+    var other = otherClient.commit(appendToAll("other", sender).build());
+    scenario.runFor(4 * STEP_NANOS);
+    assertThat(other).isCompleted();
+
+    scenario.network.heal();
+    participant.start();
+    assertThat(scenario.readTexts(sender, inbox)).doesNotContain("lost");
+  }
+
+  @Test
   void receiverThatInheritedThePrepareWaitsForTheSender() {
     scenario.runFor(SECOND);
     assertThat(rawClient.commit(slow)).isEqualTo(RawClient.Result.ofCommitted(0L, 0L));

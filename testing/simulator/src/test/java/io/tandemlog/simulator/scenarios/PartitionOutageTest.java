@@ -186,7 +186,9 @@ class PartitionOutageTest extends TwoPartitionFixture {
         cluster.addClient(builder -> builder.servers(gateway.getAddress()).failFast(true)).client();
     scenario.holdMessages(participant, coordinator);
     var inDoubt = startCommit(client, appendToAll("in doubt", sender, thirdStream, receiver));
+    // A coordinator that has inherited the transaction cannot abort it alone.
     participant.kill();
+    scenario.restartNode(coordinator);
     scenario.runFor(7 * SECOND);
 
     var refused = startCommit(failing, appendToAll("refused", thirdStream));

@@ -46,6 +46,7 @@ public final class CommitFrame {
   private final ClusterView cluster;
   private final KeyParser keyParser;
   private final PrepareHeader header = new PrepareHeader();
+  private final InboxCounts inboxCounts = new InboxCounts();
   private final FrameRecords records = new FrameRecords();
   private final ArrayWriter encodedWrites = new ArrayWriter();
   private final ArrayWriter encodedPrepare = new ArrayWriter();
@@ -65,7 +66,12 @@ public final class CommitFrame {
   private boolean isBacklog;
   private @Nullable IdempotencyKey key;
   private boolean isContentValidated;
+  private boolean isCoordinatorLast;
   private int senderHash;
+
+  /** The part of a name's hash that does not depend on its placement key. */
+  private int senderNameHash;
+
   private int coordinator;
   private int participantCount;
   private int streamCount;
@@ -82,6 +88,7 @@ public final class CommitFrame {
   /** Where one stream's write is. */
   private static final class Part {
     byte[] name = {};
+    int nameHash;
 
     // Its range in encodedWrites.
     int startIndex;
@@ -125,7 +132,9 @@ public final class CommitFrame {
     contentDigest = 0;
     addToDigest(header.submitMicros);
     addToDigest(Arrays.hashCode(keyName));
-    senderHash = hashStreamName(sender);
+    long nameHash = Names.hashName(sender);
+    senderNameHash = (int) nameHash;
+    senderHash = addName(sender, nameHash);
     coordinator = getPartitionId(senderHash);
     readParts(access);
     keyFields = null;
@@ -228,6 +237,34 @@ public final class CommitFrame {
     return partitions;
   }
 
+  /**
+   * Lets the side with the busier stream vote last, because that side can abort alone if the other
+   * one fails. See {@code journal/decisions/last-voter.md}.
+   *
+   * @param hasTwoPredecessors whether a participant that votes last would make a long chain serial
+   */
+  void selectLastVoter(boolean hasTwoPredecessors) {
+    int coordinatorWrites = 0;
+    int participantWrites = 0;
+    for (int i = 0; i < streamCount; i++) {
+      int nameHash = getSortedPart(i).nameHash;
+      if (getSortedPartition(i) == coordinator) {
+        coordinatorWrites = Math.max(coordinatorWrites, inboxCounts.getCount(nameHash));
+      } else {
+        participantWrites = Math.max(participantWrites, inboxCounts.getCount(nameHash));
+      }
+      if (nameHash != senderNameHash) {
+        inboxCounts.recordWrite(nameHash);
+      }
+    }
+    isCoordinatorLast =
+        participantCount > 1
+            || (previousDistance == 0
+                ? InboxCounts.isBusier(coordinatorWrites, participantWrites)
+                : hasTwoPredecessors
+                    || !InboxCounts.isBusier(participantWrites, coordinatorWrites));
+  }
+
   /** Writes the PREPARE message for one of the partitions from {@link #listPartitions}. */
   void writePrepare(ByteBuf output, int partitionId) {
     if (!isContentValidated) {
@@ -246,8 +283,7 @@ public final class CommitFrame {
     if (partitionId == coordinator) {
       startCoordinatorPrepare();
     } else {
-      // With a predecessor, a withheld vote would make the sender's chain serial.
-      header.flags = participantCount == 1 && previousDistance == 0 ? Prepare.VOTES_LAST_FLAG : 0;
+      header.flags = isCoordinatorLast ? 0 : Prepare.VOTES_LAST_FLAG;
       header.writeHeader(encodedPrepare.clear());
       Prepare.writeRouting(encodedPrepare, senderHash, 0, routingHashes, 0);
     }
@@ -267,7 +303,10 @@ public final class CommitFrame {
   }
 
   private void startCoordinatorPrepare() {
-    header.flags = Prepare.COORDINATOR_FLAG | (key == null ? 0 : Prepare.KEY_FLAG);
+    header.flags =
+        Prepare.COORDINATOR_FLAG
+            | (key == null ? 0 : Prepare.KEY_FLAG)
+            | (isCoordinatorLast ? Prepare.VOTES_LAST_FLAG : 0);
     header.writeHeader(encodedPrepare.clear());
     Prepare.writeRouting(encodedPrepare, senderHash, previousDistance, routingHashes, streamCount);
     if (key != null) {
@@ -313,8 +352,7 @@ public final class CommitFrame {
   }
 
   /** Adds the name to the digest, and returns its routing hash. */
-  private int hashStreamName(byte[] name) {
-    long hash = Names.hashName(name);
+  private int addName(byte[] name, long hash) {
     int lowerHalf = (int) hash;
     addToDigest(lowerHalf);
     return Names.hasPlacementKey(name)
@@ -377,10 +415,12 @@ public final class CommitFrame {
     if (!cursors.isEmpty()) {
       throwIfPresent(access.checkStream(Right.SENDER, name));
     }
-    routingHashes[streamIndex] = hashStreamName(name);
+    long nameHash = Names.hashName(name);
+    routingHashes[streamIndex] = addName(name, nameHash);
     addToDigest(expectedOffset);
     Part part = parts.get(streamIndex);
     part.name = name;
+    part.nameHash = (int) nameHash;
     boolean hasConditions = expectedOffset != WriteConditions.ANY_OFFSET || !cursors.isEmpty();
     part.conditions = hasConditions ? new WriteConditions(expectedOffset, cursors) : null;
     part.firstRecord = records.getCount();

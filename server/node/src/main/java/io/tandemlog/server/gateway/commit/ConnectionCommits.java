@@ -134,6 +134,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
               sequence,
               frame.getContentDigest(),
               chargedBytes,
+              frame.getPreviousSequence() != 0,
               partitions,
               nowNanos,
               nowNanos);
@@ -437,7 +438,18 @@ public final class ConnectionCommits implements HeldCommits.Owner {
 
   /** Sends the transaction in the shared frame. */
   private void sendPrepares(GatewayCommit commit) throws InvalidRequestException {
+    long previousSequence = frame.getPreviousSequence();
+    GatewayCommit predecessor = previousSequence == 0 ? null : inFlight.get(previousSequence);
+    if (predecessor != null) {
+      // Behind a predecessor in doubt, it would block its other streams until its hold times out.
+      for (int partitionId : predecessor.partitions()) {
+        if (!hasLeader(partitionId)) {
+          throw new InvalidRequestException(HeldCommits.PREDECESSOR_REFUSED);
+        }
+      }
+    }
     validateContent();
+    frame.selectLastVoter(predecessor != null && predecessor.hasPredecessor());
     inFlight.put(commit.sequence(), commit);
     scheduler.chargeCommit(commit);
     Messenger messenger = context.messenger();

@@ -11,12 +11,19 @@ record GatewayCommit(
     long sequence,
     int contentDigest,
     int chargedBytes,
+    boolean hasPredecessor,
     int[] partitions,
     long arrivalNanos,
     long sentNanos) {
 
   GatewayCommit withRoute(int[] newPartitions, long newSentNanos) {
     return new GatewayCommit(
-        sequence, contentDigest, chargedBytes, newPartitions, arrivalNanos, newSentNanos);
+        sequence,
+        contentDigest,
+        chargedBytes,
+        hasPredecessor,
+        newPartitions,
+        arrivalNanos,
+        newSentNanos);
   }
 }

@@ -14,7 +14,7 @@ public class PrepareHeader {
 
   // Rows of data formats 4 and 5 can have the flag 4, which has no meaning once they are logged.
 
-  /** This participant withholds its vote until it has the coordinator's. */
+  /** This partition withholds its vote until it has those of its peers. */
   public static final int VOTES_LAST_FLAG = 8;
 
   /** The transaction's other parts have at least {@link #MIN_PEER_BYTES}. */

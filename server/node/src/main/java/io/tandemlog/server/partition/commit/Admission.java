@@ -143,6 +143,7 @@ final class Admission {
               : new KeyChecker.Lookup(attempt.getPrepare(), candidate);
       candidate.awaitsVote =
           attempt.isLastVoter()
+              && !attempt.isCoordinator()
               && (attempt.getPrepare().hasLargePeers()
                   || lateCoordinators.get(attempt.votes.getPartition(0)));
       attempt.outcomeDueNanos =

@@ -151,7 +151,7 @@ final class Attempt extends TransactionId {
 
   /** Returns whether no vote has left while it is undecided, so that this leader may abort it. */
   boolean isLastVoter() {
-    return !isInherited && !isCoordinator() && (prepareFlags & Prepare.VOTES_LAST_FLAG) != 0;
+    return !isInherited && (prepareFlags & Prepare.VOTES_LAST_FLAG) != 0;
   }
 
   void clearLastVoter() {

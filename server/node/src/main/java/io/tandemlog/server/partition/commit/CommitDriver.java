@@ -495,7 +495,7 @@ public final class CommitDriver {
       resolver.requestQuery(attempt);
     }
     if (message.isQuery() && peerIndex >= 0 && vote.value() == Vote.UNDECIDED) {
-      // A coordinator with one participant would have sent its proposal.
+      // The peer withholds its vote too, after a split or a transmission with other flags.
       resolver.releaseLastVote(attempt);
     }
     if (message.isQuery() && overlay.isPrepareCommitted(attempt)) {

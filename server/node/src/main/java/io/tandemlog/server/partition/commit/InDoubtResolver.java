@@ -30,9 +30,10 @@ final class InDoubtResolver {
   private static final long WATERMARK_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final long MAX_WATERMARK_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final AbortReason LATE_COORDINATOR =
+  private static final AbortReason LATE_VOTE =
       new AbortReason.Refusal(
-          ErrorDetail.of(ErrorCode.ABORTED, "the sender's partition did not vote in time"));
+          ErrorDetail.of(
+              ErrorCode.ABORTED, "another partition of the transaction did not vote in time"));
 
   private final Overlay overlay;
   private final Admission admission;
@@ -235,10 +236,12 @@ final class InDoubtResolver {
     if (mayAbortAlone(attempt)
         && attempt.isCommitHandled
         && nowNanos - attempt.prepareCommitNanos >= Timeouts.LATE_VOTE_NANOS
-        && blocksOtherWrites(attempt)) {
+        && shouldAbortAlone(attempt)) {
       overlay.countEvent("commit.aborted_by_last_voter");
-      admission.markCoordinatorLate(attempt.votes.getPartition(0));
-      driver.logAbort(attempt, LATE_COORDINATOR);
+      if (!attempt.isCoordinator()) {
+        admission.markCoordinatorLate(attempt.votes.getPartition(0));
+      }
+      driver.logAbort(attempt, LATE_VOTE);
     }
     if (nowNanos - attempt.nextQueryNanos < 0) {
       return;
@@ -265,6 +268,17 @@ final class InDoubtResolver {
 
   private static boolean mayAbortAlone(Attempt attempt) {
     return !attempt.isDecided() && attempt.isLastVoter();
+  }
+
+  /**
+   * A coordinator waits for a participant that is only slow, because it would abort each retry too.
+   * In an outage, new writes to the attempt's streams would be refused instead of waiting for it.
+   */
+  private boolean shouldAbortAlone(Attempt attempt) {
+    int leaderlessPeer = overlay.findLeaderlessPeer(attempt);
+    return leaderlessPeer < 0
+        ? !attempt.isCoordinator() && blocksOtherWrites(attempt)
+        : blocksOtherWrites(attempt) || overlay.context.cluster().hasOutage(leaderlessPeer);
   }
 
   private static boolean blocksOtherWrites(Attempt attempt) {
