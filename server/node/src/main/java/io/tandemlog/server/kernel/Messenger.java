@@ -14,6 +14,9 @@ public interface Messenger {
   /** The largest message body. */
   int MAX_MESSAGE_BYTES = 25 << 20;
 
+  /** Small messages to other targets pass such a message, which takes 0.25 s at 2 MiB/s. */
+  int MIN_LONG_MESSAGE_BYTES = 512 << 10;
+
   /**
    * Starts a message, and returns the buffer to append its body to. The caller calls {@link #end}
    * or {@link #cancel} before it starts another. Messages leave when the loop flushes.

@@ -28,6 +28,8 @@ final class EntrySender {
   /** An entry is recent while the log has grown by less than this many windows since it. */
   private static final int RECENT_WINDOW_COUNT = 4;
 
+  private static final int MAX_PASSING_BYTES = 16 << 10;
+
   final Progress follower;
   private final HostServices host;
   private final GroupMember member;
@@ -194,7 +196,7 @@ final class EntrySender {
     }
     if (isNextEntryRecent()) {
       int entryBytes = state.entries.locations.getLength(follower.getNextIndex());
-      if (!acquireLane(Lane.COMMIT)
+      if (!(acquireLane(Lane.COMMIT) || mayPassCongestion())
           || !host.messenger.hasCapacity(follower.getMemberId(), Lane.COMMIT, entryBytes)) {
         return false;
       }
@@ -228,6 +230,14 @@ final class EntrySender {
       lane = requiredLane;
     }
     return lane == requiredLane && !host.messenger.isCongested(follower.getMemberId(), lane);
+  }
+
+  /** One long entry of another group congests the lane, and a small message passes that. */
+  private boolean mayPassCongestion() {
+    EntryLocations locations = state.entries.locations;
+    return inFlight.isEmpty()
+        && locations.sumLengths(follower.getNextIndex(), locations.getEndIndex())
+            <= MAX_PASSING_BYTES;
   }
 
   private boolean sendFromMemory() {

@@ -55,9 +55,6 @@ final class InboundLane {
   }
 
   void receiveMessages(ByteBuf body) {
-    if (partialMessage != null) {
-      throw new MalformedFrameException("MESSAGES frame interrupts a fragmented message");
-    }
     chargeCredit(body);
     postMessages(body);
     announceCredit();

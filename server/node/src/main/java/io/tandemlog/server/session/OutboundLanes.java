@@ -1,12 +1,22 @@
 package io.tandemlog.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.Outbox.Batch;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A session's unsent messages. It cuts them into frames, and shares the link by lane weight. */
+/**
+ * A session's unsent messages. It cuts them into frames, and shares the link by lane weight. Within
+ * a lane, small messages pass a long one that has another target.
+ */
 final class OutboundLanes {
   /** The cost of a byte in each lane: backlogged lanes share the link 16 : 8 : 4 : 1. */
   private static final int[] BYTE_COSTS = {1, 2, 4, 16};
@@ -50,7 +60,8 @@ final class OutboundLanes {
     largeMessageCount += batch.largeMessageBytes > 0 ? 1 : 0;
     queue.queuedBytes += batch.messages.readableBytes();
     queuedBytes += batch.messages.readableBytes();
-    long overheadBytes = (long) queue.batches.size() * BATCH_OVERHEAD_BYTES;
+    long overheadBytes =
+        (long) (queue.batches.size() + queue.longBatches.size()) * BATCH_OVERHEAD_BYTES;
     return queue.queuedBytes + overheadBytes <= shard.layer.settings.hardLimitBytes();
   }
 
@@ -82,9 +93,8 @@ final class OutboundLanes {
   boolean writeNextFrame(FrameOutput output) {
     LaneQueue selected = null;
     for (LaneQueue queue : queues) {
-      if (!queue.batches.isEmpty()
-          && !queue.isAwaitingGrant
-          && queue.creditBytes >= PeerFrames.MAX_BODY_BYTES) {
+      divertMessages(queue);
+      if (queue.selectBatches() != null && queue.creditBytes >= PeerFrames.MAX_BODY_BYTES) {
         // A lane does not accumulate a share while it has nothing to send.
         queue.startTime = Math.max(queue.startTime, virtualTime);
         if (selected == null || queue.startTime < selected.startTime) {
@@ -102,6 +112,9 @@ final class OutboundLanes {
 
   void dropAll() {
     for (LaneQueue queue : queues) {
+      queue.batches.addAll(queue.longBatches);
+      queue.longBatches.clear();
+      queue.blockedTargets.clear();
       for (Batch batch : queue.batches) {
         shard.reportDequeued(batch.outbox, batch.messages.readableBytes());
         releaseBatch(batch);
@@ -115,10 +128,52 @@ final class OutboundLanes {
     queuedBytes = 0;
   }
 
+  /**
+   * Moves the first messages to {@code longBatches}, as long as they may not pass those. Only one
+   * message can be in fragments at a time, so that includes any that exceeds a frame.
+   */
+  private void divertMessages(LaneQueue queue) {
+    while (!queue.batches.isEmpty()
+        && (queue.remainingFragmentBytes == 0 || !queue.longBatches.isEmpty())) {
+      Batch batch = queue.batches.element();
+      ByteBuf messages = batch.messages;
+      int messageBytes = PeerFrames.getMessageBytes(messages, messages.readerIndex());
+      if (queue.longBatches.isEmpty()
+          ? messageBytes < Messenger.MIN_LONG_MESSAGE_BYTES
+          : measureMessages(messages, queue.blockedTargets) > 0) {
+        return;
+      }
+      queue.blockedTargets.add(readTarget(messages, messages.readerIndex()));
+      if (messageBytes == messages.readableBytes()) {
+        queue.longBatches.add(queue.batches.remove());
+      } else {
+        // A slice of a small message would keep a much larger buffer.
+        ByteBuf message =
+            messageBytes > PeerFrames.MAX_BODY_BYTES
+                ? messages.readRetainedSlice(messageBytes)
+                : messages
+                    .alloc()
+                    .buffer(messageBytes, messageBytes)
+                    .writeBytes(messages, messageBytes);
+        queue.longBatches.add(new Batch(batch.outbox, shard, message));
+      }
+    }
+  }
+
+  private static int readTarget(ByteBuf messages, int index) {
+    return messages.getInt(index + PeerFrames.MESSAGE_TARGET_OFFSET);
+  }
+
   private int writeFrame(LaneQueue queue, FrameOutput output) {
-    Batch batch = queue.batches.element();
+    ArrayDeque<Batch> batches = requireNonNull(queue.selectBatches());
+    Batch batch = batches.element();
     ByteBuf messages = batch.messages;
-    int bodyBytes = queue.remainingFragmentBytes > 0 ? 0 : measureWholeMessages(messages);
+    boolean isPassing = !queue.longBatches.isEmpty() && !batches.equals(queue.longBatches);
+    queue.isPassingTurn = !isPassing;
+    int bodyBytes =
+        isPassing
+            ? measureMessages(messages, queue.blockedTargets)
+            : queue.remainingFragmentBytes > 0 ? 0 : measureWholeMessages(messages);
     int frameType = (bodyBytes > 0 ? PeerFrames.MESSAGES : PeerFrames.FRAGMENT) + queue.index;
     if (bodyBytes == 0) {
       if (queue.remainingFragmentBytes == 0) {
@@ -138,7 +193,10 @@ final class OutboundLanes {
       output.writeFrame(frameType, messages, bodyBytes);
     }
     if (!messages.isReadable()) {
-      releaseBatch(queue.batches.remove());
+      releaseBatch(batches.remove());
+      if (queue.longBatches.isEmpty()) {
+        queue.blockedTargets.clear();
+      }
     }
     queue.creditBytes -= bodyBytes;
     queue.queuedBytes -= bodyBytes;
@@ -160,22 +218,37 @@ final class OutboundLanes {
    * Returns the size of the leading messages that fit a frame, which the receiver need not copy.
    */
   private static int measureWholeMessages(ByteBuf messages) {
-    if (messages.readableBytes() <= PeerFrames.MAX_BODY_BYTES) {
-      return messages.readableBytes();
-    }
+    return messages.readableBytes() <= PeerFrames.MAX_BODY_BYTES
+        ? messages.readableBytes()
+        : measureMessages(messages, IntSets.EMPTY_SET);
+  }
+
+  /** Like {@link #measureWholeMessages}, but it ends before one of the {@code blockedTargets}. */
+  private static int measureMessages(ByteBuf messages, IntSet blockedTargets) {
     int bodyBytes = 0;
-    while (true) {
-      int messageBytes = PeerFrames.getMessageBytes(messages, messages.readerIndex() + bodyBytes);
-      if (bodyBytes + messageBytes > PeerFrames.MAX_BODY_BYTES) {
-        return bodyBytes;
+    while (bodyBytes < messages.readableBytes()) {
+      int index = messages.readerIndex() + bodyBytes;
+      int messageBytes = PeerFrames.getMessageBytes(messages, index);
+      if (bodyBytes + messageBytes > PeerFrames.MAX_BODY_BYTES
+          || blockedTargets.contains(readTarget(messages, index))) {
+        break;
       }
       bodyBytes += messageBytes;
     }
+    return bodyBytes;
   }
 
   private static final class LaneQueue {
     final int index;
     final ArrayDeque<Batch> batches = new ArrayDeque<>(1);
+
+    /** A long message, and those that may not pass it. They take turns with {@code batches}. */
+    final ArrayDeque<Batch> longBatches = new ArrayDeque<>(0);
+
+    /** The targets of all that has entered {@code longBatches} since it was empty. */
+    final IntSet blockedTargets = new IntArraySet();
+
+    boolean isPassingTurn;
     long queuedBytes;
     long creditBytes;
 
@@ -187,6 +260,16 @@ final class OutboundLanes {
 
     LaneQueue(int index) {
       this.index = index;
+    }
+
+    /** Returns the source of the lane's next frame, or null if it has none. */
+    @Nullable ArrayDeque<Batch> selectBatches() {
+      if (longBatches.isEmpty()) {
+        return batches.isEmpty() || isAwaitingGrant ? null : batches;
+      } else if (!batches.isEmpty() && (isPassingTurn || isAwaitingGrant)) {
+        return batches;
+      }
+      return isAwaitingGrant ? null : longBatches;
     }
   }
 }

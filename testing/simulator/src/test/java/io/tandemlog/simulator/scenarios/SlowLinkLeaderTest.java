@@ -12,6 +12,8 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.StorageSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Commit messages that wait on a link, while its heartbeats still arrive in time. */
@@ -56,6 +58,33 @@ class SlowLinkLeaderTest {
       commitSmallRecord(stream);
       scenario.runFor(200 * MILLISECOND);
     }
+  }
+
+  /** The large entry's own partition waits for it, until the slow node has handed that over. */
+  @Test
+  void smallCommitsPassALargeOneOnEachConnection() {
+    String samePartition = scenario.findStream(slowNode, "large");
+    String otherPartition =
+        IntStream.range(0, 100)
+            .mapToObj(index -> scenario.findStream(slowNode, "small" + index))
+            .filter(
+                stream ->
+                    scenario.cluster.getPartitionId(stream)
+                        != scenario.cluster.getPartitionId(samePartition))
+            .findFirst()
+            .orElseThrow();
+    scenario.network.limitBandwidth(slowNode.getHost(), SLOW_BYTES_PER_SECOND);
+    var _ = startLargeCommit(nodes.get(1), slowNode);
+    List<ExchangeLoad> loads =
+        Stream.of(samePartition, otherPartition)
+            .map(
+                stream ->
+                    new ExchangeLoad(scenario, client, List.of(stream), List.of(stream)).setRate(5))
+            .toList();
+    scenario.runFor(20 * SECOND);
+
+    assertThat(loads.get(0).getLatencyMillis(0, scenario.getNanos(), 100)).isLessThan(3500);
+    assertThat(loads.get(1).getLatencyMillis(0, scenario.getNanos(), 100)).isLessThan(1000);
   }
 
   @Test

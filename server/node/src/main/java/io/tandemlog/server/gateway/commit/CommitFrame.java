@@ -14,6 +14,7 @@ import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.ArrayWriter;
@@ -33,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -235,6 +237,15 @@ public final class CommitFrame {
       }
     }
     return partitions;
+  }
+
+  /** Returns whether the partition's PREPARE would delay the small ones behind it. */
+  boolean hasLongPart(int partitionId) {
+    return payloadBytes >= Messenger.MIN_LONG_MESSAGE_BYTES
+        && IntStream.range(findFirstPart(partitionId), findFirstPart(partitionId + 1))
+                .map(index -> getSortedPart(index).payloadBytes)
+                .sum()
+            >= Messenger.MIN_LONG_MESSAGE_BYTES;
   }
 
   /**

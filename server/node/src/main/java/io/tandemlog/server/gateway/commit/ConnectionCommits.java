@@ -18,6 +18,7 @@ import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.UpstreamRequests;
@@ -135,6 +136,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
               frame.getContentDigest(),
               chargedBytes,
               frame.getPreviousSequence() != 0,
+              /* isBulk= */ false,
               partitions,
               nowNanos,
               nowNanos);
@@ -450,12 +452,18 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     }
     validateContent();
     frame.selectLastVoter(predecessor != null && predecessor.hasPredecessor());
-    inFlight.put(commit.sequence(), commit);
+    // A successor must reach the coordinator after its predecessor, and so takes the same lane.
+    int coordinator = commit.partitions()[0];
+    boolean isBulk =
+        (predecessor != null && predecessor.isBulk()) || frame.hasLongPart(coordinator);
+    inFlight.put(commit.sequence(), isBulk ? commit.withBulkLane() : commit);
     scheduler.chargeCommit(commit);
     Messenger messenger = context.messenger();
     for (int partitionId : commit.partitions()) {
       int nodeId = context.cluster().getLeader(partitionId);
-      ByteBuf message = messenger.begin(nodeId, partitionId, CommitProtocol.PREPARE);
+      boolean usesBulkLane = partitionId == coordinator ? isBulk : frame.hasLongPart(partitionId);
+      Lane lane = usesBulkLane ? Lane.BULK : Lane.COMMIT;
+      ByteBuf message = messenger.begin(nodeId, lane, MessageId.PREPARE, partitionId);
       Wire.writeVarint(message.writeByte(context.loop().getIndex()), access.getTokenVersion());
       frame.writePrepare(message, partitionId);
       messenger.end();

@@ -3,6 +3,7 @@ package io.tandemlog.server.gateway.commit;
 /**
  * A transmission that the gateway has accepted and not answered.
  *
+ * @param isBulk whether its coordinator's PREPARE was sent on the bulk lane
  * @param partitions the coordinator first
  * @param sentNanos when its PREPAREs were sent, or {@code arrivalNanos} while it is held
  */
@@ -12,6 +13,7 @@ record GatewayCommit(
     int contentDigest,
     int chargedBytes,
     boolean hasPredecessor,
+    boolean isBulk,
     int[] partitions,
     long arrivalNanos,
     long sentNanos) {
@@ -22,8 +24,21 @@ record GatewayCommit(
         contentDigest,
         chargedBytes,
         hasPredecessor,
+        isBulk,
         newPartitions,
         arrivalNanos,
         newSentNanos);
+  }
+
+  GatewayCommit withBulkLane() {
+    return new GatewayCommit(
+        sequence,
+        contentDigest,
+        chargedBytes,
+        hasPredecessor,
+        /* isBulk= */ true,
+        partitions,
+        arrivalNanos,
+        sentNanos);
   }
 }

@@ -117,7 +117,10 @@ final class HeldCommits implements CommitScheduler.Sender {
     if (frame.isBacklog()) {
       scheduler.onBacklog(commit);
     }
-    int stageIndex = mayBeInDoubt ? CommitScheduler.NO_STAGE : scheduler.findFullStage(commit, 0, commit.arrivalNanos());
+    int stageIndex =
+        mayBeInDoubt
+            ? CommitScheduler.NO_STAGE
+            : scheduler.findFullStage(commit, 0, commit.arrivalNanos());
     if (stageIndex == CommitScheduler.NO_STAGE && !hasHeld()) {
       return false;
     }
