@@ -1,5 +1,7 @@
 package io.tandemlog.storage;
 
+import java.util.List;
+
 /**
  * A sample of a node's disk usage.
  *
@@ -7,23 +9,32 @@ package io.tandemlog.storage;
  * @param freeBytes the space that the log can still use, including its reserve
  * @param writtenBytes the bytes written to the log since it was opened, including padding
  * @param syncCount the group commits since the log was opened
- * @param hasForkFiles whether the {@link ForkArchive} exists
+ * @param retainedCopies the paths in the data directory of the quarantined contents, the damaged
+ *     stores and the {@link ForkArchive}, which only an operator removes
  */
 public record DiskUsage(
-    long usedBytes, long freeBytes, long writtenBytes, long syncCount, boolean hasForkFiles) {
+    long usedBytes,
+    long freeBytes,
+    long writtenBytes,
+    long syncCount,
+    List<String> retainedCopies) {
   /** The usage of storage that has not been opened. */
   public static final DiskUsage UNKNOWN = new DiskUsage(0, 0, 0, 0);
 
   public DiskUsage(long usedBytes, long freeBytes, long writtenBytes, long syncCount) {
-    this(usedBytes, freeBytes, writtenBytes, syncCount, false);
+    this(usedBytes, freeBytes, writtenBytes, syncCount, List.of());
   }
 
   /** Returns this sample with {@code bytes} more in use. */
   public DiskUsage addUsedBytes(long bytes) {
-    return new DiskUsage(usedBytes + bytes, freeBytes, writtenBytes, syncCount, hasForkFiles);
+    return new DiskUsage(usedBytes + bytes, freeBytes, writtenBytes, syncCount, retainedCopies);
   }
 
-  public DiskUsage withForkFiles(boolean hasFiles) {
-    return new DiskUsage(usedBytes, freeBytes, writtenBytes, syncCount, hasFiles);
+  public DiskUsage withRetainedCopies(List<String> paths) {
+    return new DiskUsage(usedBytes, freeBytes, writtenBytes, syncCount, paths);
+  }
+
+  public boolean hasForkFiles() {
+    return retainedCopies.contains(ForkArchive.DIRECTORY_NAME);
   }
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.storage;
 
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,11 @@ public abstract class ForwardingStore implements KeyValueStore {
   @Override
   public void flush() {
     target.flush();
+  }
+
+  @Override
+  public Future<?> startCompaction() {
+    return target.startCompaction();
   }
 
   @Override

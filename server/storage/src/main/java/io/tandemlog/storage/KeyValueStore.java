@@ -1,5 +1,6 @@
 package io.tandemlog.storage;
 
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
@@ -14,6 +15,12 @@ public interface KeyValueStore extends KeyValueReader {
   void write(Consumer<Batch> writer);
 
   void flush();
+
+  /**
+   * Starts to rewrite all files in the background, so that none holds a value that was deleted or
+   * overwritten before this call, unless an open snapshot shows it.
+   */
+  Future<?> startCompaction();
 
   /**
    * Durably replaces the store's one backup by the present entries of a small key range. {@link

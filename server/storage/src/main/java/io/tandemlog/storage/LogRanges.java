@@ -1,5 +1,7 @@
 package io.tandemlog.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -65,10 +67,13 @@ public final class LogRanges {
 
   /** Returns the number of members from {@code start} to {@code end} (exclusive). */
   public long countBytes(long start, long end) {
-    return listRanges().stream()
-        .mapToLong(
-            range -> Math.max(0, Math.min(end, range.end()) - Math.max(start, range.start())))
-        .sum();
+    long byteCount = 0;
+    for (long position = findNextPosition(start); position < end; ) {
+      long rangeEnd = requireNonNull(findRange(position)).end();
+      byteCount += Math.min(end, rangeEnd) - position;
+      position = findNextPosition(rangeEnd);
+    }
+    return byteCount;
   }
 
   /** Returns the ranges in ascending order. */

@@ -3,6 +3,7 @@ package io.tandemlog.storage;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -135,6 +136,12 @@ public interface SharedLog {
    * them afterwards. Blocks.
    */
   boolean releaseRange(long start, long end);
+
+  /**
+   * Returns a task that removes the bytes of all positions that were released before this call from
+   * the log's files. Each call does a small part, blocks, and returns false once none was left.
+   */
+  BooleanSupplier openEraser();
 
   /** Allows the segments wholly below {@code position} to be recycled. Blocks. */
   default void releaseBefore(long position) {

@@ -3,6 +3,7 @@ package io.tandemlog.http.metrics;
 import io.tandemlog.server.gateway.commit.LatencyHistogram;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.gateway.follow.FollowSummary;
+import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.List;
@@ -22,6 +23,7 @@ public record NodeSample(
     int relayedSessionCount,
     DiskUsage disk,
     ScrubStatus scrub,
+    ErasureStatus erasure,
     GatewaySample gateway,
     List<Partition> partitions,
     Map<String, Long> events) {

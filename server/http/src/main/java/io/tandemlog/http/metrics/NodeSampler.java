@@ -3,6 +3,7 @@ package io.tandemlog.http.metrics;
 import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.ScrubStatus;
@@ -41,7 +42,8 @@ public final class NodeSampler {
       boolean hasRejoined,
       int directSessionCount,
       int relayedSessionCount,
-      ScrubStatus scrub) {}
+      ScrubStatus scrub,
+      ErasureStatus erasure) {}
 
   public NodeSampler(Server server) {
     this.server = server;
@@ -85,6 +87,7 @@ public final class NodeSampler {
         control.relayedSessionCount,
         server.getNode().getDiskUsage(),
         control.scrub,
+        control.erasure,
         loops.gateway,
         loops.partitions,
         loops.events);
@@ -107,7 +110,8 @@ public final class NodeSampler {
                       node.hasRejoined(),
                       node.countSessions(false),
                       node.countSessions(true),
-                      node.getScrubStatus()));
+                      node.getScrubStatus(),
+                      node.getErasureStatus()));
             });
     return result;
   }

@@ -94,6 +94,10 @@ public final class PrometheusExport {
     addCounter("log_written_bytes", "Bytes written to the log", withoutLabel(disk.writtenBytes()));
     addCounter("log_syncs", "Group commits of the log", withoutLabel(disk.syncCount()));
     addScrub(sample.scrub());
+    addGauge(
+        "erasure_pending_seconds",
+        "Time since the oldest deletion that is not erased from the disk, or 0",
+        withoutLabel(sample.erasure().pendingMillis() / 1000));
     addCounter(
         "events",
         "Recoveries and refusals",

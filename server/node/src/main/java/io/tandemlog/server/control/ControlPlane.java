@@ -571,6 +571,7 @@ public final class ControlPlane {
                     rollbackDetector.createReport(),
                     clock.createReport(),
                     services.scrubStatus().get(),
+                    services.erasureStatus().get(),
                     LinkReport.create(
                         metadata.getMetadata().nodes().keySet(),
                         probes::isUp,

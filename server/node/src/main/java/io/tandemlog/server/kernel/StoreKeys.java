@@ -28,6 +28,12 @@ public final class StoreKeys {
    */
   public static final int TRIM_QUEUE_TABLE = MOVE_PLAN_TABLE - 1;
 
+  /** In the node's group: the bytes of records in each segment of the log that erasure has read. */
+  public static final int CENSUS_TABLE = TRIM_QUEUE_TABLE - 1;
+
+  /** In the node's group: the times of the deletions that are not erased yet. */
+  public static final int DELETION_TIME_TABLE = CENSUS_TABLE - 1;
+
   private StoreKeys() {}
 
   public static int getGroupId(byte[] key) {

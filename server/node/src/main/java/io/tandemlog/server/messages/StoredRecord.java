@@ -6,6 +6,7 @@ import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.ZstdFrames;
 import io.tandemlog.storage.SharedLog;
+import it.unimi.dsi.fastutil.ints.IntIntBiConsumer;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -83,13 +84,19 @@ public final class StoredRecord {
 
   /** Returns whether the readable bytes are a sequence of intact records. Consumes them. */
   public static boolean areIntact(ByteBuf records) {
+    return visitRecords(records, (_, _) -> {});
+  }
+
+  /** Like {@link #areIntact}, and passes the index and length of each record to {@code visitor}. */
+  public static boolean visitRecords(ByteBuf records, IntIntBiConsumer visitor) {
     try {
       while (records.isReadable()) {
         int index = records.readerIndex();
-        records.skipBytes(skipToData(records));
-        if (!isIntact(records, index, records.readerIndex() - index)) {
+        int length = records.skipBytes(skipToData(records)).readerIndex() - index;
+        if (!isIntact(records, index, length)) {
           return false;
         }
+        visitor.accept(index, length);
       }
       return true;
     } catch (MalformedFrameException | IndexOutOfBoundsException _) {

@@ -86,12 +86,18 @@ public final class DataPlane implements PartitionMetrics {
   }
 
   /** Starts to free log space. Called on loop 0, once its replicas are open. */
-  public void startCleaner(Cleaner.LogOwner logOwner) {
+  public Cleaner startCleaner(Cleaner.LogOwner logOwner) {
     LoopContext context = requireNonNull(partitions).context;
     // The admission budget grows with the node's memory, and so with its rate of writes.
     long stepBytes = settings.admissionBytes() / 2;
-    new Cleaner(context, logOwner, recentTrims, settings.maintenanceInterval().toNanos(), stepBytes)
-        .start();
+    Cleaner.Settings cleanerSettings =
+        new Cleaner.Settings(
+            settings.maintenanceInterval().toNanos(),
+            stepBytes,
+            settings.eraseDeadline().toNanos());
+    Cleaner cleaner = new Cleaner(context, logOwner, recentTrims, cleanerSettings);
+    cleaner.start();
+    return cleaner;
   }
 
   /** Starts the tasks that run whenever this node leads the controller. Called on loop 0. */

@@ -24,6 +24,7 @@ import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PolicyStore;
@@ -31,6 +32,7 @@ import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
+import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.Scrubber;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.replication.ReplicationHost;
@@ -88,6 +90,7 @@ public final class Node {
   private @Nullable ControlPlane controlPlane;
   private @Nullable SessionLayer sessionLayer;
   private @Nullable Scrubber scrubber;
+  private @Nullable Cleaner cleaner;
   private int nodeId;
   private int openLoopCount;
   private boolean isStopping;
@@ -280,6 +283,11 @@ public final class Node {
     return scrubber == null ? ScrubStatus.NOT_STARTED : scrubber.getStatus();
   }
 
+  /** Called on loop 0. */
+  public ErasureStatus getErasureStatus() {
+    return cleaner == null ? ErasureStatus.NONE_PENDING : cleaner.getErasureStatus();
+  }
+
   private void executeCommand(String command, String argumentsJson, AdminService.Reply reply) {
     if (commands == null) {
       throw new CommandException(ErrorCode.UNAVAILABLE, "the node is recovering its data");
@@ -298,7 +306,12 @@ public final class Node {
             settings.cluster(), settings.advertisedAddress(), settings.joinAddresses());
       }
       RecoveredDisk disk =
-          RecoveredDisk.recoverDisk(storage, loops.size(), settings.replication(), newDiskId)
+          RecoveredDisk.recoverDisk(
+                  storage,
+                  loops.size(),
+                  settings.replication(),
+                  newDiskId,
+                  controlLoop::getWallMicros)
               .bindToAddress(storage, settings.advertisedAddress(), newDiskId);
       return binding == null
           ? () -> awaitAdmission(disk, cluster)
@@ -347,6 +360,7 @@ public final class Node {
         controlLoop.getRandom().nextLong(1, Long.MAX_VALUE),
         authenticator,
         this::getScrubStatus,
+        this::getErasureStatus,
         followMemory::getFreeBytes,
         cpuWaitShare);
   }
@@ -462,7 +476,7 @@ public final class Node {
     hosts[index] = host;
     if (index == 0) {
       dataPlane.startControllerTasks(control.getPolicyStore());
-      dataPlane.startCleaner(new NodeLogOwner(replication, host, disk.store()));
+      cleaner = dataPlane.startCleaner(new NodeLogOwner(replication, host, disk.store()));
       scrubber =
           new Scrubber(
               context, settings.scrub(), new NodeScrubTarget(loops, dataPlanes, replication, host));

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,9 +49,14 @@ record RecoveredDisk(
    * @throws CorruptionException if a part of the disk is damaged or missing
    */
   static RecoveredDisk recoverDisk(
-      NodeStorage storage, int loopCount, ReplicationSettings settings, long newDiskId) {
+      NodeStorage storage,
+      int loopCount,
+      ReplicationSettings settings,
+      long newDiskId,
+      LongSupplier wallMicros) {
     byte[] storedIdentity = storage.readMetadata();
-    CountingStore store = new CountingStore(storage.getStore(), storage.getLog().getSegmentBytes());
+    CountingStore store =
+        new CountingStore(storage.getStore(), storage.getLog().getSegmentBytes(), wallMicros);
     ClusterMetadata metadata = StoredMetadata.readMetadata(store);
     if (storedIdentity == null && metadata != null) {
       throw new CorruptionException(

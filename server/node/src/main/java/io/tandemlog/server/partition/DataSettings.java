@@ -14,6 +14,8 @@ import java.time.Duration;
  * @param memory the budgets for cached streams and for changes that are not in the store
  * @param keyFilterBytes the budget for the filters of stored idempotency keys
  * @param maintenanceInterval how often retention and the cleaner check for work
+ * @param eraseDeadline the longest time from the deletion of a record until its bytes leave the
+ *     disk
  */
 public record DataSettings(
     Duration retryWindow,
@@ -23,7 +25,8 @@ public record DataSettings(
     long followBytes,
     MemorySettings memory,
     long keyFilterBytes,
-    Duration maintenanceInterval) {
+    Duration maintenanceInterval,
+    Duration eraseDeadline) {
 
   /** The heap that a node needs whatever its number of follows. */
   private static final long BASE_HEAP_BYTES = 32 << 20;
@@ -38,7 +41,8 @@ public record DataSettings(
         Math.max(heapBytes / 8, (heapBytes - BASE_HEAP_BYTES) / 8 * 5),
         MemorySettings.createDefault(heapBytes),
         heapBytes / 8,
-        Duration.ofSeconds(2));
+        Duration.ofSeconds(2),
+        Duration.ofHours(24));
   }
 
   public DataSettings withWindows(Windows windows) {
@@ -50,7 +54,21 @@ public record DataSettings(
         followBytes,
         memory,
         keyFilterBytes,
-        maintenanceInterval);
+        maintenanceInterval,
+        eraseDeadline);
+  }
+
+  public DataSettings withEraseDeadline(Duration deadline) {
+    return new DataSettings(
+        retryWindow,
+        keyWindow,
+        admissionBytes,
+        clientBufferBytes,
+        followBytes,
+        memory,
+        keyFilterBytes,
+        maintenanceInterval,
+        deadline);
   }
 
   public Windows getWindows() {

@@ -3,6 +3,7 @@ package io.tandemlog.storage.disk;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DataFormat;
 import io.tandemlog.storage.DiskUsage;
+import io.tandemlog.storage.ForkArchive;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +42,7 @@ public final class DataDirectory implements NodeStorage {
   private static final String CURRENT = "tandem";
   private static final String INCOMPLETE = "tandem.new";
   private static final String QUARANTINED = "tandem.quarantined";
-  private static final String FORKED = "tandem.forked";
+  private static final String FORKED = ForkArchive.DIRECTORY_NAME;
   private static final String LOG = "log";
   private static final String STORE = "store";
   private static final String METADATA = "metadata";
@@ -64,7 +66,7 @@ public final class DataDirectory implements NodeStorage {
   private volatile @Nullable Contents contents;
 
   private volatile long storeBytes;
-  private volatile boolean hasForkFiles;
+  private volatile List<String> retainedCopies = List.of();
   private boolean isClosed;
 
   /** Set until a repair of the store has ended. A read outage postpones it to the next opening. */
@@ -221,7 +223,7 @@ public final class DataDirectory implements NodeStorage {
         file.getFD().sync();
       }
       FileTrees.syncPath(directory);
-      hasForkFiles = true;
+      retainedCopies = listRetainedCopies();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + directory.resolve(fileName) + ": " + e, e);
     }
@@ -237,7 +239,7 @@ public final class DataDirectory implements NodeStorage {
             .getLog()
             .getDiskUsage()
             .addUsedBytes(storeBytes)
-            .withForkFiles(hasForkFiles);
+            .withRetainedCopies(retainedCopies);
   }
 
   @Override
@@ -364,7 +366,7 @@ public final class DataDirectory implements NodeStorage {
       // A full compaction needs space for a second copy of the store.
       LongSupplier sampleStore =
           () -> {
-            hasForkFiles = Files.isDirectory(path.resolve(FORKED));
+            retainedCopies = listRetainedCopies();
             storeBytes = store.getFileBytes();
             return storeBytes;
           };
@@ -380,6 +382,16 @@ public final class DataDirectory implements NodeStorage {
     }
     contents = opened;
     return opened;
+  }
+
+  private List<String> listRetainedCopies() {
+    return Stream.of(
+            FileTrees.streamCopyNames(QUARANTINED),
+            FileTrees.streamCopyNames(CURRENT + "/" + STORE + StoreRepair.DAMAGED_SUFFIX),
+            Stream.of(FORKED))
+        .flatMap(names -> names)
+        .filter(name -> path.resolve(name).toFile().isDirectory())
+        .toList();
   }
 
   private void createContents(String label) throws IOException {

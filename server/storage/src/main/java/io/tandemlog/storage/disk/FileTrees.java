@@ -14,6 +14,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Durable operations on directories. */
@@ -76,8 +77,7 @@ public final class FileTrees {
    * earlier copy is never deleted, because it may hold the only replica of some records.
    */
   static String findFreeName(Path path) throws IOException {
-    for (int number = 1; number <= MAX_COPY_COUNT; number++) {
-      String name = path.getFileName() + (number == 1 ? "" : "." + number);
+    for (String name : streamCopyNames(path.getFileName().toString()).toList()) {
       if (isMissing(path.resolveSibling(name))) {
         return name;
       }
@@ -85,6 +85,12 @@ public final class FileTrees {
     throw new IOException(
         "it has %d copies named %s*; delete some, or replace the disk"
             .formatted(MAX_COPY_COUNT, path.getFileName()));
+  }
+
+  /** Returns every name that {@link #findFreeName} can choose for {@code name}. */
+  static Stream<String> streamCopyNames(String name) {
+    return IntStream.rangeClosed(1, MAX_COPY_COUNT)
+        .mapToObj(number -> number == 1 ? name : name + "." + number);
   }
 
   static void deleteTree(Path root) throws IOException {

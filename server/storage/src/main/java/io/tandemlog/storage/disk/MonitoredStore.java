@@ -8,6 +8,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,11 @@ final class MonitoredStore implements KeyValueStore {
     } finally {
       finishWrite(operation);
     }
+  }
+
+  @Override
+  public Future<?> startCompaction() {
+    return store.startCompaction();
   }
 
   @Override

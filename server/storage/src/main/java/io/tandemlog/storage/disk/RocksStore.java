@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
@@ -66,6 +69,10 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   private final RedundantFile flushMark;
 
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final CompactRangeOptions compactionOptions =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
   private final ReadOptions latestReadOptions = new ReadOptions();
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
@@ -153,6 +160,13 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   }
 
   @Override
+  public Future<?> startCompaction() {
+    FutureTask<Boolean> compaction = new FutureTask<>(() -> runOperation(this::compactTables));
+    Thread.ofPlatform().name("store-compaction").daemon().start(compaction);
+    return compaction;
+  }
+
+  @Override
   public void backUpRange(byte[] startKey, byte[] endKey) {
     // Concurrent calls would share the temporary file, and could write the older scan last.
     synchronized (backupLock) {
@@ -223,6 +237,7 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   @Override
   public void close() {
     parityWriter.close();
+    cancelCompaction();
     long stamp = closeLock.writeLock();
     try {
       if (!isClosed) {
@@ -242,6 +257,23 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
       return RedundantFile.open(directory, FLUSH_MARK, Long.BYTES);
     } catch (CorruptionException _) {
       return RedundantFile.create(directory, FLUSH_MARK, Long.BYTES, new byte[Long.BYTES]);
+    }
+  }
+
+  private boolean compactTables() throws RocksDBException {
+    database.compactRange(database.getDefaultColumnFamily(), null, null, compactionOptions);
+    parityWriter.execute(this::updateParity);
+    return true;
+  }
+
+  private void cancelCompaction() {
+    long stamp = closeLock.readLock();
+    try {
+      if (!isClosed) {
+        compactionOptions.setCanceled(true);
+      }
+    } finally {
+      closeLock.unlockRead(stamp);
     }
   }
 
@@ -299,6 +331,7 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
 
   private void closeOptions() {
     writeOptions.close();
+    compactionOptions.close();
     latestReadOptions.close();
     options.close();
   }

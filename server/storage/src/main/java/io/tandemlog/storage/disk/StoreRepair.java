@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /** Implements {@link NodeStorage#repairStore} for the closed store in {@code path}. */
 record StoreRepair(Path path, long memoryBytes) {
+  static final String DAMAGED_SUFFIX = ".damaged";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRepair.class);
 
   /** A store that cannot be opened. */
@@ -73,7 +75,7 @@ record StoreRepair(Path path, long memoryBytes) {
     }
     if (!FileTrees.isMissing(path)) {
       String damagedName =
-          FileTrees.findFreeName(path.resolveSibling(path.getFileName() + ".damaged"));
+          FileTrees.findFreeName(path.resolveSibling(path.getFileName() + DAMAGED_SUFFIX));
       FileTrees.renameDurably(path, damagedName);
       LOGGER.warn(
           "Moved the damaged store to {}; delete it once the cluster is healthy",

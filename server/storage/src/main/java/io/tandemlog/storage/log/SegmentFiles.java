@@ -189,6 +189,17 @@ final class SegmentFiles {
     sampleFreeSpace();
   }
 
+  /** Empties the pool durably, and returns the end of the segments that may have come from it. */
+  long deletePooledFiles() {
+    for (String name = pollPooledFile(); name != null; name = pollPooledFile()) {
+      directory.deleteFile(name);
+    }
+    synchronized (this) {
+      runChange(directory::sync);
+      return manifest.getAllocatedEnd();
+    }
+  }
+
   /** Returns whether a segment can be added, with a margin for other writers to the disk. */
   synchronized boolean hasSpaceForSegment() {
     return !pool.isEmpty() || directory.getFreeBytes() >= 2L * manifest.segmentBytes();
@@ -226,6 +237,10 @@ final class SegmentFiles {
     boolean hasSurplus =
         pool.size() > MAX_POOLED_SEGMENTS || getAvailableBytes() < settings.reserveBytes();
     return hasSurplus ? pool.poll() : null;
+  }
+
+  private synchronized @Nullable String pollPooledFile() {
+    return pool.poll();
   }
 
   private synchronized void addSegment(long position) {

@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   /** With the largest default buffer, the tracked chunks cover 4 GiB of the log. */
   private static final int RING_BYTES_PER_TRACKED_CHUNK = 4096;
+
+  /** A group commit can wait for one such write. */
+  private static final int BLOCKS_PER_ERASED_PART = 128;
 
   private final StorageSettings settings;
   private final SegmentFiles files;
@@ -425,6 +429,17 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
       }
       return hasFreedSegment;
     }
+  }
+
+  @Override
+  public BooleanSupplier openEraser() {
+    return new UnusedSpaceEraser(
+            files,
+            reader.allocateBuffer(BLOCKS_PER_ERASED_PART * format.blockBytes()),
+            releaseLock,
+            writeLock,
+            () -> writtenPosition)
+        ::eraseNextPart;
   }
 
   /** Returns the last position up to {@code position} that is not inside a stored batch. */

@@ -13,6 +13,7 @@ import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.TestRecords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -58,6 +59,32 @@ class DataDirectoryTest extends StorageContract {
     var _ = storage.getLog();
     assertThat(Files.getPosixFilePermissions(path.resolve("tandem")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  @Test
+  void compactionRemovesADeletedValueFromTheTables() throws Exception {
+    String text = "0123456789abcdefghij";
+    storage
+        .getStore()
+        .write(batch -> batch.put(new byte[] {1}, text.getBytes(StandardCharsets.ISO_8859_1)));
+    storage.getStore().flush();
+    storage.getStore().write(batch -> batch.delete(new byte[] {1}));
+    assertThat(readTables()).contains(text);
+
+    storage.getStore().startCompaction().get();
+    storage.close();
+
+    assertThat(readTables()).doesNotContain(text);
+  }
+
+  private String readTables() throws IOException {
+    StringBuilder contents = new StringBuilder();
+    try (var tables = Files.newDirectoryStream(path.resolve("tandem/store"), "*.sst")) {
+      for (Path table : tables) {
+        contents.append(Files.readString(table, StandardCharsets.ISO_8859_1));
+      }
+    }
+    return contents.toString();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class MemoryDirectory implements BlockDirectory {
   private long operationsUntilFailure = Long.MAX_VALUE;
   private long readBytes;
   private long readCount;
+  private long operationCount;
   private long bufferedReadBytes;
   private boolean failsNextSync;
   private Runnable discardListener = () -> {};
@@ -120,8 +122,21 @@ public final class MemoryDirectory implements BlockDirectory {
     return copy;
   }
 
+  /** Returns the contents of all files, as a power loss or a reader could find them. */
+  public synchronized List<byte[]> listContents() {
+    return Stream.concat(files.values().stream(), durableFiles.values().stream())
+        .distinct()
+        .map(MemoryFile::getContents)
+        .toList();
+  }
+
   public synchronized long getBufferedReadBytes() {
     return bufferedReadBytes;
+  }
+
+  /** Returns the number of changes and syncs so far. */
+  public synchronized long getOperationCount() {
+    return operationCount;
   }
 
   public synchronized long getReadCount() {
@@ -143,9 +158,9 @@ public final class MemoryDirectory implements BlockDirectory {
     failsNextSync = true;
   }
 
-  /** Lets {@code operationCount} more changes or syncs succeed, and fails all later ones. */
-  public synchronized void failAfter(long operationCount) {
-    operationsUntilFailure = operationCount;
+  /** Lets {@code count} more changes or syncs succeed, and fails all later ones. */
+  public synchronized void failAfter(long count) {
+    operationsUntilFailure = count;
   }
 
   /** Cancels {@link #failNextSync} and {@link #failAfter}. */
@@ -244,6 +259,7 @@ public final class MemoryDirectory implements BlockDirectory {
   }
 
   private void countOperation() {
+    operationCount++;
     if (--operationsUntilFailure < 0) {
       throw createFailure("injected I/O error");
     }

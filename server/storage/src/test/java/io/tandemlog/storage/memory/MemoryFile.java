@@ -35,6 +35,12 @@ final class MemoryFile {
     return (long) blocks.length * BLOCK_BYTES;
   }
 
+  byte[] getContents() {
+    ByteBuffer contents = ByteBuffer.allocate((int) getSize());
+    Arrays.stream(blocks).forEach(contents::put);
+    return contents.array();
+  }
+
   void read(long offset, ByteBuffer buffer) {
     if (offset + buffer.remaining() > getSize()) {
       throw new CorruptionException("a read at offset " + offset + " passes the end of the file");

@@ -8,10 +8,13 @@ import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.log.ReserveFiles;
 import io.tandemlog.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,18 @@ public final class MemoryStorage implements NodeStorage {
   /** Returns the number of reads from the log's files so far. */
   public long getLogReadCount() {
     return directory.getReadCount();
+  }
+
+  /** Returns all bytes of the log's files, also those of released segments, as Latin-1 text. */
+  public String readLogFiles() {
+    return directory.listContents().stream()
+        .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+        .collect(Collectors.joining());
+  }
+
+  /** Returns the number of changes and syncs of the log's files and of the store so far. */
+  public long getOperationCount() {
+    return directory.getOperationCount() + store.getOperationCount();
   }
 
   /** Sets what runs, inside {@link SharedLog#requestSync}, when a {@link #writeBatch} is needed. */
@@ -297,7 +312,10 @@ public final class MemoryStorage implements NodeStorage {
 
   @Override
   public DiskUsage getDiskUsage() {
-    return log == null ? DiskUsage.UNKNOWN : log.getDiskUsage().withForkFiles(!forkFiles.isEmpty());
+    return log == null
+        ? DiskUsage.UNKNOWN
+        : log.getDiskUsage()
+            .withRetainedCopies(forkFiles.isEmpty() ? List.of() : List.of(DIRECTORY_NAME));
   }
 
   @Override

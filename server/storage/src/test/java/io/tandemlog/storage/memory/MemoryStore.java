@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +110,12 @@ public final class MemoryStore implements KeyValueStore {
   public synchronized void flush() {
     operationCount++;
     unflushedWrites.clear();
+  }
+
+  @Override
+  public Future<?> startCompaction() {
+    flush();
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -253,6 +253,7 @@ public record ClusterSettings(
         defaults.followBytes(),
         createRandomMemorySettings(random, defaults.memory(), syncDelayNanos),
         isRetryWindowShort ? 8 << 10 : defaults.keyFilterBytes(),
-        random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200));
+        random.nextInt(4) == 0 ? defaults.maintenanceInterval() : Duration.ofMillis(200),
+        isRetryWindowShort ? Duration.ofSeconds(4) : defaults.eraseDeadline());
   }
 }

@@ -259,6 +259,7 @@ public final class SeedRun {
     cluster.waitUntilQuiescent();
     cluster.waitUntilNoProblem(() -> new ReplicaStatuses(cluster).findRetiredReplicas());
     workload.closeClients();
+    cluster.waitUntilNoProblem(this::findOverdueErasure);
     cluster.waitUntilNoProblem(cluster::findUnexplainedHistoryChange);
     // Retention would trim the records that these faults are checked with.
     if (!workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION)) {
@@ -275,6 +276,14 @@ public final class SeedRun {
     checkMalformedFrameCount();
     counts.putAll(workload.getCounts());
     counts.putAll(injector.getCounts());
+  }
+
+  private @Nullable String findOverdueErasure() {
+    return cluster.getNodes().stream()
+        .filter(node -> node.isServing() && node.getNode().getErasureStatus().isOverdue())
+        .map(node -> "the erasure on " + node.getHost())
+        .findFirst()
+        .orElse(null);
   }
 
   private void checkMalformedFrameCount() {

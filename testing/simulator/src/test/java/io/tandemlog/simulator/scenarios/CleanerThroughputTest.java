@@ -156,7 +156,8 @@ class CleanerThroughputTest {
             data.followBytes(),
             data.memory(),
             data.keyFilterBytes(),
-            data.maintenanceInterval());
+            data.maintenanceInterval(),
+            data.eraseDeadline());
     StorageSettings storageSettings = settings.storage().withSizes(1 << 20, SEGMENT_BYTES);
     scenario =
         new Scenario(

@@ -123,6 +123,7 @@ class ClientArchiveTest {
             data.followBytes(),
             data.memory().withCounts(cachedStreamCount, data.memory().getRecentRecordCount()),
             data.keyFilterBytes(),
-            data.maintenanceInterval()));
+            data.maintenanceInterval(),
+            data.eraseDeadline()));
   }
 }

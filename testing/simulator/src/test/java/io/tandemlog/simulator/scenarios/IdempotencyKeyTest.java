@@ -139,6 +139,7 @@ class IdempotencyKeyTest {
             data.followBytes(),
             data.memory(),
             data.keyFilterBytes(),
-            data.maintenanceInterval()));
+            data.maintenanceInterval(),
+            data.eraseDeadline()));
   }
 }

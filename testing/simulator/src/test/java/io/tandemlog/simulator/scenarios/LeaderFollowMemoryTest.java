@@ -107,6 +107,7 @@ class LeaderFollowMemoryTest {
             FOLLOW_BYTES,
             data.memory(),
             data.keyFilterBytes(),
-            data.maintenanceInterval()));
+            data.maintenanceInterval(),
+            data.eraseDeadline()));
   }
 }

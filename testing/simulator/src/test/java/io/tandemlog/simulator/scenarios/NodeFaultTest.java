@@ -53,7 +53,8 @@ class NodeFaultTest {
             data.followBytes(),
             data.memory(),
             data.keyFilterBytes(),
-            data.maintenanceInterval()));
+            data.maintenanceInterval(),
+            data.eraseDeadline()));
   }
 
   /** Every scenario must keep exactly the acknowledged records, and leave equal replicas. */

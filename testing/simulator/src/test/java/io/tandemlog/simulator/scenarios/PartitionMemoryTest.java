@@ -331,7 +331,8 @@ class PartitionMemoryTest {
                     loopCount * MAX_UNSTORED_BYTES,
                     data.memory().transactionBytes()),
                 data.keyFilterBytes(),
-                data.maintenanceInterval()))
+                data.maintenanceInterval(),
+                data.eraseDeadline()))
         .withReplication(
             new ReplicationSettings(
                 1L << 40,

@@ -68,6 +68,7 @@ class SlowFollowerTest {
             data.followBytes(),
             data.memory().withCounts(2, 16),
             data.keyFilterBytes(),
-            data.maintenanceInterval()));
+            data.maintenanceInterval(),
+            data.eraseDeadline()));
   }
 }

@@ -112,8 +112,19 @@ final class DataOptions {
       description = "The write buffers and the cache of the on-disk index.")
   @Nullable Long storeMemoryBytes;
 
+  @Option(
+      names = "--erase-deadline",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The longest time that deleted records stay on the disk. Default: 24h.")
+  @Nullable Duration eraseDeadline;
+
   DataSettings toDataSettings(long heapBytes) {
     DataSettings defaults = DataSettings.createDefault(heapBytes);
+    if (eraseDeadline != null && eraseDeadline.toSeconds() < 1) {
+      throw new BadInputException(
+          "--erase-deadline is " + eraseDeadline.toMillis() + " ms, expected at least 1s");
+    }
     return new DataSettings(
         requireNonNullElse(retryWindow, defaults.retryWindow()),
         requireNonNullElse(keyWindow, defaults.keyWindow()),
@@ -142,7 +153,8 @@ final class DataOptions {
                     1)),
         Ranges.selectLong(
             "--key-filters", keyFilterBytes, defaults.keyFilterBytes(), 0, heapBytes / 2),
-        defaults.maintenanceInterval());
+        defaults.maintenanceInterval(),
+        requireNonNullElse(eraseDeadline, defaults.eraseDeadline()));
   }
 
   StorageSettings toStorageSettings(long heapBytes) {

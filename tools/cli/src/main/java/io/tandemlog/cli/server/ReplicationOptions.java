@@ -7,12 +7,17 @@ import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The server's options for replication and failure detection. */
 final class ReplicationOptions {
   private static final int MIN_BYTES = 1 << 20;
+
+  /** The erasure of a record starts only once a checkpoint has stored its trim. */
+  private static final int CHECKPOINTS_PER_ERASE_DEADLINE = 8;
 
   @Option(
       names = "--peer-timeout",
@@ -72,11 +77,14 @@ final class ReplicationOptions {
         requireNonNullElse(rebuildDelay, defaults.rebuildDelay()));
   }
 
-  ReplicationSettings toReplicationSettings(long heapBytes) {
+  ReplicationSettings toReplicationSettings(long heapBytes, Duration eraseDeadline) {
     ReplicationSettings defaults = ReplicationSettings.createDefault(heapBytes);
     return new ReplicationSettings(
         selectBytes("--checkpoint-size", checkpointBytes, defaults.checkpointBytes()),
-        requireNonNullElse(checkpointInterval, defaults.checkpointInterval()),
+        Collections.min(
+            List.of(
+                requireNonNullElse(checkpointInterval, defaults.checkpointInterval()),
+                eraseDeadline.dividedBy(CHECKPOINTS_PER_ERASE_DEADLINE))),
         defaults.unappliedBytes(),
         selectBytes("--follower-window", followerWindowBytes, defaults.followerWindowBytes()),
         defaults.operationsBytes(),

@@ -13,6 +13,7 @@ import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.ServerSettings;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.storage.disk.ContinuityFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -155,6 +156,7 @@ final class ServerOptions {
     SharedSecret secret =
         new SharedSecret(
             secretFile == null ? "" : SecretOption.readSecretFile(secretFile), tls != null);
+    DataSettings dataSettings = data.toDataSettings(heapBytes);
     return new ServerSettings(
         dataDirectory,
         continuityDirectory,
@@ -170,8 +172,8 @@ final class ServerOptions {
             zone,
             secret,
             sessions.toSettings(heapBytes),
-            data.toDataSettings(heapBytes),
-            replication.toReplicationSettings(heapBytes),
+            dataSettings,
+            replication.toReplicationSettings(heapBytes, dataSettings.eraseDeadline()),
             replication.toControlSettings(),
             scrub.toSettings()),
         tls);

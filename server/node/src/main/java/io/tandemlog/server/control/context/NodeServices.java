@@ -2,6 +2,7 @@ package io.tandemlog.server.control.context;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
@@ -30,6 +31,7 @@ public record NodeServices(
     long startId,
     TokenAuthenticator authenticator,
     Supplier<ScrubStatus> scrubStatus,
+    Supplier<ErasureStatus> erasureStatus,
     LongSupplier freeFollowBytes,
     DoubleSupplier cpuWaitShare) {
 

@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.Windows;
+import io.tandemlog.storage.ForkArchive;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -80,6 +81,7 @@ final class HealthCheck {
           "a delay far above the median, so leaderships and clients use other nodes: %s; check the CPU, the network and the disk"
               .formatted(ProblemList.formatIds("node", slowIds)));
     }
+    addErasureWarnings(problems);
     List<Integer> forkedIds = status.findNodes(report -> report.usage().hasForkFiles());
     if (!forkedIds.isEmpty()) {
       problems.addWarning(
@@ -233,6 +235,25 @@ final class HealthCheck {
       problems.addWarning(
           "the cluster's %s override the settings of %s; remove those, or run \"tandem cluster windows\""
               .formatted(windows, ProblemList.formatIds("node", nodeIds)));
+    }
+  }
+
+  private void addErasureWarnings(ProblemList problems) {
+    List<Integer> overdueIds = status.findNodes(report -> report.erasure().isOverdue());
+    if (!overdueIds.isEmpty()) {
+      problems.addWarning(
+          "deleted records have stayed on disk for longer than erase-deadline: %s; look for transactions in doubt, damaged records and a full or slow disk"
+              .formatted(ProblemList.formatIds("node", overdueIds)));
+    }
+    List<Integer> copyIds =
+        status.findNodes(
+            report ->
+                report.usage().retainedCopies().stream()
+                    .anyMatch(path -> !path.equals(ForkArchive.DIRECTORY_NAME)));
+    if (!copyIds.isEmpty()) {
+      problems.addWarning(
+          "copies of earlier data are never erased: %s; delete tandem.quarantined* and tandem/store.damaged* in the data directory once the cluster is healthy"
+              .formatted(ProblemList.formatIds("node", copyIds)));
     }
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.disk.DiskReport;
+import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.Windows;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * One node's answer to a status request.
@@ -34,6 +36,7 @@ public record NodeReport(
     DiskReport continuity,
     ClockReport clock,
     ScrubStatus scrub,
+    ErasureStatus erasure,
     LinkReport links,
     Windows windowSettings,
     boolean areTokensUnverified,
@@ -98,17 +101,22 @@ public record NodeReport(
             input.readLong(),
             input.readLong(),
             input.readLong(),
-            input.readBoolean()),
+            readStrings(input)),
         loops,
         Wire.readVarintAsInt(input),
         input.readBoolean(),
         DiskReport.read(input),
         ClockReport.read(input),
         ScrubStatus.read(input),
+        new ErasureStatus(Wire.readVarint(input), input.readBoolean()),
         LinkReport.read(input),
         new Windows(Wire.readVarint(input), Wire.readVarint(input)),
         input.readBoolean(),
         DelayReport.read(input));
+  }
+
+  private static List<String> readStrings(ByteBuf input) {
+    return Stream.generate(() -> Wire.readString(input)).limit(Wire.readLength(input)).toList();
   }
 
   void write(ByteBuf output, boolean includesCounters) {
@@ -144,12 +152,15 @@ public record NodeReport(
     Wire.writeString(output, disk);
     output.writeLong(usage.usedBytes()).writeLong(usage.freeBytes());
     output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
-    output.writeBoolean(usage.hasForkFiles());
+    Wire.writeVarint(output, usage.retainedCopies().size());
+    usage.retainedCopies().forEach(path -> Wire.writeString(output, path));
     Wire.writeVarint(output, maxFormatLevel);
     output.writeBoolean(isServing);
     continuity.write(output);
     clock.write(output);
     scrub.write(output);
+    Wire.writeVarint(output, erasure.pendingMillis());
+    output.writeBoolean(erasure.isOverdue());
     links.write(output);
     Wire.writeVarint(output, windowSettings.retryMicros());
     Wire.writeVarint(output, windowSettings.keyMicros());

@@ -151,6 +151,12 @@ public final class StatusDocument {
         .put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
     if (report != null) {
       node.put("continuity", report.continuity().getLabel())
+          .put(
+              "erasure",
+              new JsonObject()
+                  .put("pending_ms", report.erasure().pendingMillis())
+                  .put("overdue", report.erasure().isOverdue())
+                  .put("retained_copies", report.usage().retainedCopies()))
           .put("delay_micros", report.delay().delayMicros())
           .put("cpu_wait_percent", report.delay().cpuWaitPercent())
           .put("slow", report.delay().isSlow());

@@ -69,6 +69,11 @@ public final class TrimQueue {
     StoreKeys.deleteNodeTable(store, StoreKeys.TRIM_QUEUE_TABLE);
   }
 
+  public static boolean isPageKey(byte[] key) {
+    return StoreKeys.getGroupId(key) == StoreKeys.NODE_GROUP
+        && PartitionKeys.getTable(key) == StoreKeys.TRIM_QUEUE_TABLE;
+  }
+
   public static byte[] getStartKey() {
     return StoreKeys.getTableStart(StoreKeys.NODE_GROUP, StoreKeys.TRIM_QUEUE_TABLE);
   }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.maintenance;
 
+import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageId;
@@ -10,6 +11,9 @@ import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a node frees log space: after a checkpoint has stored trims, and while its disk is
@@ -30,12 +34,17 @@ public final class Cleaner {
   /** A pause, the wait for a check and a run's scans can take this many intervals together. */
   private static final int LOOKAHEAD_INTERVAL_COUNT = 5;
 
+  /** Trimmed records stay for running reads for 30 s, which a shorter deadline has no room for. */
+  private static final long MIN_DEADLINE_FOR_READS_NANOS = TimeUnit.MINUTES.toNanos(4);
+
   private final LoopContext context;
   private final LogOwner logOwner;
   private final RecentTrims recentTrims;
   private final long intervalNanos;
-  private final long stepBytes;
+  private final Settings settings;
   private final LogReleaser releaser;
+  private final Eraser eraser;
+  private @Nullable ErasureRequest erasureRequest;
 
   /** Space below this position may be free. Runs repeat until recovery no longer needs it. */
   private long garbageEndPosition;
@@ -96,19 +105,38 @@ public final class Cleaner {
     void checkpointNode(Runnable onDurable);
   }
 
-  /** {@code stepBytes} is about what a run copies for each release of segments. */
+  /**
+   * The cleaner's settings.
+   *
+   * @param intervalNanos how often it checks for work
+   * @param stepBytes about what a run copies for each release of segments
+   */
+  public record Settings(long intervalNanos, long stepBytes, long eraseDeadlineNanos) {}
+
+  private record ErasureRequest(SegmentCensus census, Consumer<CleanerRun.Result> onFinished) {}
+
   public Cleaner(
-      LoopContext context,
-      LogOwner logOwner,
-      RecentTrims recentTrims,
-      long intervalNanos,
-      long stepBytes) {
+      LoopContext context, LogOwner logOwner, RecentTrims recentTrims, Settings settings) {
     this.context = context;
     this.logOwner = logOwner;
     this.recentTrims = recentTrims;
-    this.intervalNanos = intervalNanos;
-    this.stepBytes = stepBytes;
-    this.releaser = new LogReleaser(context, logOwner, intervalNanos);
+    this.settings = settings;
+    intervalNanos = settings.intervalNanos;
+    releaser = new LogReleaser(context, logOwner, intervalNanos);
+    eraser =
+        new Eraser(
+            context,
+            logOwner.getCountingStore(),
+            releaser,
+            settings,
+            (census, onFinished) -> erasureRequest = new ErasureRequest(census, onFinished));
+  }
+
+  public ErasureStatus getErasureStatus() {
+    long pendingNanos = eraser.getPendingNanos();
+    return new ErasureStatus(
+        TimeUnit.NANOSECONDS.toMillis(Math.max(0, pendingNanos)),
+        pendingNanos > settings.eraseDeadlineNanos);
   }
 
   /** Starts on loop 0. */
@@ -119,7 +147,7 @@ public final class Cleaner {
     // The process may have stopped between a trim and its cleaning. Without a trim, a run would
     // release the entries from which a replica can be rebuilt after damage to the store.
     if (context.log().hasReleasedRecords()) {
-      noteGarbage();
+      noteEarlierGarbage();
     } else if (logOwner.getLowestNeededPosition() > 0) {
       // A new node has no checkpoint yet, and so no stored trim.
       searchStoredTrim(new TrimSearch(context.store()));
@@ -136,7 +164,7 @@ public final class Cleaner {
             search::searchPage,
             hasMore -> {
               if (search.hasTrim) {
-                noteGarbage();
+                noteEarlierGarbage();
               } else if (hasMore) {
                 searchStoredTrim(search);
               }
@@ -152,6 +180,12 @@ public final class Cleaner {
             MessageTargets.CONTROL_LOOP,
             GARBAGE_NOTICE,
             MessageType.Empty.BODY);
+  }
+
+  /** A store of an earlier data format, or a repaired one, has no times of its deletions. */
+  private void noteEarlierGarbage() {
+    noteGarbage();
+    eraser.assumeDeletion();
   }
 
   private void noteGarbage() {
@@ -190,6 +224,7 @@ public final class Cleaner {
 
   private void runIfDue() {
     sampleWriteRate();
+    eraser.startAttemptIfDue();
     SharedLog log = context.log();
     // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
     // But only a whole log can rebuild a damaged store, so it stays whole down to the reserve.
@@ -200,7 +235,7 @@ public final class Cleaner {
             || (isShortOfSpace
                 && log.getEndPosition() - logOwner.getLowestNeededPosition()
                     > log.getHeadroomBytes());
-    if (needsCheckpoint && !isPausing()) {
+    if (erasureRequest != null || (needsCheckpoint && !isPausing())) {
       logOwner.checkpointNode(this::run);
     } else if (isShortOfSpace
         || hasNewGarbage
@@ -215,10 +250,20 @@ public final class Cleaner {
   private void run() {
     hasNewGarbage = false;
     scannedPosition = logOwner.getLowestNeededPosition();
+    ErasureRequest request = erasureRequest;
+    erasureRequest = null;
     CleanerRun.Options options =
         new CleanerRun.Options(
-            scannedPosition, stepBytes, willBeShortOfSpace(), !isPausing(), damagedRecords);
-    new CleanerRun(context, logOwner, recentTrims, releaser, options, this::finishRun).start();
+            scannedPosition,
+            settings.stepBytes,
+            willBeShortOfSpace(),
+            request != null || !isPausing(),
+            damagedRecords,
+            !willBeShortOfSpace() && settings.eraseDeadlineNanos >= MIN_DEADLINE_FOR_READS_NANOS,
+            request == null ? null : request.census);
+    Consumer<CleanerRun.Result> listener =
+        request == null ? this::finishRun : request.onFinished.andThen(this::finishRun);
+    new CleanerRun(context, logOwner, recentTrims, releaser, options, listener).start();
   }
 
   private void finishRun(CleanerRun.Result result) {

@@ -14,6 +14,7 @@ import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the cleaner. It drops the trimmed records from the index, and releases the segments
@@ -59,17 +60,21 @@ final class CleanerRun {
   /** The size of the index if this run has scanned it, and otherwise 0. */
   private long scannedChunkCount;
 
+  private List<Long> segmentsToErase = List.of();
+
   /**
    * The end of a run.
    *
    * @param needsRepeat whether garbage has stayed, and may be freed without another trim
    * @param hasMoreToFree whether the run has freed segments, and its copy limit has left others
+   * @param segmentsToErase what {@link Options#census} has selected, whether or not it was freed
    */
   record Result(
       long scannedChunkCount,
       boolean needsRepeat,
       boolean hasMoreToFree,
-      List<RecordMove> damagedRecords) {}
+      List<RecordMove> damagedRecords,
+      List<Long> segmentsToErase) {}
 
   /**
    * The start of a run.
@@ -77,13 +82,17 @@ final class CleanerRun {
    * @param endPosition the position from which the log stays
    * @param allowsScan whether the run may read the whole index
    * @param damagedRecords the {@link Result#damagedRecords} of the preceding run
+   * @param keepsTrimsForReads whether running reads keep recently trimmed records in the index
+   * @param census if set, the run frees every segment that it selects
    */
   record Options(
       long endPosition,
       long stepBytes,
       boolean isShortOfSpace,
       boolean allowsScan,
-      List<RecordMove> damagedRecords) {}
+      List<RecordMove> damagedRecords,
+      boolean keepsTrimsForReads,
+      @Nullable SegmentCensus census) {}
 
   CleanerRun(
       LoopContext context,
@@ -104,7 +113,8 @@ final class CleanerRun {
     reader = new CleanerReader(log);
     pruner =
         new IndexPruner(
-            context, options.isShortOfSpace ? _ -> Long.MAX_VALUE : recentTrims::getReadableOffset);
+            context,
+            options.keepsTrimsForReads ? recentTrims::getReadableOffset : _ -> Long.MAX_VALUE);
   }
 
   void start() {
@@ -143,9 +153,12 @@ final class CleanerRun {
     // These reads follow that order, so they miss none that passes on meanwhile.
     LogRanges unindexedRanges = LogRanges.copyOf(logOwner.listUnappliedRanges());
     addUnpublishedPayloads(unindexedRanges);
-    LogUsage usage =
-        new LogUsage(
-            referencedRanges, log.getSegmentBytes(), logOwner.getCountingStore().copyLiveBytes());
+    SegmentBytes liveBytes = logOwner.getCountingStore().copyLiveBytes();
+    LogUsage usage = new LogUsage(referencedRanges, log.getSegmentBytes(), liveBytes);
+    if (options.census != null) {
+      segmentsToErase = options.census.listSegmentsToErase(liveBytes);
+      segmentsToErase.forEach(usage::requireSegment);
+    }
     usage.pinRange(options.endPosition, Long.MAX_VALUE);
     // Otherwise every run would select such a segment again, and free nothing.
     options.damagedRecords.stream()
@@ -226,6 +239,7 @@ final class CleanerRun {
   private boolean shouldRunStep(CleaningStep step) {
     double pressure = log.getSpacePressure();
     if (pressure < startPressure
+        && options.census == null
         && step.liveFraction() > LogUsage.getMaxLiveFraction(pressure) + LIVE_FRACTION_MARGIN) {
       hasMoreToFree = false;
       return false;
@@ -275,7 +289,8 @@ final class CleanerRun {
                 || !damagedRecords.isEmpty()
                 || logOwner.getCountingStore().needsRecount(),
             hasMoreToFree && hasCompactedRange,
-            damagedRecords));
+            damagedRecords,
+            segmentsToErase));
   }
 
   private void runJob(Runnable work, Runnable completion) {

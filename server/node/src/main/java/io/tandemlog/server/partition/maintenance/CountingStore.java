@@ -4,6 +4,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.TrimQueue;
 import io.tandemlog.storage.ForwardingStore;
 import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;
@@ -13,12 +14,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A store that counts, for each segment of the log, the bytes to which its index chunks refer. It
  * derives the counts from the writes themselves, so no writer can make one too low, and the cleaner
- * may release a segment whose count is 0.
+ * may release a segment whose count is 0. It also keeps the {@link DeletionTimes}.
  *
  * <p>A count is too high after a range of chunks is deleted, until the next recount, or if a chunk
  * is overwritten without a {@link Batch#delete} of its key in the same batch.
@@ -26,16 +29,27 @@ import org.jspecify.annotations.Nullable;
 public final class CountingStore extends ForwardingStore {
   private final KeyValueStore store;
   private final int segmentBytes;
+  private final LongSupplier wallMicros;
+  private final boolean hadDeletionTimes;
 
   /** Orders the writes of chunks with the changes and reads of {@link #liveBytes}. */
   private final Object lock = new Object();
 
   private SegmentBytes liveBytes;
+  private volatile DeletionTimes deletionTimes;
   private volatile boolean isCounting;
   private volatile boolean needsRecount = true;
 
-  public CountingStore(KeyValueStore store, int segmentBytes) {
+  /** Blocks. */
+  public CountingStore(KeyValueStore store, int segmentBytes, LongSupplier wallMicros) {
     super(store);
+    this.wallMicros = wallMicros;
+    DeletionTimes storedTimes = DeletionTimes.readTimes(store);
+    hadDeletionTimes = storedTimes != null;
+    deletionTimes =
+        storedTimes != null
+            ? storedTimes
+            : new DeletionTimes(DeletionTimes.NONE, DeletionTimes.NONE);
     this.store = store;
     this.segmentBytes = segmentBytes;
     liveBytes = new SegmentBytes(segmentBytes);
@@ -47,16 +61,43 @@ public final class CountingStore extends ForwardingStore {
     writer.accept(changes);
     if (changes.addedChunks.isEmpty()
         && changes.deletedChunks.isEmpty()
-        && !changes.hasChunkRange) {
+        && !changes.hasChunkRange
+        && !changes.hasTrim) {
       store.write(changes::copyTo);
       return;
     }
     synchronized (lock) {
       SegmentBytes difference =
           isCounting ? changes.countDifference() : new SegmentBytes(segmentBytes);
+      DeletionTimes times = deletionTimes;
+      if (times.waitingMicros() == DeletionTimes.NONE
+          && (changes.hasChunkRange || changes.hasTrim)) {
+        times = times.withDeletion(wallMicros.getAsLong());
+        times.storeTimes(changes);
+      }
       store.write(changes::copyTo);
+      deletionTimes = times;
       liveBytes.addAll(difference);
       needsRecount = needsRecount || changes.hasChunkRange;
+    }
+  }
+
+  /** Returns whether the times were stored when the node started. */
+  boolean hadDeletionTimes() {
+    return hadDeletionTimes;
+  }
+
+  DeletionTimes getDeletionTimes() {
+    return deletionTimes;
+  }
+
+  /** Stores and returns the result of {@code change}. Blocks. */
+  DeletionTimes changeDeletionTimes(UnaryOperator<DeletionTimes> change) {
+    synchronized (lock) {
+      DeletionTimes times = change.apply(deletionTimes);
+      store.write(times::storeTimes);
+      deletionTimes = times;
+      return times;
     }
   }
 
@@ -120,9 +161,13 @@ public final class CountingStore extends ForwardingStore {
 
     boolean hasChunkRange;
 
+    /** Records that are deleted before their first checkpoint never have a chunk. */
+    boolean hasTrim;
+
     @Override
     public void put(byte[] key, byte[] value) {
       operations.add(batch -> batch.put(key, value));
+      hasTrim |= TrimQueue.isPageKey(key);
       if (isChunkKey(key)) {
         addedChunks.add(value);
       }
@@ -131,6 +176,7 @@ public final class CountingStore extends ForwardingStore {
     @Override
     public void delete(byte[] key) {
       operations.add(batch -> batch.delete(key));
+      hasTrim |= TrimQueue.isPageKey(key);
       if (isChunkKey(key)) {
         deletedChunks.put(ByteBuffer.wrap(key), null);
       }

@@ -44,10 +44,13 @@ final class LogReleaser {
   void releaseRanges(List<LogRange> ranges, Runnable onDone) {
     long viewGeneration = logOwner.startViewGeneration();
     ranges.forEach(range -> pendingRanges.add(new PendingRange(range, viewGeneration)));
-    releaseUnpinned(onDone);
+    releasePinnedRanges(0, onDone);
   }
 
-  private void releaseUnpinned(Runnable onDone) {
+  /**
+   * Releases the pending ranges, and ignores their readers if they start below {@code position}.
+   */
+  void releasePinnedRanges(long position, Runnable onDone) {
     long readPosition = logOwner.getLowestReadPosition();
     long exportGeneration = logOwner.getLowestExportGeneration();
     long headroomBytes = context.log().getHeadroomBytes();
@@ -61,7 +64,10 @@ final class LogReleaser {
           exportGeneration < pending.viewGeneration
               ? range.start()
               : Math.clamp(readPosition, range.start(), range.end());
-      long retainedStart = Math.max(pinnedStart, range.end() - headroomBytes);
+      long retainedStart =
+          range.start() < position
+              ? range.end()
+              : Math.max(pinnedStart, range.end() - headroomBytes);
       headroomBytes -= range.end() - retainedStart;
       releasesPinnedRange |= retainedStart > pinnedStart;
       released.addRange(range.start(), retainedStart);
@@ -100,7 +106,7 @@ final class LogReleaser {
   private void scheduleRetry() {
     if (!pendingRanges.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;
-      context.loop().schedule(intervalNanos, () -> releaseUnpinned(this::finishRetry));
+      context.loop().schedule(intervalNanos, () -> releasePinnedRanges(0, this::finishRetry));
     }
   }
 

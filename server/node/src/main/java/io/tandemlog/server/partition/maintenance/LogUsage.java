@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The untrimmed bytes in each segment of the log, and from that the segments to free. */
 final class LogUsage {
@@ -25,20 +26,34 @@ final class LogUsage {
   private final List<Long> segments;
   private final SegmentBytes liveBytes;
   private final LogRanges pins = new LogRanges();
+  private final LogRanges requiredRanges = new LogRanges();
 
   /** Considers the segments that overlap {@code ranges}, which are bounded and ascend. */
   LogUsage(List<LogRange> ranges, int segmentBytes, SegmentBytes liveBytes) {
     this.liveBytes = liveBytes;
     this.segmentBytes = segmentBytes;
-    segments =
-        ranges.stream()
-            .flatMapToLong(
-                range ->
-                    LongStream.range(
-                        range.start() / segmentBytes, Math.ceilDiv(range.end(), segmentBytes)))
-            .distinct()
-            .boxed()
-            .toList();
+    segments = listSegments(ranges, segmentBytes);
+  }
+
+  /** Returns the segments that overlap {@code ranges}, which are bounded and ascend. */
+  static List<Long> listSegments(List<LogRange> ranges, int segmentBytes) {
+    return ranges.stream()
+        .flatMapToLong(
+            range ->
+                LongStream.range(
+                    range.start() / segmentBytes, Math.ceilDiv(range.end(), segmentBytes)))
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  /** Makes a segment worth freeing, whatever its live bytes. */
+  void requireSegment(long segment) {
+    requiredRanges.addRange(segment * segmentBytes, (segment + 1) * segmentBytes);
+  }
+
+  boolean isRequired(long segment) {
+    return requiredRanges.findRange(segment * segmentBytes) != null;
   }
 
   /** Marks the positions from {@code start} to {@code end} (exclusive) as not releasable. */
@@ -84,8 +99,10 @@ final class LogUsage {
         retainedCount = spacePressure > 0 ? 0 : Math.min(retainedCount + 1, maxRetainedCount);
       }
     }
-    return candidates.stream()
-        .limit(candidates.size() - retainedCount)
+    return Stream.concat(
+            candidates.stream().limit(candidates.size() - retainedCount),
+            segments.stream().filter(segment -> isRequired(segment) && !isSegmentPinned(segment)))
+        .distinct()
         .sorted(Comparator.comparingLong(this::getLiveBytes))
         .toList();
   }
@@ -138,7 +155,8 @@ final class LogUsage {
     long gainedBytes =
         Math.max(
             storedRanges.countBytes(range.start(), range.end()), wholeSegmentCount * segmentBytes);
-    return estimateLiveBytes(range) <= MAX_LIVE_FRACTION * gainedBytes;
+    return estimateLiveBytes(range) <= MAX_LIVE_FRACTION * gainedBytes
+        || requiredRanges.overlaps(range.start(), range.end());
   }
 
   /** Returns the number of oldest segments that are worth freeing together, which leaves no gap. */

@@ -62,6 +62,7 @@ final class StepSelector {
   boolean isWorthMoving(boolean isShortOfSpace) {
     return !candidates.isEmpty()
         && (isShortOfSpace
+            || candidates.stream().anyMatch(usage::isRequired)
             || candidates.size() * SEGMENTS_PER_FREED_SEGMENT >= usage.getSegmentCount());
   }
 

@@ -84,7 +84,8 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
     }
   }
 
-  private static void readItems(
+  /** Visits the items in the log data of one part, which starts at {@code dataPosition}. */
+  public static void readItems(
       ByteBuf data,
       long dataPosition,
       BiConsumer<StreamName, IndexChunk> recordsVisitor,

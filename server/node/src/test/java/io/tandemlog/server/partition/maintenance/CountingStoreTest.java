@@ -22,7 +22,7 @@ class CountingStoreTest {
   private static final StreamName NAME = new StreamName(new byte[] {'s'});
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final CountingStore store = new CountingStore(new MemoryStore(), SEGMENT_BYTES);
+  private final CountingStore store = new CountingStore(new MemoryStore(), SEGMENT_BYTES, () -> 1);
 
   @Test
   void countsAreExactIfEachChangedChunkIsDeletedFirst() {

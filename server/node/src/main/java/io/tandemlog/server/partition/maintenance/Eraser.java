@@ -1,0 +1,239 @@
+package io.tandemlog.server.partition.maintenance;
+
+import io.netty.buffer.Unpooled;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.log.RecordType;
+import io.tandemlog.storage.LogRanges;
+import io.tandemlog.storage.SharedLog;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes deleted records from a node's disk within a deadline. A round starts half of the deadline
+ * after the first deletion, and covers all deletions up to its start. It makes attempts until no
+ * segment of the log that it had then holds anything but indexed records. Runs on loop 0.
+ */
+final class Eraser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Eraser.class);
+
+  /** A deletion and a round each wait for a few checks of the cleaner. */
+  private static final int EARLY_START_INTERVAL_COUNT = 4;
+
+  /** The delay between attempts doubles, up to this share of the deadline. */
+  private static final int RETRY_DIVISOR = 32;
+
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int FILLER_BYTES = 64 << 10;
+  private static final int FILLERS_PER_SYNC = 16;
+
+  private final LoopContext context;
+  private final NodeLoop loop;
+  private final SharedLog log;
+  private final CountingStore store;
+  private final LogReleaser releaser;
+  private final long deadlineNanos;
+  private final long startDelayNanos;
+  private final RunStarter runStarter;
+  private final Age erasingAge = new Age();
+  private final Age waitingAge = new Age();
+
+  /** The start of the first segment that the round does not cover, or 0 between rounds. */
+  private long endPosition;
+
+  private boolean isAttemptRunning;
+  private long roundStartNanos;
+  private long nextAttemptNanos;
+
+  /** The cleaner. */
+  interface RunStarter {
+    /** Frees the segments that {@code census} selects, as far as one run can. */
+    void requestRun(SegmentCensus census, Consumer<CleanerRun.Result> onFinished);
+  }
+
+  /** The time since a deletion. A wall clock that is set back does not stop it. */
+  private final class Age {
+    private long deletionMicros = DeletionTimes.NONE;
+    private long deletionNanos;
+
+    /** Returns -1 for {@link DeletionTimes#NONE}. */
+    long getNanos(long newDeletionMicros) {
+      if (newDeletionMicros == DeletionTimes.NONE) {
+        return -1;
+      }
+      long ageNanos =
+          TimeUnit.MICROSECONDS.toNanos(Math.max(0, loop.getWallMicros() - newDeletionMicros));
+      if (deletionMicros != newDeletionMicros) {
+        deletionMicros = newDeletionMicros;
+        deletionNanos = loop.getNanos() - ageNanos;
+      }
+      return loop.getNanos() - deletionNanos;
+    }
+  }
+
+  Eraser(
+      LoopContext context,
+      CountingStore store,
+      LogReleaser releaser,
+      Cleaner.Settings settings,
+      RunStarter runStarter) {
+    this.context = context;
+    this.store = store;
+    this.releaser = releaser;
+    this.runStarter = runStarter;
+    loop = context.loop();
+    log = context.log();
+    deadlineNanos = settings.eraseDeadlineNanos();
+    startDelayNanos =
+        Math.max(0, deadlineNanos / 2 - EARLY_START_INTERVAL_COUNT * settings.intervalNanos());
+  }
+
+  /** Returns how long ago the oldest record that may still be on the disk was deleted, or -1. */
+  long getPendingNanos() {
+    return erasingAge.getNanos(store.getDeletionTimes().getOldestMicros());
+  }
+
+  /** Schedules a round, unless the store already has the times of its deletions. */
+  void assumeDeletion() {
+    if (!store.hadDeletionTimes()) {
+      long wallMicros = loop.getWallMicros();
+      changeTimes(times -> times.withDeletion(wallMicros), () -> {});
+    }
+  }
+
+  void startAttemptIfDue() {
+    DeletionTimes times = store.getDeletionTimes();
+    boolean isRoundDue = waitingAge.getNanos(times.waitingMicros()) >= startDelayNanos;
+    boolean isRoundRunning = getPendingNanos() >= 0 && times.erasingMicros() != DeletionTimes.NONE;
+    if (isAttemptRunning) {
+      return;
+    }
+    // A new round also takes over from one that is stuck, or that a restart has interrupted.
+    if (isRoundDue || (isRoundRunning && endPosition == 0)) {
+      isAttemptRunning = true;
+      changeTimes(DeletionTimes::withStartedRound, this::startRound);
+    } else if (isRoundRunning && loop.getNanos() - nextAttemptNanos >= 0) {
+      isAttemptRunning = true;
+      fillLastSegment();
+    }
+  }
+
+  private void startRound() {
+    context.counters().increment("erasure.round_started");
+    roundStartNanos = loop.getNanos();
+    endPosition = Math.ceilDiv(log.getEndPosition(), log.getSegmentBytes()) * log.getSegmentBytes();
+    fillLastSegment();
+  }
+
+  /** Only a complete segment can be released, and an idle node would never complete it. */
+  private void fillLastSegment() {
+    if (log.getSyncedPosition() >= endPosition || log.isReserveLow()) {
+      countRecords();
+      return;
+    }
+    int fillerBytes = Math.min(FILLER_BYTES, log.getSegmentBytes() / FILLERS_PER_SYNC);
+    byte[] filler = new byte[fillerBytes];
+    filler[0] = (byte) RecordType.FILLER;
+    long maxPosition =
+        Math.min(endPosition, log.getSyncedPosition() + (long) FILLERS_PER_SYNC * fillerBytes);
+    while (log.getEndPosition() < maxPosition) {
+      if (log.append(Unpooled.wrappedBuffer(filler)) == SharedLog.BUFFER_FULL) {
+        break;
+      }
+    }
+    log.requestSync();
+    loop.schedule(POLL_NANOS, this::fillLastSegment);
+  }
+
+  private void countRecords() {
+    loop.runBlocking(
+        Priority.MAINTENANCE,
+        () -> new SegmentCensus(log, context.store(), endPosition),
+        census ->
+            runParts(
+                census::countNextPart,
+                () -> {
+                  for (int count = census.getReadSegmentCount(); count > 0; count--) {
+                    context.counters().increment("erasure.segment_read");
+                  }
+                  runStarter.requestRun(census, this::finishRun);
+                }));
+  }
+
+  private void finishRun(CleanerRun.Result result) {
+    if (result.hasMoreToFree() && hasStoredSegment(result.segmentsToErase())) {
+      countRecords();
+      return;
+    }
+    // Lagging replicas and exports get three quarters of the deadline, and then start again.
+    releaser.releasePinnedRanges(
+        getPendingNanos() >= deadlineNanos / 4 * 3 ? endPosition : 0,
+        () -> {
+          boolean isComplete = !hasStoredSegment(result.segmentsToErase());
+          runParts(log.openEraser(), isComplete ? this::compactStore : this::scheduleRetry);
+        });
+  }
+
+  private void compactStore() {
+    loop.runBlocking(Priority.MAINTENANCE, store::startCompaction, this::awaitCompaction);
+  }
+
+  private boolean hasStoredSegment(List<Long> segments) {
+    LogRanges ranges = LogRanges.copyOf(log.listStoredRanges());
+    long segmentBytes = log.getSegmentBytes();
+    return segments.stream()
+        .anyMatch(segment -> ranges.overlaps(segment * segmentBytes, (segment + 1) * segmentBytes));
+  }
+
+  private void awaitCompaction(Future<?> compaction) {
+    if (!compaction.isDone()) {
+      loop.schedule(POLL_NANOS, () -> awaitCompaction(compaction));
+    } else if (compaction.state() == Future.State.FAILED) {
+      LOGGER.warn(
+          "The erasure could not compact the store: {}", compaction.exceptionNow().toString());
+      scheduleRetry();
+    } else {
+      changeTimes(DeletionTimes::withFinishedRound, this::finishRound);
+    }
+  }
+
+  private void scheduleRetry() {
+    context.counters().increment("erasure.attempt_incomplete");
+    long nowNanos = loop.getNanos();
+    nextAttemptNanos =
+        nowNanos + Math.min(nowNanos - roundStartNanos, deadlineNanos / RETRY_DIVISOR);
+    isAttemptRunning = false;
+  }
+
+  private void finishRound() {
+    context.counters().increment("erasure.round_finished");
+    endPosition = 0;
+    isAttemptRunning = false;
+  }
+
+  /** Repeats the blocking {@code part} until it returns false, for at most half of the time. */
+  private void runParts(BooleanSupplier part, Runnable onDone) {
+    long startNanos = loop.getNanos();
+    loop.runBlocking(
+        Priority.MAINTENANCE,
+        part::getAsBoolean,
+        hasMore -> {
+          if (hasMore) {
+            loop.schedule(loop.getNanos() - startNanos, () -> runParts(part, onDone));
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  private void changeTimes(UnaryOperator<DeletionTimes> change, Runnable onDone) {
+    loop.runInStoreOrder(() -> store.changeDeletionTimes(change), _ -> onDone.run());
+  }
+}
