@@ -132,13 +132,27 @@ final class CleanerRun {
   }
 
   private void startSelection() {
+    // A position passes from an unapplied entry to an unpublished payload and then to the index.
+    // These reads follow that order, so they miss none that passes on meanwhile.
+    LogRanges unindexedRanges = new LogRanges();
+    runJob(
+        () -> addUnindexedRanges(unindexedRanges),
+        () ->
+            context
+                .loop()
+                .runInStoreOrder(
+                    logOwner.getCountingStore()::copyLiveBytes,
+                    liveBytes -> finishSelection(unindexedRanges, liveBytes)));
+  }
+
+  private void finishSelection(LogRanges unindexedRanges, SegmentBytes liveBytes) {
     startPressure = log.getSpacePressure();
     List<LogRange> referencedRanges = releaser.listReferencedRanges(options.endPosition);
     context
         .loop()
         .runBlocking(
             Priority.MAINTENANCE,
-            () -> selectSteps(referencedRanges),
+            () -> selectSteps(referencedRanges, unindexedRanges, liveBytes),
             selector -> {
               needsRepeat |= selector.hasPinnedGarbage;
               hasMoreToFree = selector.hasMoreToFree;
@@ -148,12 +162,8 @@ final class CleanerRun {
             });
   }
 
-  private StepSelector selectSteps(List<LogRange> referencedRanges) {
-    // A position passes from an unapplied entry to an unpublished payload and then to the index.
-    // These reads follow that order, so they miss none that passes on meanwhile.
-    LogRanges unindexedRanges = LogRanges.copyOf(logOwner.listUnappliedRanges());
-    addUnpublishedPayloads(unindexedRanges);
-    SegmentBytes liveBytes = logOwner.getCountingStore().copyLiveBytes();
+  private StepSelector selectSteps(
+      List<LogRange> referencedRanges, LogRanges unindexedRanges, SegmentBytes liveBytes) {
     LogUsage usage = new LogUsage(referencedRanges, log.getSegmentBytes(), liveBytes);
     if (options.census != null) {
       segmentsToErase = options.census.listSegmentsToErase(liveBytes);
@@ -179,7 +189,8 @@ final class CleanerRun {
     return selector;
   }
 
-  private void addUnpublishedPayloads(LogRanges ranges) {
+  private void addUnindexedRanges(LogRanges ranges) {
+    logOwner.listUnappliedRanges().forEach(range -> ranges.addRange(range.start(), range.end()));
     KeyValueStore store = context.store();
     for (int partitionId = PartitionKeys.findNextPartition(store, -1);
         partitionId >= 0;

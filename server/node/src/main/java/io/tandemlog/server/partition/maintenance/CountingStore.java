@@ -25,15 +25,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A count is too high after a range of chunks is deleted, until the next recount, or if a chunk
  * is overwritten without a {@link Batch#delete} of its key in the same batch.
+ *
+ * <p>The worker of the store's order owns the counts. Only it may write chunks or the {@link
+ * TrimQueue}, or call a method that blocks.
  */
 public final class CountingStore extends ForwardingStore {
   private final KeyValueStore store;
   private final int segmentBytes;
   private final LongSupplier wallMicros;
   private final boolean hadDeletionTimes;
-
-  /** Orders the writes of chunks with the changes and reads of {@link #liveBytes}. */
-  private final Object lock = new Object();
 
   private SegmentBytes liveBytes;
   private volatile DeletionTimes deletionTimes;
@@ -66,20 +66,17 @@ public final class CountingStore extends ForwardingStore {
       store.write(changes::copyTo);
       return;
     }
-    synchronized (lock) {
-      SegmentBytes difference =
-          isCounting ? changes.countDifference() : new SegmentBytes(segmentBytes);
-      DeletionTimes times = deletionTimes;
-      if (times.waitingMicros() == DeletionTimes.NONE
-          && (changes.hasChunkRange || changes.hasTrim)) {
-        times = times.withDeletion(wallMicros.getAsLong());
-        times.storeTimes(changes);
-      }
-      store.write(changes::copyTo);
-      deletionTimes = times;
-      liveBytes.addAll(difference);
-      needsRecount = needsRecount || changes.hasChunkRange;
+    SegmentBytes difference =
+        isCounting ? changes.countDifference() : new SegmentBytes(segmentBytes);
+    DeletionTimes times = deletionTimes;
+    if (times.waitingMicros() == DeletionTimes.NONE && (changes.hasChunkRange || changes.hasTrim)) {
+      times = times.withDeletion(wallMicros.getAsLong());
+      times.storeTimes(changes);
     }
+    store.write(changes::copyTo);
+    deletionTimes = times;
+    liveBytes.addAll(difference);
+    needsRecount = needsRecount || changes.hasChunkRange;
   }
 
   /** Returns whether the times were stored when the node started. */
@@ -93,12 +90,10 @@ public final class CountingStore extends ForwardingStore {
 
   /** Stores and returns the result of {@code change}. Blocks. */
   DeletionTimes changeDeletionTimes(UnaryOperator<DeletionTimes> change) {
-    synchronized (lock) {
-      DeletionTimes times = change.apply(deletionTimes);
-      store.write(times::storeTimes);
-      deletionTimes = times;
-      return times;
-    }
+    DeletionTimes times = change.apply(deletionTimes);
+    store.write(times::storeTimes);
+    deletionTimes = times;
+    return times;
   }
 
   boolean needsRecount() {
@@ -110,27 +105,21 @@ public final class CountingStore extends ForwardingStore {
    * #finishRecount}. The counts are invalid in between. Blocks.
    */
   Snapshot startRecount() {
-    synchronized (lock) {
-      isCounting = true;
-      needsRecount = false;
-      liveBytes = new SegmentBytes(segmentBytes);
-      return store.openSnapshot();
-    }
+    isCounting = true;
+    needsRecount = false;
+    liveBytes = new SegmentBytes(segmentBytes);
+    return store.openSnapshot();
   }
 
   /** Blocks. */
   void finishRecount(SegmentBytes viewBytes) {
-    synchronized (lock) {
-      liveBytes.addAll(viewBytes);
-    }
+    liveBytes.addAll(viewBytes);
   }
 
-  /** Returns the counts as of a moment between two writes. Blocks. */
+  /** Blocks. */
   SegmentBytes copyLiveBytes() {
     SegmentBytes copy = new SegmentBytes(segmentBytes);
-    synchronized (lock) {
-      copy.addAll(liveBytes);
-    }
+    copy.addAll(liveBytes);
     copy.checkNotNegative();
     return copy;
   }
@@ -151,7 +140,7 @@ public final class CountingStore extends ForwardingStore {
         && Arrays.compareUnsigned(endKey, tableStart) > 0;
   }
 
-  /** Collects the changes first, so that a writer does not hold the lock while it computes them. */
+  /** Collects the changes, because the values of deleted chunks are read before the write. */
   private final class CountingBatch implements Batch {
     final List<Consumer<Batch>> operations = new ArrayList<>();
     final List<byte[]> addedChunks = new ArrayList<>();

@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.TrimQueue;
@@ -30,8 +29,7 @@ final class IndexRecount implements IndexScan.Visitor {
     context.counters().increment("cleaner.recounted_index");
     context
         .loop()
-        .runBlocking(
-            Priority.MAINTENANCE,
+        .runInStoreOrder(
             () -> {
               TrimQueue.deletePages(context.store());
               return counts.startRecount();
@@ -58,22 +56,28 @@ final class IndexRecount implements IndexScan.Visitor {
   }
 
   @Override
-  public void finishPage(int partitionId) {
-    if (!trimmedStreams.isEmpty()) {
-      context
-          .store()
-          .write(
-              batch ->
-                  TrimQueue.addEntries(batch, partitionId, trimmedStreams, /* isRecount= */ true));
-      trimmedStreams.clear();
+  public void finishPage(int partitionId, Runnable onFinished) {
+    if (trimmedStreams.isEmpty()) {
+      onFinished.run();
+    } else {
+      context.loop().runInStoreOrder(() -> queueStreams(partitionId), _ -> onFinished.run());
     }
+  }
+
+  private boolean queueStreams(int partitionId) {
+    context
+        .store()
+        .write(
+            batch ->
+                TrimQueue.addEntries(batch, partitionId, trimmedStreams, /* isRecount= */ true));
+    trimmedStreams.clear();
+    return true;
   }
 
   private void finishCount(long chunkCount, LongConsumer onDone) {
     context
         .loop()
-        .runBlocking(
-            Priority.MAINTENANCE,
+        .runInStoreOrder(
             () -> {
               counts.finishRecount(liveBytes);
               return chunkCount;

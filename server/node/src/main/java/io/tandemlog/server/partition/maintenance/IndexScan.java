@@ -20,12 +20,14 @@ final class IndexScan {
   private @Nullable IndexWalk walk;
   private long chunkCount;
 
-  /** Runs on a worker. */
   interface Visitor {
-    /** See {@link IndexWalk.Visitor}. */
+    /** Runs on a worker. See {@link IndexWalk.Visitor}. */
     void visitChunk(int partitionId, StreamName name, IndexChunk chunk, long liveOffset);
 
-    default void finishPage(int partitionId) {}
+    /** Runs on the loop after each page. The scan continues with {@code onFinished}. */
+    default void finishPage(int partitionId, Runnable onFinished) {
+      onFinished.run();
+    }
   }
 
   /** {@code onDone} gets the number of chunks. */
@@ -42,7 +44,7 @@ final class IndexScan {
         this::scanPage,
         hasMore -> {
           if (hasMore) {
-            scanRemainingPages();
+            visitor.finishPage(partitionId, this::scanRemainingPages);
           } else {
             onDone.accept(chunkCount);
           }
@@ -60,7 +62,6 @@ final class IndexScan {
     if (!walk.visitPage()) {
       walk = null;
     }
-    visitor.finishPage(partitionId);
     return true;
   }
 
