@@ -118,7 +118,8 @@ final class HttpCluster implements AutoCloseable {
                           node.replication(),
                           node.control(),
                           node.scrub()),
-                  tls),
+                  tls,
+                  null),
               failures::add));
       httpServers.add(
           HttpServer.start(

@@ -88,6 +88,7 @@ public final class BackupRestore {
         .thenCompose(_ -> rules.raiseKeyWindow(manifest))
         .thenCompose(_ -> setStage(RestoreStage.RESTORE_STAGE_RUNNING))
         .thenCompose(_ -> cancelUnlessAllStarted())
+        .thenCompose(_ -> rules.startArchiving(manifest, cluster.getHasArchive()))
         .thenCompose(
             _ ->
                 TaskPool.runForEach(
@@ -96,7 +97,7 @@ public final class BackupRestore {
                     this::importPartition))
         .thenCompose(_ -> callLeaders(createRequest().setReadRestore(true)))
         .thenRun(this::checkTotals)
-        .thenCompose(_ -> rules.restoreRules(manifest))
+        .thenCompose(_ -> rules.restoreRules(manifest, cluster.getHasArchive()))
         .thenApply(_ -> true);
   }
 

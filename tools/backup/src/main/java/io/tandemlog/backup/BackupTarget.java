@@ -102,6 +102,7 @@ public record BackupTarget(ObjectStore store) {
     }
     // The manifests go first, so an interruption leaves no backup with missing objects.
     garbage.keySet().forEach(store::deleteObject);
+    store.deleteAbandonedWrites(OBJECTS);
     return garbage.values().stream().mapToLong(Long::longValue).sum();
   }
 

@@ -4,6 +4,8 @@ import io.tandemlog.archive.schema.BackupManifest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record ClusterRules(BackupContext context) {
   private static final String RETENTION = "retention";
+  private static final String ARCHIVE_AFTER = "archive_after_s";
   private static final String WINDOWS = "windows";
   private static final String KEY_WINDOW = "key_window_ms";
 
@@ -28,12 +31,17 @@ record ClusterRules(BackupContext context) {
 
   /** Fails if the cluster has a rule that the backup lacks, which could trim restored records. */
   CompletableFuture<?> checkNoOtherRules(BackupManifest manifest) {
-    List<JsonNode> expectedRules = parseRules(manifest);
+    // An interrupted restore has set each rule with or without its other limits.
+    List<ObjectNode> expectedRules =
+        Stream.<Predicate<String>>of(
+                _ -> true, ARCHIVE_AFTER::equals, Predicate.not(ARCHIVE_AFTER::equals))
+            .flatMap(filter -> parseRules(manifest, filter).stream())
+            .toList();
     return listRules()
         .thenAccept(
             rules -> {
               for (JsonNode rule : rules) {
-                if (!expectedRules.contains(rule)) {
+                if (!expectedRules.contains(selectLimits(rule, _ -> true))) {
                   throw new BackupException(
                       "the cluster has a retention rule for \""
                           + getPrefix(rule)
@@ -56,29 +64,30 @@ record ClusterRules(BackupContext context) {
                         WINDOWS, arguments.put(KEY_WINDOW, manifest.getKeyWindowMillis())));
   }
 
+  /** Lets old records leave the disks while they are restored, and trims nothing. */
+  CompletableFuture<?> startArchiving(BackupManifest manifest, boolean hasArchive) {
+    List<ObjectNode> rules = parseRules(manifest, ARCHIVE_AFTER::equals);
+    boolean isArchived = rules.stream().anyMatch(rule -> rule.has(ARCHIVE_AFTER));
+    if (isArchived && !hasArchive) {
+      context
+          .progress()
+          .onNotice(
+              "this cluster lacks the setting archive-url, so its rules get no --archive-after, and all records stay on its disks");
+    }
+    return setRules(isArchived && hasArchive ? rules : List.of());
+  }
+
+  CompletableFuture<?> restoreRules(BackupManifest manifest, boolean hasArchive) {
+    return setRules(parseRules(manifest, limit -> hasArchive || !limit.equals(ARCHIVE_AFTER)));
+  }
+
   /** Longer prefixes go first, or a shorter one could trim streams that another rule keeps. */
-  CompletableFuture<?> restoreRules(BackupManifest manifest) {
-    List<JsonNode> rules =
-        parseRules(manifest).stream()
-            .sorted(Comparator.comparingInt(rule -> -getPrefix(rule).length()))
-            .toList();
+  private CompletableFuture<?> setRules(List<ObjectNode> rules) {
     return TaskPool.runForEach(
-        rules,
+        rules.stream().sorted(Comparator.comparingInt(rule -> -getPrefix(rule).length())).toList(),
         1,
-        rule -> {
-          ObjectNode arguments =
-              JsonMapper.shared()
-                  .createObjectNode()
-                  .put("literal_prefix", true)
-                  .put("replace", true);
-          rule.forEachEntry(
-              (name, value) -> {
-                if (!value.isNumber() || value.asLong() != 0) {
-                  arguments.set(name, value);
-                }
-              });
-          return context.runCommand(RETENTION, arguments);
-        });
+        rule ->
+            context.runCommand(RETENTION, rule.put("literal_prefix", true).put("replace", true)));
   }
 
   private CompletableFuture<List<JsonNode>> listRules() {
@@ -93,8 +102,23 @@ record ClusterRules(BackupContext context) {
                     .toList());
   }
 
-  private static List<JsonNode> parseRules(BackupManifest manifest) {
-    return manifest.getRetentionRulesList().stream().map(JsonMapper.shared()::readTree).toList();
+  private static List<ObjectNode> parseRules(
+      BackupManifest manifest, Predicate<String> limitFilter) {
+    return manifest.getRetentionRulesList().stream()
+        .map(rule -> selectLimits(JsonMapper.shared().readTree(rule), limitFilter))
+        .toList();
+  }
+
+  /** Returns the rule's prefix, and the limits that are on and pass {@code limitFilter}. */
+  private static ObjectNode selectLimits(JsonNode rule, Predicate<String> limitFilter) {
+    ObjectNode selected = JsonMapper.shared().createObjectNode();
+    rule.forEachEntry(
+        (name, value) -> {
+          if (!value.isNumber() || (value.asLong() != 0 && limitFilter.test(name))) {
+            selected.set(name, value);
+          }
+        });
+    return selected;
   }
 
   private static String getPrefix(JsonNode rule) {

@@ -6,12 +6,15 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -19,6 +22,9 @@ import java.util.TreeMap;
 public final class DirectoryStore implements ObjectStore {
   /** A crash during a write leaves a file with this suffix, which is no object. */
   private static final String PARTIAL_SUFFIX = ".partial";
+
+  /** A slower write may lose its file, and then fails. */
+  private static final Duration MAX_WRITE_DURATION = Duration.ofHours(1);
 
   private final Path root;
 
@@ -66,7 +72,13 @@ public final class DirectoryStore implements ObjectStore {
     Path start = resolveName(directory);
     SortedMap<String, Long> sizes = new TreeMap<>();
     try {
-      addSizes(start, sizes);
+      visitFiles(
+          start,
+          (file, attributes) -> {
+            if (!isPartial(file)) {
+              sizes.put(root.relativize(file).toString(), attributes.size());
+            }
+          });
     } catch (IOException e) {
       throw createFailure("list", start, e);
     }
@@ -86,21 +98,49 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   @Override
+  public void deleteAbandonedWrites(String directory) {
+    Path start = resolveName(directory);
+    Instant abandonedBefore = Instant.now().minus(MAX_WRITE_DURATION);
+    try {
+      visitFiles(
+          start,
+          (file, attributes) -> {
+            if (isPartial(file)
+                && attributes.lastModifiedTime().toInstant().isBefore(abandonedBefore)) {
+              Files.delete(file);
+            }
+          });
+    } catch (IOException e) {
+      throw createFailure("clean", start, e);
+    }
+  }
+
+  @Override
   public String toString() {
     return root.toString();
   }
 
-  private void addSizes(Path path, SortedMap<String, Long> sizes) throws IOException {
+  private static boolean isPartial(Path file) {
+    return file.toString().endsWith(PARTIAL_SUFFIX);
+  }
+
+  private interface FileVisitor {
+    void visitFile(Path file, BasicFileAttributes attributes) throws IOException;
+  }
+
+  private static void visitFiles(Path path, FileVisitor visitor) throws IOException {
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       if (attributes.isDirectory()) {
         try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
           for (Path child : children) {
-            addSizes(child, sizes);
+            visitFiles(child, visitor);
           }
+        } catch (DirectoryIteratorException e) {
+          throw e.getCause();
         }
-      } else if (!path.toString().endsWith(PARTIAL_SUFFIX)) {
-        sizes.put(root.relativize(path).toString(), attributes.size());
+      } else {
+        visitor.visitFile(path, attributes);
       }
     } catch (NoSuchFileException _) {
       // Nothing was written under the path, or a concurrent call has renamed or deleted it.

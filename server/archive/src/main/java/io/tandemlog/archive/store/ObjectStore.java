@@ -20,6 +20,9 @@ public interface ObjectStore extends AutoCloseable {
   /** Deletes an object, if it exists. */
   void deleteObject(String name);
 
+  /** Frees what interrupted writes under {@code directory} have left, which no listing shows. */
+  default void deleteAbandonedWrites(String directory) {}
+
   /** Returns null if other machines cannot reach the store. */
   default @Nullable UrlSigner getUrlSigner() {
     return null;

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.URL;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -75,10 +76,20 @@ public final class S3Store implements ObjectStore, UrlSigner {
   /**
    * Opens {@code s3://BUCKET/PATH} with the SDK's default credentials.
    *
-   * @param endpoint the server, or null for Amazon's
-   * @param region null for the SDK's default or, with an {@code endpoint}, for us-east-1
+   * @param givenEndpoint the server, or null for that of the environment, or else Amazon's
+   * @param givenRegion null for that of the environment, or else for the SDK's default or, with an
+   *     endpoint, us-east-1
    */
-  public static ObjectStore openStore(String url, @Nullable URI endpoint, @Nullable String region) {
+  public static ObjectStore openStore(
+      String url, @Nullable URI givenEndpoint, @Nullable String givenRegion) {
+    URI endpoint =
+        givenEndpoint != null
+            ? givenEndpoint
+            : readVariable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL").map(URI::create).orElse(null);
+    String region =
+        givenRegion != null
+            ? givenRegion
+            : readVariable("AWS_REGION", "AWS_DEFAULT_REGION").orElse(null);
     if (endpoint != null && !endpoint.toString().matches("https?://[^@?]+")) {
       throw new IllegalArgumentException(
           "expected an S3 endpoint of the form http[s]://HOST[:PORT]");
@@ -193,6 +204,10 @@ public final class S3Store implements ObjectStore, UrlSigner {
   @Override
   public String toString() {
     return SCHEME + bucket + "/" + keyPrefix;
+  }
+
+  private static Optional<String> readVariable(String name, String fallbackName) {
+    return Optional.ofNullable(System.getenv().getOrDefault(name, System.getenv(fallbackName)));
   }
 
   private <T> T callService(String verb, String name, Function<String, T> callWithKey) {

@@ -7,8 +7,10 @@ import io.tandemlog.archive.store.UrlSigner;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** An object store in memory, with seeded faults. It is also the client of its own URLs. */
@@ -27,6 +29,11 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   /** Makes that share of calls fail. Half of the failed changes take effect. */
   public void setFailurePercent(int failurePercent) {
     this.failurePercent = failurePercent;
+  }
+
+  /** Returns the names of all objects, without a fault. */
+  public SortedSet<String> listNames() {
+    return new TreeSet<>(objects.keySet());
   }
 
   /** Flips one random bit of an object. */

@@ -105,10 +105,11 @@ public enum MessageId {
   RETENTION_REPORT(111, Scope.CONTROL_LOOP),
   RETENTION_PERMIT(112, Scope.EVERY_LOOP),
 
-  // Backups and restores.
+  // Backups, restores and the archive.
   BACKUP_CALL(120, Scope.EVERY_LOOP),
   BACKUP_REPLY(121, Scope.EVERY_LOOP),
   RESTORE_PART(122, Scope.EVERY_LOOP),
+  ARCHIVE_USAGE(123, Scope.EVERY_LOOP),
 
   // Relayed sessions.
   RELAY_FORWARD(240, Scope.EVERY_LOOP),

@@ -1,10 +1,12 @@
 package io.tandemlog.server.kernel;
 
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One of a node's event loops. An exception that escapes a task stops the node. */
 public interface NodeLoop extends EventLoop {
@@ -68,4 +70,12 @@ public interface NodeLoop extends EventLoop {
    * then {@code completion} on this loop.
    */
   <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion);
+
+  /**
+   * Returns the store of the setting {@code archive-url}, or null. May be called on any thread.
+   * Only the work of {@link #runTransfer} may use the result.
+   */
+  default @Nullable ObjectStore getArchive() {
+    return null;
+  }
 }

@@ -22,6 +22,7 @@ import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.partition.PartitionHost;
 import io.tandemlog.server.partition.PartitionMachine;
+import io.tandemlog.server.partition.archive.ArchiveService;
 import io.tandemlog.server.partition.backup.BackupService;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.maintenance.Cleaner;
@@ -78,6 +79,8 @@ public final class DataPlane implements PartitionMetrics {
             loopCount,
             settings,
             new RecordRepair(context, upstream),
+            new ArchiveService(
+                context, upstream, settings.maintenanceInterval(), settings.eraseDeadline()),
             recentTrims,
             followMemory.getLeaderBudget());
     partitions.start();

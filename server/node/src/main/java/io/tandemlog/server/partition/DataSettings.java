@@ -71,6 +71,19 @@ public record DataSettings(
         deadline);
   }
 
+  public DataSettings withMaintenanceInterval(Duration interval) {
+    return new DataSettings(
+        retryWindow,
+        keyWindow,
+        admissionBytes,
+        clientBufferBytes,
+        followBytes,
+        memory,
+        keyFilterBytes,
+        interval,
+        eraseDeadline);
+  }
+
   public Windows getWindows() {
     return Windows.of(retryWindow, keyWindow);
   }

@@ -19,6 +19,7 @@ import io.tandemlog.server.messages.FetchResult;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.archive.ArchiveService;
 import io.tandemlog.server.partition.backup.BackupService;
 import io.tandemlog.server.partition.commit.CommittedPrepares;
 import io.tandemlog.server.partition.commit.LeaderBudgets;
@@ -28,6 +29,7 @@ import io.tandemlog.server.partition.commit.PeerWatermarks;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.RecordLocation;
+import io.tandemlog.server.partition.index.UploadTable;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
 import io.tandemlog.server.partition.maintenance.Scrubber;
@@ -74,6 +76,7 @@ public final class PartitionHost
   final Budget subscriptionBudget;
   final BudgetQueue listingPages;
   final TimelineVerifier timelineVerifier;
+  final ArchiveService archive;
   private final DataSettings settings;
   private final LeaderSettings leaderSettings;
 
@@ -92,10 +95,12 @@ public final class PartitionHost
       int loopCount,
       DataSettings settings,
       RecordRepair repair,
+      ArchiveService archive,
       RecentTrims recentTrims,
       Budget subscriptionBudget) {
     this.subscriptionBudget = subscriptionBudget;
     this.repair = repair;
+    this.archive = archive;
     this.context = context;
     this.settings = settings;
     this.loopCount = loopCount;
@@ -121,7 +126,11 @@ public final class PartitionHost
     timelineVerifier = new TimelineVerifier(context);
     fetches =
         new FetchServer(
-            context, leaderSettings.deliveryBudgetBytes(), this, this::getDamageRefusal);
+            context,
+            leaderSettings.deliveryBudgetBytes(),
+            this::onDamagedRecord,
+            this::getDamageRefusal,
+            archive::reportFailure);
   }
 
   public void start() {
@@ -218,6 +227,7 @@ public final class PartitionHost
             () -> getShare(settings.memory().streamCacheBytes()));
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
+    state.getArchive().inspectTable(new UploadTable(store, groupId));
     PartitionUpgrade upgrade = PartitionUpgrade.restoreState(state, context.store());
     boolean isDiskRestored = RestoreMark.TIMELINES.isSet(store);
     return replica -> {
@@ -235,12 +245,12 @@ public final class PartitionHost
   public StateMachine.SnapshotExporter openExporter(
       int groupId, KeyValueReader store, SharedLog log) {
     return new PartitionExporter(
-        groupId,
-        store,
-        context.store(),
-        log,
-        (partitionId, name, location) ->
-            context.loop().execute(() -> onDamagedRecord(partitionId, name, location)));
+        groupId, store, context.store(), log, this::reportDamageFromWorker);
+  }
+
+  @Override
+  public void reportDamageFromWorker(int partitionId, StreamName name, RecordLocation location) {
+    context.loop().execute(() -> onDamagedRecord(partitionId, name, location));
   }
 
   @Override
@@ -344,8 +354,7 @@ public final class PartitionHost
     }
   }
 
-  @Override
-  public void onDamagedRecord(int partitionId, StreamName name, RecordLocation location) {
+  private void onDamagedRecord(int partitionId, StreamName name, RecordLocation location) {
     Scrubber.reportDamage(context, location.position(), location.position() + location.length());
     repairRecord(partitionId, name, location, () -> {});
   }

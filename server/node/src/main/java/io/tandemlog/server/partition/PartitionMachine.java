@@ -2,6 +2,7 @@ package io.tandemlog.server.partition;
 
 import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.partition.archive.ReplicaArchive;
 import io.tandemlog.server.partition.backup.BackupSource;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.keys.KeyPolicy;
@@ -29,6 +30,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
   private final PartitionHost host;
   private final EntryApplier applier;
   private final PartitionUpgrade upgrade;
+  private final ReplicaArchive archive;
 
   /** Exists while this replica leads. */
   private @Nullable TimelineStarter starter;
@@ -50,6 +52,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
     this.replica = replica;
     this.state = state;
     applier = new EntryApplier(state, replica::resumeApply);
+    archive = host.archive.addReplica(replica, state, host::reportDamageFromWorker);
     host.timelineVerifier.addReplica(replica, state);
     reportSplit();
   }
@@ -125,6 +128,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
     }
     leader = createLeader();
     host.setLeader(state.getPartitionId(), leader);
+    archive.onLeaderStart(leader.getCommits().getEntries());
     leader.start();
     return true;
   }
@@ -170,6 +174,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
       starter = null;
     }
     if (leader != null) {
+      archive.onLeaderStop();
       leader.close();
       leader = null;
       host.setLeader(state.getPartitionId(), null);
@@ -234,6 +239,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
     isClosed = true;
     onLeaderStop();
     state.getStreams().close();
+    archive.close();
     host.timelineVerifier.removeReplica(replica, state);
     host.remove(this);
   }
@@ -261,6 +267,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
 
   private void onCheckpointWritten() {
     isCheckpointPending = false;
+    archive.writeStoredUploads();
     releaseExcessMemory();
     if (isWaitingForCheckpoint) {
       isWaitingForCheckpoint = false;

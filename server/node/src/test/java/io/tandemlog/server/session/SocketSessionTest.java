@@ -276,7 +276,8 @@ class SocketSessionTest {
   void addressInUseIsReported() {
     assertThatThrownBy(
             () ->
-                new LoopGroup(first.address, 1, CycleSettings.DEFAULT, null, failures::add).close())
+                new LoopGroup(first.address, 1, CycleSettings.DEFAULT, null, null, failures::add)
+                    .close())
         .isInstanceOf(IOException.class)
         .hasMessageContaining("cannot listen on " + first.address);
   }
@@ -349,7 +350,7 @@ class SocketSessionTest {
 
   private final class TestNode {
     final LoopGroup group =
-        new LoopGroup("127.0.0.1:0", LOOP_COUNT, CycleSettings.DEFAULT, null, failures::add);
+        new LoopGroup("127.0.0.1:0", LOOP_COUNT, CycleSettings.DEFAULT, null, null, failures::add);
     final String address = "127.0.0.1:" + group.getPort();
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> resetNodeIds = new LinkedBlockingQueue<>();

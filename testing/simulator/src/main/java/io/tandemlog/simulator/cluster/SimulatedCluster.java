@@ -68,6 +68,7 @@ public final class SimulatedCluster {
   private long partitionsVersion;
   private ClusterIdentity identity = ClusterIdentity.NONE;
   private int clientCount;
+  private boolean hasArchive;
 
   /** Creates the hosts, without starting anything. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -112,6 +113,16 @@ public final class SimulatedCluster {
     partitions = newPartitions;
   }
 
+  /** Gives every node the network's archive. Call it before they start. */
+  public void enableArchive() {
+    hasArchive = true;
+    nodes.forEach(node -> node.getHost().setArchive(network.getArchive()));
+  }
+
+  public boolean hasArchive() {
+    return hasArchive;
+  }
+
   /** Starts every node, and forms the cluster. */
   public void initialize() {
     nodes.forEach(SimulatedNode::start);
@@ -141,6 +152,7 @@ public final class SimulatedCluster {
         new SimulatedNode(
             scheduler, network.addHost(hostPrefix + "host" + index), settings, nodeSettings));
     nodes.getLast().setIntendedCluster(identity);
+    nodes.getLast().getHost().setArchive(hasArchive ? network.getArchive() : null);
     return nodes.getLast();
   }
 
@@ -186,6 +198,7 @@ public final class SimulatedCluster {
   public SimulatedCluster createUnpreparedCopy(String newPrefix) {
     SimulatedCluster copy = new SimulatedCluster(scheduler, settings, secret, network, newPrefix);
     copy.partitions = getPartitions();
+    copy.hasArchive = hasArchive;
     for (SimulatedNode node : nodes) {
       // A node's index decides its zone, so the copy skips the indexes of retired nodes.
       while (!getAddress(copy.nodes.size() + copy.retiredNodes.size()).equals(node.getAddress())) {
@@ -203,6 +216,7 @@ public final class SimulatedCluster {
   public SimulatedCluster startOtherCluster(String newPrefix, ClusterSettings otherSettings) {
     SimulatedCluster other =
         new SimulatedCluster(scheduler, otherSettings, secret, network, newPrefix);
+    other.hasArchive = hasArchive;
     IntStream.range(0, otherSettings.nodeCount()).forEach(_ -> other.addNode());
     other.initialize();
     other.waitUntilReplicated();

@@ -20,6 +20,7 @@ import io.tandemlog.simulator.runtime.SimulatedHost;
 import io.tandemlog.simulator.runtime.SimulatedProcess;
 import io.tandemlog.simulator.runtime.TrackingAllocator;
 import io.tandemlog.simulator.workload.AgentWorkload;
+import io.tandemlog.simulator.workload.ArchiveWorkload;
 import io.tandemlog.simulator.workload.BackupWorkload;
 import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.GroupWorkload;
@@ -73,6 +74,10 @@ public final class SeedRun {
     }
     boolean isBusy = random.nextInt(3) == 0;
     cluster.getNodes().forEach(node -> configureCycle(node.getHost(), isBusy, random));
+    // Sweeps at the default interval would make a run minutes long.
+    if (settings.data().maintenanceInterval().toSeconds() == 0 && random.nextInt(3) == 0) {
+      cluster.enableArchive();
+    }
     administrator = new Administrator(cluster);
   }
 
@@ -138,6 +143,7 @@ public final class SeedRun {
       tokens.createToken();
       tokens.watchSuspensions();
     }
+    ArchiveWorkload archive = cluster.hasArchive() ? ArchiveWorkload.startWorkload(cluster) : null;
     ExpiryWorkload expiry =
         random.nextBoolean() ? ExpiryWorkload.startWorkload(cluster, counts) : null;
     LifeCycleWorkload lifeCycles =
@@ -190,6 +196,9 @@ public final class SeedRun {
 
     scheduler.trace(() -> "faults have ended");
     workload.stop();
+    if (archive != null) {
+      archive.stop();
+    }
     if (expiry != null) {
       expiry.stop();
     }
@@ -254,6 +263,9 @@ public final class SeedRun {
     }
     if (backups != null) {
       backups.finish();
+    }
+    if (archive != null) {
+      archive.finish();
     }
     cluster.waitUntilNoProblem(administrator::findStatusProblem);
     cluster.waitUntilQuiescent();

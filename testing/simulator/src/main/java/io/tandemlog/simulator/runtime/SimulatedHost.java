@@ -1,7 +1,9 @@
 package io.tandemlog.simulator.runtime;
 
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.server.kernel.CycleSettings;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A machine: a network name and a wall clock, both of which outlive its processes. */
 public final class SimulatedHost {
@@ -14,6 +16,7 @@ public final class SimulatedHost {
   private long clockOffsetMicros;
   boolean areReplicaFailuresAllowed;
   boolean isPoweredOn = true;
+  @Nullable ObjectStore archive;
   double loopUtilization;
   double outboundLossShare;
   double inboundLossShare;
@@ -86,6 +89,11 @@ public final class SimulatedHost {
    */
   public void setInputCost(long nanosPerByte) {
     inputNanosPerByte = nanosPerByte;
+  }
+
+  /** Sets the {@code archive-url} of the host's processes, which must not be running. */
+  public void setArchive(@Nullable ObjectStore archive) {
+    this.archive = archive;
   }
 
   /** Sets the intervals of the processes that start later. */

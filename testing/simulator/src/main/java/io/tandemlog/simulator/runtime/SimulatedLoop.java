@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.kernel.Cycle;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link NodeLoop} whose iterations are events of the {@link Scheduler}. */
 final class SimulatedLoop implements NodeLoop, Iteration.Phases {
@@ -168,8 +170,19 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
 
   @Override
   public <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion) {
-    process.runComputation(
-        this, () -> work.apply(process.host.network.getObjectStore()), completion);
+    SimulatedNetwork network = process.host.network;
+    Runnable transfer =
+        () -> process.runComputation(this, () -> work.apply(network.getObjectStore()), completion);
+    if (network.transferDelayNanos == 0) {
+      transfer.run();
+    } else {
+      process.schedule(network.transferDelayNanos, transfer);
+    }
+  }
+
+  @Override
+  public @Nullable ObjectStore getArchive() {
+    return process.host.archive;
   }
 
   void chargeInput(int byteCount) {

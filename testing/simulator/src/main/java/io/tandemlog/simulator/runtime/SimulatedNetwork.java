@@ -23,6 +23,8 @@ public final class SimulatedNetwork {
 
   final Scheduler scheduler;
   private final MemoryObjectStore objectStore = new MemoryObjectStore(1);
+  private final MemoryObjectStore archive = new MemoryObjectStore(2);
+  long transferDelayNanos;
   final NetworkSettings settings;
   private final Map<String, SimulatedHost> hosts = new HashMap<>();
   private final Map<String, Listener> listeners = new HashMap<>();
@@ -53,6 +55,16 @@ public final class SimulatedNetwork {
   /** Returns the store that every host reaches, whatever links are cut. */
   public MemoryObjectStore getObjectStore() {
     return objectStore;
+  }
+
+  /** Returns the store for the nodes' {@code archive-url}. */
+  public MemoryObjectStore getArchive() {
+    return archive;
+  }
+
+  /** Delays each request of a node to an object store that starts from now on. */
+  public void setTransferDelayNanos(long transferDelayNanos) {
+    this.transferDelayNanos = transferDelayNanos;
   }
 
   public SimulatedHost addHost(String name) {

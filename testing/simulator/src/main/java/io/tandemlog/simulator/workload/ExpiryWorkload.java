@@ -56,7 +56,8 @@ public final class ExpiryWorkload {
   /** Sets the age limit, and starts a workload that adds its events to {@code counts}. */
   public static ExpiryWorkload startWorkload(SimulatedCluster cluster, Map<String, Long> counts) {
     ExpiryWorkload workload = new ExpiryWorkload(cluster, counts);
-    workload.changeRule("\"max_age_s\":" + MAX_AGE.toSeconds());
+    workload.changeRule(
+        "\"max_age_s\":" + MAX_AGE.toSeconds() + ArchiveWorkload.formatRuleArguments(cluster));
     workload.runRound();
     return workload;
   }

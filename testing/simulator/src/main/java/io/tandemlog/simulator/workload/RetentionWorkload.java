@@ -197,12 +197,13 @@ public final class RetentionWorkload {
     String arguments =
         change.isRemoval()
             ? "{\"prefix\":\"%s\",\"remove\":true}".formatted(change.prefix())
-            : "{\"prefix\":\"%s\",\"replace\":true,\"max_age_s\":%d,\"max_bytes\":%d,\"max_stream_bytes\":%d}"
+            : "{\"prefix\":\"%s\",\"replace\":true,\"max_age_s\":%d,\"max_bytes\":%d,\"max_stream_bytes\":%d%s}"
                 .formatted(
                     change.prefix(),
                     TimeUnit.MICROSECONDS.toSeconds(change.maxAgeMicros()),
                     change.maxBytes(),
-                    change.maxStreamBytes());
+                    change.maxStreamBytes(),
+                    ArchiveWorkload.formatRuleArguments(cluster));
     scheduler.trace(() -> "retention " + arguments);
     for (RetentionRule earlier : unresolvedChanges) {
       model.addPossibleRules(applyChange(applyChange(listedRules, earlier), change).values());

@@ -557,7 +557,11 @@ public final class Workload {
         random.nextBoolean()
             ? "\"max_age_s\":2"
             : "\"max_bytes\":" + (4 << 10 << random.nextInt(5));
-    String arguments = "{\"prefix\":\"s\",\"replace\":true," + limit + "}";
+    String arguments =
+        "{\"prefix\":\"s\",\"replace\":true,"
+            + limit
+            + ArchiveWorkload.formatRuleArguments(cluster)
+            + "}";
     history.startRetention();
     client.trackUnchecked("retention " + arguments, client.client.admin("retention", arguments));
   }

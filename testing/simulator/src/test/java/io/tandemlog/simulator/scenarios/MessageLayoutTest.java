@@ -3,6 +3,7 @@ package io.tandemlog.simulator.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -151,6 +152,7 @@ class MessageLayoutTest {
       case ByteBuf buffer -> "0x" + ByteBufUtil.hexDump(buffer);
       case byte[] bytes -> "0x" + HexFormat.of().formatHex(bytes);
       case StreamName _, Enum<?> _ -> value.toString();
+      case MessageLite message -> describeValue(message.toByteArray());
       case Optional<?> optional -> describeValue(optional.orElse(null));
       case Map<?, ?> map ->
           map.entrySet().stream()

@@ -14,6 +14,7 @@ import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.WatchMessages.NamePoll;
 import io.tandemlog.server.messages.operation.CommitProtocol;
+import io.tandemlog.server.partition.archive.ArchiveService;
 import io.tandemlog.server.partition.upgrade.MisplacedNameFinder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,6 +48,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           NamePoll.TYPE,
           StreamMessages.EXPLAIN,
           MisplacedNameFinder.REQUEST,
+          ArchiveService.USAGE_REQUEST,
           CommitProtocol.CHECK_DISKS);
 
   private static final byte[] EDGE_BYTES = {0, 1, 0x7F, (byte) 0x80, (byte) 0xFF};

@@ -44,7 +44,7 @@ public final class RetentionCommand {
         console.printResult(result.toString());
         return ExitCode.OK;
       }
-      Table table = new Table("PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES", "MAX IDLE");
+      Table table = new Table("PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES", "MAX IDLE", "ARCHIVE AFTER");
       for (JsonNode rule : result.path("rules")) {
         table.addRow(
             '"'
@@ -54,7 +54,8 @@ public final class RetentionCommand {
             formatLimit(rule.path("max_age_s"), seconds -> seconds + " s"),
             formatLimit(rule.path("max_bytes"), ByteSizes::formatSize),
             formatLimit(rule.path("max_stream_bytes"), ByteSizes::formatSize),
-            formatLimit(rule.path("max_idle_s"), seconds -> seconds + " s"));
+            formatLimit(rule.path("max_idle_s"), seconds -> seconds + " s"),
+ formatLimit(rule.path("archive_after_s"), seconds -> seconds + " s"));
       }
       try (ResultWriter writer = new ResultWriter(console)) {
         table.writeTo(writer);
@@ -123,6 +124,13 @@ public final class RetentionCommand {
     private Duration maxIdle = Duration.ZERO;
 
     @Option(
+        names = "--archive-after",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "Move records older than this from the disks to the nodes' archive-url.")
+    private Duration archiveAfter = Duration.ZERO;
+
+    @Option(
         names = "--replace",
         description = "Remove the rule's other limits, which otherwise stay.")
     private boolean isReplacement;
@@ -143,20 +151,22 @@ public final class RetentionCommand {
     public Integer call() {
       boolean hasLimit =
           !maxAge.isZero() || !maxIdle.isZero() || maxBytes != 0 || maxStreamBytes != 0;
-      if (hasLimit ? isOff || isKeptForever : isOff == isKeptForever) {
+      boolean setsRule = hasLimit || isKeptForever || !archiveAfter.isZero();
+      if (setsRule == isOff || (hasLimit && isKeptForever)) {
         throw new BadInputException(
-            "expected --max-age, --max-bytes, --max-stream-bytes or --max-idle, or else one of --keep-forever and --off");
+            "expected --max-age, --max-bytes, --max-stream-bytes, --max-idle or --archive-after, or else one of --keep-forever and --off");
       }
       ObjectNode arguments =
           AdminClient.createArguments()
               .put("prefix", prefix)
               .put("literal_prefix", isPrefixLiteral)
               .put("remove", isOff)
-              .put("replace", isReplacement);
+              .put("replace", isReplacement || isKeptForever);
       putLimit(arguments, "max_age_s", Math.ceilDiv(maxAge.toMillis(), 1000));
       putLimit(arguments, "max_idle_s", Math.ceilDiv(maxIdle.toMillis(), 1000));
       putLimit(arguments, "max_bytes", maxBytes);
       putLimit(arguments, "max_stream_bytes", maxStreamBytes);
+      putLimit(arguments, "archive_after_s", Math.ceilDiv(archiveAfter.toMillis(), 1000));
       return printRules(arguments);
     }
 

@@ -49,14 +49,12 @@ abstract class TargetCommand implements Callable<Integer> {
   @Option(
       names = "--s3-endpoint",
       paramLabel = "URL",
-      defaultValue = "${env:AWS_ENDPOINT_URL_S3:-${env:AWS_ENDPOINT_URL}}",
       description = "An S3 server other than Amazon's. Default: AWS_ENDPOINT_URL.")
   private @Nullable URI s3Endpoint;
 
   @Option(
       names = "--s3-region",
       paramLabel = "REGION",
-      defaultValue = "${env:AWS_REGION:-${env:AWS_DEFAULT_REGION}}",
       description = "The bucket's region. Default: AWS_REGION, or that of the AWS profile.")
   private @Nullable String s3Region;
 

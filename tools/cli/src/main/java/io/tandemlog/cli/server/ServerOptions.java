@@ -131,6 +131,7 @@ final class ServerOptions {
   @Mixin HttpOptions http = new HttpOptions();
   @Mixin DataOptions data = new DataOptions();
   @Mixin ReplicationOptions replication = new ReplicationOptions();
+  @Mixin ArchiveOptions archive = new ArchiveOptions();
   @Mixin ScrubOptions scrub = new ScrubOptions();
 
   /** Validates the options, for a process whose maximum heap is {@code maxHeapBytes}. */
@@ -176,7 +177,8 @@ final class ServerOptions {
             replication.toReplicationSettings(heapBytes, dataSettings.eraseDeadline()),
             replication.toControlSettings(),
             scrub.toSettings()),
-        tls);
+        tls,
+        archive.openStore());
   }
 
   /** Validates the HTTP options, after {@link #toSettings}. Returns null if HTTP is off. */

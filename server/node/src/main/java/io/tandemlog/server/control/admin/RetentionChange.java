@@ -32,6 +32,7 @@ final class RetentionChange {
           "max_bytes",
           "max_stream_bytes",
           "max_idle_s",
+          "archive_after_s",
           CHANGE_ID,
           AdminService.BASE_VERSION);
 
@@ -50,7 +51,8 @@ final class RetentionChange {
     MAX_AGE("max_age_s"),
     MAX_BYTES("max_bytes"),
     MAX_STREAM_BYTES("max_stream_bytes"),
-    MAX_IDLE("max_idle_s");
+    MAX_IDLE("max_idle_s"),
+    ARCHIVE_AFTER("archive_after_s");
 
     final String field;
 
@@ -67,12 +69,13 @@ final class RetentionChange {
             case MAX_IDLE -> TimeUnit.MICROSECONDS.toSeconds(rule.maxIdleMicros());
             case MAX_BYTES -> rule.maxBytes();
             case MAX_STREAM_BYTES -> rule.maxStreamBytes();
+            case ARCHIVE_AFTER -> TimeUnit.MICROSECONDS.toSeconds(rule.archiveAfterMicros());
           };
     }
   }
 
   /** Throws {@link CommandException} if the arguments are invalid. */
-  RetentionChange(JsonObject arguments) {
+  RetentionChange(JsonObject arguments, boolean hasArchive) {
     for (String field : arguments.getNames()) {
       if (!FIELDS.contains(field)) {
         throw CommandException.ofInvalid("retention has no argument \"" + field + "\"");
@@ -89,6 +92,10 @@ final class RetentionChange {
         throw CommandException.ofInvalid(
             limit.field + " must be a non-negative integer, not " + value);
       }
+    }
+    if (!hasArchive && givenLimits.getOrDefault(Limit.ARCHIVE_AFTER, 0L) > 0) {
+      throw CommandException.ofInvalid(
+          "--archive-after (\"archive_after_s\") needs the setting archive-url on every node, and this node lacks it");
     }
     // A prefix without any limit is the released form of a rule that keeps records for ever.
     isReplacement = arguments.getBoolean("replace") || givenLimits.isEmpty();
@@ -122,7 +129,7 @@ final class RetentionChange {
         computeLimit(Limit.MAX_BYTES, oldRule),
         computeLimit(Limit.MAX_STREAM_BYTES, oldRule),
         TimeUnit.SECONDS.toMicros(computeLimit(Limit.MAX_IDLE, oldRule)),
-        0);
+ TimeUnit.SECONDS.toMicros(computeLimit(Limit.ARCHIVE_AFTER, oldRule)));
   }
 
   /** Describes what the author of this change may not expect of the resulting {@code policy}. */

@@ -67,8 +67,8 @@ public final class RetentionCommand implements CommandHandler {
   private static JsonObject describeRule(RetentionRule rule) {
     JsonObject json = new JsonObject().put("prefix", rule.prefix());
     for (RetentionChange.Limit limit : RetentionChange.Limit.values()) {
-      // A backup stores this object, and a restore compares it with those of the cluster.
-      if (limit != RetentionChange.Limit.MAX_IDLE || limit.getValue(rule) > 0) {
+      // The later limits appear only where they are set.
+      if (limit.compareTo(RetentionChange.Limit.MAX_STREAM_BYTES) <= 0 || limit.getValue(rule) > 0) {
         json.put(limit.field, limit.getValue(rule));
       }
     }
@@ -89,7 +89,10 @@ public final class RetentionCommand implements CommandHandler {
     Call(JsonObject arguments, AdminService.Reply reply) {
       this.arguments = arguments;
       this.reply = reply;
-      change = arguments.getNames().isEmpty() ? null : new RetentionChange(arguments);
+      change =
+          arguments.getNames().isEmpty()
+              ? null
+              : new RetentionChange(arguments, context.loop().getArchive() != null);
       boolean isFirstCall = arguments.get(RetentionChange.CHANGE_ID) == null;
       baseVersion = isFirstCall ? 0 : arguments.getBaseVersion();
       changeId =

@@ -1,5 +1,6 @@
 package io.tandemlog.server.node.runtime;
 
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.NettyListener;
@@ -39,6 +40,7 @@ public final class LoopGroup implements AutoCloseable {
       int loopCount,
       CycleSettings cycleSettings,
       @Nullable TlsContexts tls,
+      @Nullable ObjectStore archive,
       Consumer<Throwable> failureHandler)
       throws IOException {
     descriptors.checkMinimum();
@@ -50,7 +52,7 @@ public final class LoopGroup implements AutoCloseable {
     }
     this.tls = tls;
     this.failureHandler = failureHandler;
-    this.workers = new Workers(loopCount, this::fail);
+    this.workers = new Workers(loopCount, archive, this::fail);
     long nowNanos = System.nanoTime();
     scheduler =
         new LoopScheduler(

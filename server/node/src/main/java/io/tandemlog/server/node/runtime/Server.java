@@ -156,6 +156,7 @@ public final class Server implements AutoCloseable {
             settings.loopCount(),
             settings.cycle(),
             tls,
+            settings.archive(),
             failure -> {
               handleFailure(failure);
               stopped.countDown();

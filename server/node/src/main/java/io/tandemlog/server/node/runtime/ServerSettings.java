@@ -1,5 +1,6 @@
 package io.tandemlog.server.node.runtime;
 
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.kernel.CycleSettings;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the HOST:PORT for clients and peers
  * @param stopTimeout how long a graceful stop may take to hand over leadership
  * @param tls the files that secure every connection, or null for no TLS
+ * @param archive where old records go, or null
  */
 public record ServerSettings(
     Path dataDirectory,
@@ -29,7 +31,8 @@ public record ServerSettings(
     Duration stopTimeout,
     StorageSettings storage,
     NodeSettings node,
-    @Nullable TlsFiles tls) {
+    @Nullable TlsFiles tls,
+    @Nullable ObjectStore archive) {
 
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(20);
 
@@ -58,6 +61,7 @@ public record ServerSettings(
         DEFAULT_STOP_TIMEOUT,
         StorageSettings.forMemory(memoryBytes),
         NodeSettings.createDefault(address, joinAddresses, cluster, memoryBytes),
+        null,
         null);
   }
 

@@ -1,6 +1,7 @@
 package io.tandemlog.server.node.runtime;
 
 import io.tandemlog.archive.store.HttpUrlClient;
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.MovableEventLoop;
@@ -127,6 +128,11 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
   @Override
   public <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion) {
     workers.submitTransfer(createTask(() -> work.apply(new HttpUrlClient()), completion));
+  }
+
+  @Override
+  public @Nullable ObjectStore getArchive() {
+    return workers.archive;
   }
 
   private <T> Runnable createTask(Supplier<T> work, Consumer<T> completion) {

@@ -1,6 +1,7 @@
 package io.tandemlog.server.node.runtime;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.WorkQueue;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node's threads for work outside its loops. They start on demand and end when idle. */
 final class Workers {
@@ -20,6 +22,9 @@ final class Workers {
 
   /** One for a plan and one for a status round. */
   private static final int COMPUTATION_THREAD_COUNT = 2;
+
+  /** The store that transfers may use. */
+  final @Nullable ObjectStore archive;
 
   /** Guarded by itself. Limits the jobs in {@link #foregroundPool} and {@link #backgroundPool}. */
   private final WorkQueue<Job> queue;
@@ -40,7 +45,8 @@ final class Workers {
 
   private record Job(Priority priority, Runnable task, Executor loop) {}
 
-  Workers(int loopCount, Consumer<Throwable> failureHandler) {
+  Workers(int loopCount, @Nullable ObjectStore archive, Consumer<Throwable> failureHandler) {
+    this.archive = archive;
     this.failureHandler = failureHandler;
     queue = new WorkQueue<>(loopCount);
   }

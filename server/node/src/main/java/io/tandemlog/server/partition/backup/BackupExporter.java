@@ -5,17 +5,20 @@ import io.tandemlog.archive.format.ArchiveFormat;
 import io.tandemlog.archive.schema.BackupResponse;
 import io.tandemlog.archive.schema.ExportRequest;
 import io.tandemlog.archive.schema.ExportResult;
+import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.partition.archive.RunBuilder;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.snapshot.ExportReader;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +145,7 @@ final class BackupExporter {
                     pin.releaseReference();
                     releaseBytes.run();
                   }),
-              new ObjectBuilder(image, request, maxBytes, reader),
+              new ObjectBuilder(image, request, maxBytes, reader, context.cluster().getCluster()),
               request.getUploadUrl());
         });
   }
@@ -178,12 +181,43 @@ final class BackupExporter {
         () ->
             job.runOnTransferWorker(
                 client -> storeObject(builder, client, uploadUrl), job::endWithResult);
+    Runnable readArchive =
+        () ->
+            job.runOnTransferWorker(
+                _ -> readArchivedRecords(builder.getRuns()),
+                failure ->
+                    failure.ifPresentOrElse(
+                        cause -> endWithArchiveFailure(job, builder.getRuns(), cause), upload));
     job.runOnDiskWorker(
         builder::layOutObject,
         reads ->
             context
                 .readPacer()
-                .runJobs(reads, failure -> failure.ifPresentOrElse(job::endWithFailure, upload)));
+                .runJobs(
+                    reads,
+                    failure ->
+                        failure.ifPresentOrElse(
+                            job::endWithFailure,
+                            builder.getRuns().hasArchivedRecords() ? readArchive : upload)));
+  }
+
+  private Optional<ObjectStoreException> readArchivedRecords(RunBuilder runs) {
+    try {
+      runs.readArchivedRecords(context.loop().getArchive());
+      return Optional.empty();
+    } catch (ObjectStoreException e) {
+      return Optional.of(e);
+    }
+  }
+
+  /** A pin keeps the archive's objects only while its replica leads. */
+  private static void endWithArchiveFailure(
+      ObjectJob job, RunBuilder runs, ObjectStoreException cause) {
+    job.runOnDiskWorker(
+        runs::areObjectsReferenced,
+        areReferenced ->
+            job.endWithError(
+                areReferenced ? ErrorCode.UNAVAILABLE : ErrorCode.EXPIRED, cause.getMessage()));
   }
 
   private static BackupResponse.Builder storeObject(

@@ -13,8 +13,9 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.messages.BackupCalls;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.CommitDriver;
-import io.tandemlog.server.partition.index.DamageListener;
+import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.api.Replica;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,9 @@ public final class BackupService {
   private final BackupImporter importer;
 
   /** The partitions of the loop. */
-  public interface Host extends DamageListener {
+  public interface Host {
+    void reportDamageFromWorker(int partitionId, StreamName name, RecordLocation location);
+
     @Nullable BackupSource find(int partitionId);
 
     /** Returns the timestamp at or below which a checkpoint may delete idempotency keys. */
@@ -41,7 +44,7 @@ public final class BackupService {
     this.context = context;
     this.host = host;
     BudgetQueue objects = new BudgetQueue(context.largeReads().getLimitBytes());
-    exporter = new BackupExporter(context, host, objects);
+    exporter = new BackupExporter(context, host::reportDamageFromWorker, objects);
     importer = new BackupImporter(context, calls, objects);
   }
 
@@ -122,6 +125,7 @@ public final class BackupService {
         .setClusterId(cluster.getCluster().toString())
         .addAllPartitionIds(cluster.getPartitions().getIds())
         .setNodeCount(cluster.getNodeCount())
+        .setHasArchive(context.loop().getArchive() != null)
         .setClock(cluster.getClusterMicros())
         .setKeyWindowMillis(cluster.getWindowPolicy().target().getKeyWindow().toMillis());
   }

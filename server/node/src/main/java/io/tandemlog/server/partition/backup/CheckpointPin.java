@@ -33,6 +33,7 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
   private final ChangeLog changes;
   private KeyValueStore.@Nullable Snapshot view;
   private Runnable unpinRecords = () -> {};
+  private Runnable unpinObjects = () -> {};
   private @Nullable PartitionImage image;
   private boolean isSealed;
   private boolean isClosed;
@@ -61,6 +62,7 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
     if (!isClosed) {
       // The pin precedes the view, so that no position in the view can be released.
       unpinRecords = source.getReplica().pinStoredRecords();
+      unpinObjects = source.getState().getArchive().pinObjects();
       view = context.store().openSnapshot();
     }
   }
@@ -134,6 +136,7 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
     if (--referenceCount == 0) {
       changes.releaseBudget();
       unpinRecords.run();
+      unpinObjects.run();
       if (view != null) {
         view.close();
       }

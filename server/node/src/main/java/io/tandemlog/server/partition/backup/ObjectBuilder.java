@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.backup;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,16 +12,15 @@ import io.tandemlog.archive.schema.ExportResult;
 import io.tandemlog.archive.schema.KeyEntry;
 import io.tandemlog.archive.schema.ObjectKind;
 import io.tandemlog.archive.schema.ObjectSummary;
-import io.tandemlog.archive.schema.RecordRun;
 import io.tandemlog.archive.schema.StreamEntry;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.archive.RunBuilder;
 import io.tandemlog.server.partition.index.IndexChunk;
-import io.tandemlog.server.partition.index.RecordBatch;
-import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.partition.keys.KeyScan;
 import io.tandemlog.server.partition.snapshot.ExportReader;
@@ -44,14 +42,13 @@ final class ObjectBuilder {
   /** The lookup of a stream's index costs as much as this many of its entries. */
   private static final int STREAM_SCAN_COST = 128;
 
-  /** A record's timestamp and length, and its share of the heap of a {@link RecordBatch}. */
+  /** A record's timestamp and length, and its share of the heap of its read. */
   private static final int RECORD_OVERHEAD_BYTES = 64;
 
   private final PartitionImage image;
   private final ExportRequest request;
   private final int maxBytes;
-  private final ExportReader reader;
-  private final RecordBatch batch;
+  private final RunBuilder runs;
   private final ChunkCursor chunks;
   private final ExportResult.Builder result = ExportResult.newBuilder();
   private final RecordCounter streamRecords = new RecordCounter();
@@ -60,22 +57,30 @@ final class ObjectBuilder {
 
   // The open block of streams or keys, or the open run of records.
   private final Block.Builder block = Block.newBuilder();
-  private final RecordRun.Builder run = RecordRun.newBuilder();
-  private final List<RecordLocation> runLocations = new ArrayList<>();
   private int blockBytes;
 
   private int coverageIndex;
   private long objectBytes;
-  private long recordBytes;
   private long scanCost;
 
-  ObjectBuilder(PartitionImage image, ExportRequest request, int maxBytes, ExportReader reader) {
+  ObjectBuilder(
+      PartitionImage image,
+      ExportRequest request,
+      int maxBytes,
+      ExportReader reader,
+      ClusterIdentity cluster) {
     this.image = image;
     this.request = request;
     this.maxBytes = maxBytes;
-    this.reader = reader;
     chunks = new ChunkCursor(image.checkpoint, image.summary.getPartitionId());
-    batch = new RecordBatch(reader.log());
+    runs =
+        new RunBuilder(
+            reader,
+            cluster,
+            (name, offset) -> {
+              throw new CorruptionException(
+                  "offset %d of stream \"%s\" is damaged".formatted(offset, name));
+            });
   }
 
   /** Returns the jobs that read the records. */
@@ -96,7 +101,11 @@ final class ObjectBuilder {
           throw new MalformedFrameException("unknown object kind " + request.getKindValue());
     }
     endBlock();
-    return batch.takeJobs();
+    return runs.takeLogReads();
+  }
+
+  RunBuilder getRuns() {
+    return runs;
   }
 
   /** Returns null if there is nothing to store. */
@@ -106,7 +115,7 @@ final class ObjectBuilder {
       summary
           .setPreviousName(request.getPreviousName())
           .setEndPosition(result.getNextPosition())
-          .setRecordBytes(recordBytes);
+          .setRecordBytes(runs.getRecordBytes());
     }
     ArchiveFormat.EncodedObject object =
         blocks.isEmpty() ? null : ArchiveFormat.encodeObject(summary.build(), blocks);
@@ -173,12 +182,10 @@ final class ObjectBuilder {
     }
     scanCost++;
     if (!isCovered(name, chunk, offset)) {
-      if (runLocations.isEmpty()) {
-        run.setStream(ByteString.copyFrom(name.getBytes())).setFirstOffset(offset);
+      if (runs.getRunRecordCount() == 0) {
         objectBytes += 2L * name.getBytes().length;
       }
-      run.addTimestamps(chunk.getTimestamp(offset)).addLengths(chunk.getLength(offset));
-      runLocations.add(chunk.getLocation(offset));
+      runs.addRecord(name, chunk, offset);
       countBytes(chunk.getLength(offset));
     }
     return true;
@@ -244,41 +251,13 @@ final class ObjectBuilder {
   }
 
   private void endBlock() {
-    if (!runLocations.isEmpty()) {
-      block.setRecords(run.setContent(deferRunReads()));
-      run.clear();
-      runLocations.clear();
+    if (runs.getRunRecordCount() > 0) {
+      block.setRecords(runs.endRun());
     }
     if (blockBytes > 0) {
       blocks.add(block.build());
       block.clear();
       blockBytes = 0;
     }
-  }
-
-  /** Returns the content of the open run, which the batch's jobs will fill. */
-  private ByteString deferRunReads() {
-    StreamName name = new StreamName(run.getStream().toByteArray());
-    byte[] content = new byte[runLocations.stream().mapToInt(RecordLocation::length).sum()];
-    recordBytes += content.length;
-    int endIndex = 0;
-    for (int index = 0; index < runLocations.size(); index++) {
-      RecordLocation location = runLocations.get(index);
-      int startIndex = endIndex;
-      endIndex += location.length();
-      reader.addRecord(
-          batch,
-          name,
-          location,
-          run.getTimestamps(index),
-          record -> {
-            if (record == null) {
-              throw new CorruptionException(
-                  "offset %d of stream \"%s\" is damaged".formatted(location.offset(), name));
-            }
-            record.readBytes(content, startIndex, location.length());
-          });
-    }
-    return UnsafeByteOperations.unsafeWrap(content);
   }
 }

@@ -14,6 +14,7 @@ import io.tandemlog.storage.StoreDamageException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of one object's export or import. The first failure of a step answers the call. */
 record ObjectJob(LoopContext context, CallResponder responder, Runnable onEnded) {
@@ -48,6 +49,10 @@ record ObjectJob(LoopContext context, CallResponder responder, Runnable onEnded)
         code == ErrorCode.EXPIRED
             ? "the disk has no room to keep trimmed records for the backup"
             : failure.getMessage();
+    endWithError(code, cause);
+  }
+
+  void endWithError(ErrorCode code, @Nullable String cause) {
     responder.sendError(code, "node " + context.cluster().getLocalNodeId() + ": " + cause);
     context.loop().execute(onEnded);
   }

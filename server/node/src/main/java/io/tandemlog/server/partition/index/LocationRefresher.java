@@ -21,6 +21,7 @@ public record LocationRefresher(KeyValueReader store, SharedLog log, int partiti
     long offset = location.offset();
     IndexChunk chunk = PartitionKeys.findChunk(store, partitionId, name, offset);
     if (chunk == null
+        || chunk.isArchived()
         || chunk.getTimestamp(offset) != timestamp
         || chunk.getLength(offset) != location.length()
         || (location.hasChecksum() && chunk.getChecksum(offset) != location.checksum())) {

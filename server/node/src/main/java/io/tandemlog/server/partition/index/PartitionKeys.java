@@ -45,6 +45,9 @@ public final class PartitionKeys {
   /** The retention index, which each replica derives from its own streams and chunks. */
   public static final int RETENTION_TABLE = END_TABLE;
 
+  /** See {@link UploadTable}. A snapshot copies it too, and both children of a split get it. */
+  public static final int UPLOAD_TABLE = RETENTION_TABLE + 1;
+
   private static final int CHUNK_SUFFIX_BYTES = 1 + Long.BYTES;
 
   private PartitionKeys() {}
@@ -67,6 +70,7 @@ public final class PartitionKeys {
     return switch (getTable(key)) {
       case STREAM_TABLE -> ownerTest.test(getSuffix(key));
       case CHUNK_TABLE -> ownerTest.test(getChunkStream(key).getBytes());
+      case UPLOAD_TABLE -> true;
       default -> getTable(key) < END_TABLE;
     };
   }

@@ -69,7 +69,9 @@ public record RecordLocation(long offset, long position, int length, int checksu
   }
 
   private boolean readRecord(SharedLog log, ByteBuf output, boolean isUncached) {
-    if (!hasChecksum()) {
+    if (position < 0) {
+      return false; // The record is archived.
+    } else if (!hasChecksum()) {
       return log.readVerified(position, length, output, isUncached, this::matchesRecord);
     }
     int index = output.writerIndex();

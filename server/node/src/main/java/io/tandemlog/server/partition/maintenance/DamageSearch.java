@@ -39,7 +39,7 @@ final class DamageSearch {
     this.context = context;
     this.partitionId = partitionId;
     this.ranges = ranges;
-    walk = new IndexWalk(context.store(), partitionId, this::searchChunk);
+    walk = new IndexWalk(context.store(), partitionId, this::searchChunk).skipArchivedChunks();
   }
 
   /** Blocks. */

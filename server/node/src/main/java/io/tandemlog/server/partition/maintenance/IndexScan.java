@@ -10,7 +10,10 @@ import io.tandemlog.storage.KeyValueReader;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Visits the stored index of every partition, one page at a time, while checkpoints go on. */
+/**
+ * Visits the stored index of every partition, one page at a time, while checkpoints go on. It may
+ * omit archived chunks.
+ */
 final class IndexScan {
   private final NodeLoop loop;
   private final KeyValueReader store;
@@ -57,7 +60,7 @@ final class IndexScan {
       if (partitionId < 0) {
         return false;
       }
-      walk = new IndexWalk(store, partitionId, this::visitChunk);
+      walk = new IndexWalk(store, partitionId, this::visitChunk).skipArchivedChunks();
     }
     if (!walk.visitPage()) {
       walk = null;

@@ -2,7 +2,11 @@ package io.tandemlog.server.partition.read;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.archive.store.ObjectStore;
+import io.tandemlog.archive.store.ObjectStoreException;
+import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.partition.index.ArchivedRecordBatch;
 import io.tandemlog.server.partition.index.ChunkReader;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.LocationRefresher;
@@ -12,6 +16,7 @@ import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +27,16 @@ final class DiskFetch {
   /** Scattered records cost one read each, so this bounds the time that one part takes. */
   private static final int MAX_PART_RECORDS = 128;
 
+  /** Each may cost a request to the store, one after the other. */
+  private static final int MAX_ARCHIVED_CHUNKS = 8;
+
   final Fetch request;
   private final List<Part> parts = new ArrayList<>();
   private long plannedEndOffset;
   private int plannedBytes;
+
+  /** Either all planned records are archived, or none is. */
+  private int archivedChunkCount;
 
   /** The header of the record that exceeded {@code maxBytes}, if one did. */
   private ByteBuf excessHeader = Unpooled.EMPTY_BUFFER;
@@ -48,9 +59,7 @@ final class DiskFetch {
 
     /** Reads up to the first record that is damaged or freed. Blocks. */
     Part readRecords(SharedLog log, KeyValueReader store) {
-      // A pooled buffer would leave a cache and a chunk of direct memory with each reader thread.
-      int maxHeaderBytes = Long.BYTES + Integer.BYTES;
-      records = Unpooled.buffer(recordBytes + maxHeaderBytes * (int) (endOffset - nextOffset));
+      allocateRecords();
       ChunkReader reader = new ChunkReader(log, chunk, endOffset, Integer.MAX_VALUE);
       for (; nextOffset < endOffset; nextOffset++) {
         int startIndex = records.writerIndex();
@@ -64,6 +73,28 @@ final class DiskFetch {
         }
       }
       return this;
+    }
+
+    private void allocateRecords() {
+      // A pooled buffer would leave a cache and a chunk of direct memory with each reader thread.
+      int maxHeaderBytes = Long.BYTES + Integer.BYTES;
+      records = Unpooled.buffer(recordBytes + maxHeaderBytes * (int) (endOffset - nextOffset));
+    }
+
+    private void addArchivedRecords(ArchivedRecordBatch batch) {
+      allocateRecords();
+      for (long offset = nextOffset; offset < endOffset; offset++) {
+        batch.addRecord(chunk, offset, this::appendArchivedRecord);
+      }
+    }
+
+    private void appendArchivedRecord(@Nullable ByteBuf record) {
+      if (record == null) {
+        damagedRecord = chunk.getLocation(nextOffset);
+      } else if (damagedRecord == null) {
+        Fetch.writeRecordHeader(records, chunk, nextOffset++);
+        records.writeBytes(record);
+      }
     }
 
     private boolean readMovedRecord(SharedLog log, KeyValueReader store, int recordIndex) {
@@ -94,14 +125,34 @@ final class DiskFetch {
     plannedEndOffset = request.offset;
   }
 
-  /** Returns the parts, which hold at most the request's {@code maxBytes}. Blocks. */
+  /**
+   * Plans parts that hold at most the request's {@code maxBytes}, and returns those in the log.
+   * Blocks.
+   */
   List<Part> planParts(KeyValueReader store) {
     if (request.offset < request.recent.getFirstOffset()) {
       int partitionId = request.responder.partitionId();
       PartitionKeys.scanChunks(store, partitionId, request.name, request.offset, this::planChunk);
     }
     planChunk(request.recent);
-    return parts;
+    return isArchived() ? List.of() : parts;
+  }
+
+  boolean isArchived() {
+    return archivedChunkCount > 0;
+  }
+
+  /** Reads up to the first record that is damaged, or until the store fails. Blocks. */
+  Optional<ObjectStoreException> readArchivedParts(
+      @Nullable ObjectStore archive, ClusterIdentity cluster) {
+    ArchivedRecordBatch batch = new ArchivedRecordBatch(cluster);
+    parts.forEach(part -> part.addArchivedRecords(batch));
+    try {
+      batch.readRecords(archive);
+      return Optional.empty();
+    } catch (ObjectStoreException e) {
+      return Optional.of(e);
+    }
   }
 
   /** Returns the size of the records that the result will have, unless one is damaged. */
@@ -137,9 +188,13 @@ final class DiskFetch {
 
   /** Adds the chunk's records that follow the planned ones. Returns whether more are needed. */
   private boolean planChunk(IndexChunk chunk) {
-    if (plannedEndOffset < chunk.getFirstOffset()) {
+    if (plannedEndOffset < chunk.getFirstOffset()
+        || excessHeader.isReadable()
+        || (!parts.isEmpty() && chunk.isArchived() != isArchived())
+        || archivedChunkCount == MAX_ARCHIVED_CHUNKS) {
       return false;
     }
+    archivedChunkCount += chunk.isArchived() ? 1 : 0;
     long endOffset = Math.min(request.getEndOffset(), chunk.getEndOffset());
     while (plannedEndOffset < endOffset && !excessHeader.isReadable()) {
       planPart(chunk, Math.min(endOffset, plannedEndOffset + MAX_PART_RECORDS));

@@ -19,6 +19,7 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class FetchServer {
   private final DamageListener damageListener;
   private final RepairStatus repairStatus;
   private final DiskFetchQueue diskFetches;
+  private final ArchiveFetchQueue archiveFetches;
 
   /** Knows the results of the attempts to repair a record. */
   public interface RepairStatus {
@@ -47,10 +49,13 @@ public final class FetchServer {
       LoopContext context,
       long budgetBytes,
       DamageListener damageListener,
-      RepairStatus repairStatus) {
+      RepairStatus repairStatus,
+      Consumer<RuntimeException> archiveFailureListener) {
     this.repairStatus = repairStatus;
     this.budgetBytes = budgetBytes;
-    diskFetches = new DiskFetchQueue(context, budgetBytes, this::sendFromDisk);
+    diskFetches = new DiskFetchQueue(context, budgetBytes, this::onDiskFetchFinished);
+    archiveFetches =
+        new ArchiveFetchQueue(context, budgetBytes, this::sendFromArchive, archiveFailureListener);
     this.context = context;
     this.damageListener = damageListener;
   }
@@ -159,6 +164,25 @@ public final class FetchServer {
     return true;
   }
 
+  private void onDiskFetchFinished(DiskFetch result) {
+    if (result.isArchived()) {
+      archiveFetches.add(result);
+    } else {
+      sendFromDisk(result);
+    }
+  }
+
+  private void sendFromArchive(DiskFetch result) {
+    context.counters().increment("follow.fetch_from_archive");
+    if (!trySendResult(result)) {
+      // No replica has another copy of an archived record.
+      result.request.responder.sendError(
+          result.findDamagedRecord() != null
+              ? FetchRefusal.IRREPARABLE
+              : ArchiveFetchQueue.UNAVAILABLE);
+    }
+  }
+
   private void sendFromDisk(DiskFetch result) {
     Fetch fetch = result.request;
     context.counters().increment("follow.fetch_from_disk");
@@ -167,6 +191,17 @@ public final class FetchServer {
     if (damaged != null && damaged.offset() >= fetch.state.firstOffset()) {
       damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damaged);
     }
+    if (!trySendResult(result)) {
+      fetch.responder.sendError(
+          damaged != null
+              ? repairStatus.getRefusal(fetch.responder.partitionId(), fetch.name, fetch.offset)
+              : ErrorDetail.of(ErrorCode.UNAVAILABLE, "the record is being moved or repaired"));
+    }
+  }
+
+  /** Returns false, without an answer, if the first record is untrimmed and could not be read. */
+  private boolean trySendResult(DiskFetch result) {
+    Fetch fetch = result.request;
     int recordBytes = result.getPlannedBytes();
     if (recordBytes > getAvailableBytes(fetch, Lane.BULK)
         || (fetch.isReduced && recordBytes == 0)) {
@@ -178,11 +213,9 @@ public final class FetchServer {
       }
     } else if (fetch.offset < fetch.state.firstOffset()) {
       sendTrimmed(fetch);
-    } else if (damaged != null) {
-      fetch.responder.sendError(
-          repairStatus.getRefusal(fetch.responder.partitionId(), fetch.name, fetch.offset));
     } else {
-      fetch.responder.sendError(ErrorCode.UNAVAILABLE, "the record is being moved or repaired");
+      return false;
     }
+    return true;
   }
 }

@@ -51,6 +51,11 @@ public record NameRange(StreamName start, StreamName end, long maxStreamBytes) {
         policy.rules(), rules -> computeRanges(rules, rule -> rule.maxIdleMicros() > 0, _ -> 0));
   }
 
+  /** Returns the ranges of the rules that archive records. Their {@code maxStreamBytes} is 0. */
+  public static Map<NameRange, RetentionRule> listArchivedRanges(RetentionPolicy policy) {
+    return computeRanges(policy.rules(), rule -> rule.archiveAfterMicros() > 0, _ -> 0);
+  }
+
   private static Map<NameRange, RetentionRule> computeRanges(
       List<RetentionRule> rules,
       Predicate<RetentionRule> filter,

@@ -22,7 +22,7 @@ record ExportScan(byte[] startKey, byte[] endKey, long minTimestamp, long maxTim
   private static final int MAX_SAMPLE_COUNT = 1024;
 
   /**
-   * Returns scans that cover a partition's streams, chunks and keys once. The records that
+   * Returns scans that cover a partition's streams, chunks, keys and uploads once. The records that
    * retention will trim first come first, so that an export stays ahead of the cleaner. Blocks.
    */
   static List<ExportScan> listScans(KeyValueReader store, int partitionId) {
@@ -36,6 +36,10 @@ record ExportScan(byte[] startKey, byte[] endKey, long minTimestamp, long maxTim
       expiringScans.add(ofKeys(startKey, nextKey).divideByAge(store));
     }
     otherScans.add(ofKeys(nextKey, StoreKeys.getTableStart(partitionId, PartitionKeys.END_TABLE)));
+    otherScans.add(
+        ofKeys(
+            StoreKeys.getTableStart(partitionId, PartitionKeys.UPLOAD_TABLE),
+            StoreKeys.getTableStart(partitionId, PartitionKeys.UPLOAD_TABLE + 1)));
     // The range whose oldest records are the youngest has the shortest retention.
     expiringScans.sort(Comparator.comparingLong(scans -> -scans.getFirst().maxTimestamp));
     expiringScans.add(otherScans);

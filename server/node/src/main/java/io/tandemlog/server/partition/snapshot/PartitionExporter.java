@@ -101,7 +101,12 @@ public final class PartitionExporter implements StateMachine.SnapshotExporter {
         return true;
       }
       IndexChunk chunk = IndexChunk.decode(PartitionKeys.getChunkEndOffset(key), value);
-      isComplete = exportRecords(PartitionKeys.getChunkStream(key), chunk, part);
+      StreamName name = PartitionKeys.getChunkStream(key);
+      if (!chunk.isArchived()) {
+        isComplete = exportRecords(name, chunk, part);
+      } else if (firstOffsets.readFirstOffset(name) < chunk.getEndOffset()) {
+        part.addValue(key, value);
+      }
     } else {
       part.addValue(key, value);
     }

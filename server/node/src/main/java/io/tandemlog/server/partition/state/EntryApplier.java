@@ -255,6 +255,7 @@ public final class EntryApplier {
         case Rows.RESTORE_RECORDS ->
             payloadPosition +=
                 state.restore.applyRecords(rows, streams.get(streamIndex++), payloadPosition);
+        case Rows.ARCHIVE -> state.archive.applyRow(state.lastEntryIndex, rows.copyRemaining());
         case Rows.RESTORE_KEY -> state.restore.applyKey(input);
         case Rows.MARK ->
             state.transactions.applyMark(

@@ -10,6 +10,7 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.StreamValueCodec;
+import io.tandemlog.server.partition.index.UploadTable;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.partition.retention.IdleIndex;
 import io.tandemlog.server.partition.retention.IndexUpdate;
@@ -33,6 +34,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
   private final Runnable onStored;
   private final Runnable onReleased;
   private final ChangedStreams changes;
+  private final List<UploadTable.Entry> uploads;
 
   /**
    * Captures the state on the loop, in time proportional to the transactions in progress.
@@ -61,6 +63,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
             .startCheckpoint(keyPolicy)
             .andThen(state.clients.getArchive().startCheckpoint(archivePolicy));
     changes = state.streams.startCheckpoint();
+    uploads = state.archive.startCheckpoint();
     state.storedClock = state.clock;
     retentionUpdater = state.retentionIndex.startCheckpoint(store);
   }
@@ -73,6 +76,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     PayloadLocation.store(batch, partitionId, encodedState.payloads());
     storeStreams(batch, partitionId);
     keyWriter.accept(batch);
+    uploads.forEach(upload -> new UploadTable(store, partitionId).putEntry(batch, upload));
   }
 
   @Override
@@ -81,6 +85,7 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     state.keys.finishCheckpoint();
     state.clients.getArchive().finishCheckpoint();
     state.streams.finishCheckpoint();
+    state.archive.finishCheckpoint();
     state.retentionIndex.finishCheckpoint();
     onStored.run();
     onReleased.run();

@@ -56,6 +56,7 @@ public final class PartitionState {
   final List<RetentionRule> legacyRetentionRules = new ArrayList<>();
 
   final RestoreState restore = new RestoreState(this);
+  final ArchiveState archive = new ArchiveState();
 
   /** One for each backup that has a checkpoint of this replica, and no timestamp yet. */
   final List<ChangeLog> changeLogs = new ArrayList<>();
@@ -190,6 +191,10 @@ public final class PartitionState {
     return restore;
   }
 
+  public ArchiveState getArchive() {
+    return archive;
+  }
+
   public void attachChangeLog(ChangeLog log) {
     changeLogs.add(log);
   }
@@ -213,6 +218,7 @@ public final class PartitionState {
     return recentIndex.getEntryCount() * RecentIndex.ENTRY_BYTES
         + keys.getHeapBytes()
         + clients.getArchive().getHeapBytes()
+        + archive.getUnstoredBytes()
         + streams.getChangedBytes();
   }
 

@@ -56,6 +56,7 @@ public final class Rows {
   static final int SPLIT = 28;
   static final int RESTORE_STAGE = 40;
   static final int RESTORE_KEY = 41;
+  static final int ARCHIVE = 42;
 
   private Rows() {}
 

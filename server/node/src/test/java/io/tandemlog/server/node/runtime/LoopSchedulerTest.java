@@ -33,7 +33,7 @@ class LoopSchedulerTest {
   private final List<ThreadedLoop> loops = new ArrayList<>();
   private final List<Socket> sockets = new ArrayList<>();
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
-  private final Workers workers = new Workers(LOOP_COUNT, failures::add);
+  private final Workers workers = new Workers(LOOP_COUNT, null, failures::add);
   private volatile int threadCount = LOOP_COUNT;
   private int nextValue;
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class WorkersTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final Workers workers = new Workers(1, failures::add);
+  private final Workers workers = new Workers(1, null, failures::add);
   private final ExecutorService loops = Executors.newFixedThreadPool(3);
   private final CompletableFuture<Boolean> diskResumed = new CompletableFuture<>();
 

@@ -20,6 +20,8 @@ import io.tandemlog.server.LayoutSamples;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.kernel.schema.ArchiveUpload;
+import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StoredRecord;
@@ -37,6 +39,7 @@ import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.index.BlockPool;
+import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.replication.api.SplitPoint;
@@ -83,6 +86,8 @@ public final class PartitionLayoutSamples {
     addTransactionRows();
     addStreamRows();
     addClientRows();
+    ArchivedObject object = ArchivedObject.newBuilder().setId(54).build();
+    addRow(row -> ArchiveState.writeRow(row, ArchiveUpload.newBuilder().setObject(object).build()));
     addEntry(
         Rows.encodeTimelineEntry(
             state,
@@ -109,6 +114,11 @@ public final class PartitionLayoutSamples {
         new PartitionCheckpoint(
                 state, StateCodec.captureState(state), store, policy, policy, () -> {}, () -> {})
             ::write);
+    IndexChunk local = new IndexChunk(0, 2);
+    local.set(0, 55, 56, 57, 58);
+    local.set(1, 59, 60, 61, 62);
+    IndexChunk archived = IndexChunk.createArchived(object, 200, List.of(local), 0, 2);
+    store.write(batch -> archived.store(batch, 0, new StreamName(new byte[] {'z'})));
     samples.addStore(store);
   }
 

@@ -1,0 +1,113 @@
+package io.tandemlog.server.partition.archive;
+
+import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.RetentionRule;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a leader runs an {@link ArchivePass}. One instance lives for one term. */
+final class Archiver {
+  /** Passes this far apart, relative to the lowest age, leave many records of a stream together. */
+  private static final int PASSES_PER_AGE = 8;
+
+  /** A walk takes 1 to 2 µs per chunk, so this pause keeps it at about 2% of a core. */
+  private static final long PAUSE_NANOS_PER_CHUNK = 80_000;
+
+  final ObjectUploader uploader;
+
+  private final LoopContext context;
+  private final ReplicaArchive owner;
+  private final long intervalNanos;
+  private @Nullable RewriteSelector requestedRewrite;
+
+  /** Both kinds of pass can be due all the time, and then take turns. */
+  private boolean isRewriteNext;
+
+  private long passedPolicyVersion = -1;
+  private long nextPassNanos;
+
+  Archiver(ArchiveService service, ReplicaArchive owner, ObjectUploader uploader) {
+    this.owner = owner;
+    this.uploader = uploader;
+    context = service.context;
+    intervalNanos = service.intervalNanos;
+    if (context.cluster().getCluster().incarnationId() != ClusterIdentity.FIRST_INCARNATION) {
+      requestedRewrite = owner.createRewriteSelector(List.of());
+    }
+    scheduleCheck();
+  }
+
+  void requestRewrite(RewriteSelector selector) {
+    requestedRewrite = selector;
+  }
+
+  private void scheduleCheck() {
+    context.loop().schedule(intervalNanos, this::startPassIfDue);
+  }
+
+  private void startPassIfDue() {
+    if (uploader.isClosed()) {
+      return;
+    }
+    RetentionPolicy policy = context.cluster().getRetentionPolicy();
+    boolean isPassDue =
+        policy.rules().stream().anyMatch(rule -> rule.archiveAfterMicros() > 0)
+            && (policy.version() != passedPolicyVersion
+                || context.loop().getNanos() - nextPassNanos >= 0);
+    RewriteSelector rewrite = requestedRewrite;
+    // A pass over an index that lacks earlier uploads would select their records again.
+    if ((rewrite == null && !isPassDue) || !owner.advanceIndex()) {
+      scheduleCheck();
+    } else if (rewrite != null && (isRewriteNext || !isPassDue)) {
+      rewriteObjects(rewrite);
+    } else {
+      archiveOldRecords(policy);
+    }
+  }
+
+  private void archiveOldRecords(RetentionPolicy policy) {
+    isRewriteNext = true;
+    long startNanos = context.loop().getNanos();
+    long minAgeMicros =
+        policy.rules().stream()
+            .mapToLong(RetentionRule::archiveAfterMicros)
+            .filter(micros -> micros > 0)
+            .min()
+            .orElseThrow();
+    ArchivePass pass =
+        ArchivePass.selectOldRecords(
+            context.store(), owner.partitionId, policy, context.cluster().getClusterMicros());
+    uploader.runPass(
+        pass,
+        isComplete -> {
+          passedPolicyVersion = policy.version();
+          long agePauseNanos = TimeUnit.MICROSECONDS.toNanos(minAgeMicros) / PASSES_PER_AGE;
+          nextPassNanos =
+              startNanos
+                  + Math.max(
+                      isComplete ? agePauseNanos : 0, pass.getChunkCount() * PAUSE_NANOS_PER_CHUNK);
+          finishPass();
+        });
+  }
+
+  private void rewriteObjects(RewriteSelector selector) {
+    isRewriteNext = false;
+    requestedRewrite = null;
+    uploader.runPass(
+        ArchivePass.selectRewrites(context.store(), owner.partitionId, selector),
+        isComplete -> {
+          if (!isComplete && requestedRewrite == null) {
+            requestedRewrite = selector;
+          }
+          finishPass();
+        });
+  }
+
+  private void finishPass() {
+    owner.advanceIndex();
+    scheduleCheck();
+  }
+}

@@ -1,0 +1,152 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.archive.memory.MemoryObjectStore;
+import io.tandemlog.archive.store.ObjectStore;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.replication.api.ReplicationSettings;
+import io.tandemlog.simulator.cluster.ArchiveContents;
+import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.storage.StorageSettings;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A cluster with an archive, in which records are archived after a second. */
+class ArchiveFixture {
+  static final List<String> STREAMS = BackupFixture.STREAMS;
+  static final String PADDING = "x".repeat(1000);
+
+  /** Longer than four sweeps, and than the erase deadline. */
+  static final long SWEEPS_NANOS = 30 * SECOND;
+
+  final Scenario scenario = startScenario();
+  final SimulatedCluster cluster = scenario.cluster;
+  final MemoryObjectStore store = scenario.network.getArchive();
+  final TandemClient client = scenario.connectClient();
+  private int roundCount;
+
+  private static Scenario startScenario() {
+    ClusterSettings defaults = ClusterSettings.createDefault(3, 3);
+    DataSettings data = defaults.data();
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            new Scheduler(1),
+            Scenario.changeSettings(
+                    defaults,
+                    3,
+                    defaults
+                        .storage()
+                        .withSizes(256 << 10, 32 << 10)
+                        .withDiskLimits(1 << 20, StorageSettings.UNLIMITED))
+                .withReplication(ReplicationSettings.createTiny())
+                .withData(
+                    data.withMaintenanceInterval(Duration.ofMillis(100))
+                        .withEraseDeadline(Duration.ofSeconds(6))),
+            "secret");
+    cluster.enableArchive();
+    cluster.initialize();
+    cluster.waitUntilReplicated();
+    return new Scenario(cluster);
+  }
+
+  /** Each round appends one record to every stream, whose text names both. */
+  final void appendRounds(int count) {
+    for (int i = 0; i < count; i++, roundCount++) {
+      Transaction.Builder round = Transaction.builder();
+      STREAMS.forEach(stream -> round.append(stream, getText(stream, roundCount)));
+      scenario.commit(client, round);
+    }
+  }
+
+  static String getText(String stream, int offset) {
+    return "<" + stream + "@" + offset + ">" + PADDING;
+  }
+
+  final List<String> listTexts(String stream, int firstOffset) {
+    return IntStream.range(firstOffset, roundCount)
+        .mapToObj(offset -> getText(stream, offset))
+        .toList();
+  }
+
+  final void setRule(String prefix, String limits) {
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"%s\",%s}".formatted(prefix, limits)));
+  }
+
+  final void startArchiving() {
+    setRule("s-", "\"archive_after_s\":1");
+  }
+
+  final void archiveRounds(int count) {
+    appendRounds(count);
+    startArchiving();
+    awaitArchiving(scenario);
+  }
+
+  static void awaitArchiving(Scenario owner) {
+    owner.runFor(3 * SECOND);
+    owner.cluster.waitUntil(
+        "the archiving of all records",
+        () -> new ArchiveContents(owner.cluster).getLocalRecordCount() == 0);
+  }
+
+  final void assertTexts(Scenario owner, List<String> streams) {
+    for (String stream : streams) {
+      assertThat(owner.readTexts(stream)).as(stream).isEqualTo(listTexts(stream, 0));
+    }
+  }
+
+  final void assertExactObjectsAfterSweeps() {
+    scenario.runFor(SWEEPS_NANOS);
+    assertThat(new ArchiveContents(cluster).findProblem()).isNull();
+  }
+
+  /** Returns the bytes of all objects, one character for each. */
+  final String readAllObjects() {
+    StringBuilder content = new StringBuilder();
+    store
+        .listObjects(cluster.getIdentity().toString())
+        .forEach(
+            (name, size) ->
+                content.append(
+                    new String(
+                        store.readRange(name, 0, size.intValue()), StandardCharsets.ISO_8859_1)));
+    return content.toString();
+  }
+
+  final void restartWithArchive(SimulatedNode node, ObjectStore archive) {
+    node.kill();
+    node.getHost().setArchive(archive);
+    node.start();
+    cluster.waitUntilReplicated();
+  }
+
+  /** Returns a view of the store in which each upload takes effect, and then runs {@code hook}. */
+  final ObjectStore interceptUploads(Runnable hook) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              try {
+                Object result = method.invoke(store, arguments);
+                if (method.getName().equals("putObject")) {
+                  hook.run();
+                }
+                return result;
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}
