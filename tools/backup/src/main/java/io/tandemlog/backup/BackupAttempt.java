@@ -6,6 +6,7 @@ import io.tandemlog.archive.schema.BackupResponse;
 import io.tandemlog.archive.schema.ObjectReference;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -64,6 +65,8 @@ final class BackupAttempt {
         .thenCompose(_ -> new ClusterRules(context).addRules(header))
         .thenAccept(withRules -> header = withRules)
         .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportStreams))
+        // A partition's objects are exported one at a time, so the largest must start first.
+        .thenRun(() -> partitions.sort(Comparator.comparingLong(each -> -each.getUncoveredBytes())))
         .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportRecordsAndKeys))
         .thenCompose(_ -> writeManifest())
         .whenComplete(
@@ -115,7 +118,11 @@ final class BackupAttempt {
   private CompletableFuture<BackupManifest> writeManifest() {
     BackupManifest manifest =
         header.toBuilder()
-            .addAllPartitions(partitions.stream().map(PartitionExport::getResult).toList())
+            .addAllPartitions(
+                partitions.stream()
+                    .sorted(Comparator.comparingInt(each -> each.partitionId))
+                    .map(PartitionExport::getResult)
+                    .toList())
             .build();
     return context.runBlocking(
         () -> {

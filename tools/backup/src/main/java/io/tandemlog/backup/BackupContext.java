@@ -1,6 +1,8 @@
 package io.tandemlog.backup;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tandemlog.archive.schema.BackupRequest;
 import io.tandemlog.archive.schema.BackupResponse;
 import io.tandemlog.archive.store.UrlSigner;
@@ -28,16 +30,13 @@ import tools.jackson.databind.json.JsonMapper;
  * @param objectBytes the size at which a node ends an object, unless it has too little memory
  */
 public record BackupContext(
-    TandemClient client,
+    RelayConnections connections,
     BackupTarget target,
     boolean isRelayed,
     EventLoop loop,
     Executor workers,
     int objectBytes,
     ProgressListener progress) {
-  /** All relayed objects pass through one gateway, which must have memory for them. */
-  private static final int MAX_RELAYED_TRANSFERS = 8;
-
   private static final int TRANSFERS_PER_NODE = 4;
 
   private static final int MAX_ATTEMPT_COUNT = 30;
@@ -53,7 +52,7 @@ public record BackupContext(
 
   int getTransferCount(BackupResponse cluster) {
     return getSigner() == null
-        ? MAX_RELAYED_TRANSFERS
+        ? RelayConnections.TRANSFER_COUNT
         : Math.min(TRANSFERS_PER_NODE * cluster.getNodeCount(), MAX_PARALLEL_CALLS);
   }
 
@@ -87,6 +86,20 @@ public record BackupContext(
 
   CompletableFuture<BackupResponse> callNode(
       int partitionId, int nodeId, BackupRequest.Builder request) {
+    return callNode(connections.getMainClient(), partitionId, nodeId, request);
+  }
+
+  /** Like {@link #callNode}, for a request or a response that may hold an object. */
+  CompletableFuture<BackupResponse> transferObject(
+      int partitionId, int nodeId, BackupRequest.Builder request) {
+    RelayConnections.Connection connection = connections.selectConnection();
+    connection.transferCount++;
+    return callNode(connection.client, partitionId, nodeId, request)
+        .whenComplete((_, _) -> connection.transferCount--);
+  }
+
+  private CompletableFuture<BackupResponse> callNode(
+      TandemClient client, int partitionId, int nodeId, BackupRequest.Builder request) {
     return returnToLoop(
         client
             .sendBackupRequest(new BackupRoute(partitionId, nodeId), request.build().toByteArray())
@@ -95,7 +108,10 @@ public record BackupContext(
 
   CompletableFuture<JsonNode> runCommand(String command, JsonNode arguments) {
     return returnToLoop(
-        client.admin(command, arguments.toString()).thenApply(JsonMapper.shared()::readTree));
+        connections
+            .getMainClient()
+            .admin(command, arguments.toString())
+            .thenApply(JsonMapper.shared()::readTree));
   }
 
   <T> CompletableFuture<T> runBlocking(Supplier<T> work) {
@@ -120,7 +136,10 @@ public record BackupContext(
 
   private static BackupResponse parseResponse(byte[] bytes) {
     try {
-      return BackupResponse.parseFrom(bytes);
+      // An exported object then shares the memory of the response.
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+      input.enableAliasing(true);
+      return BackupResponse.parser().parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

@@ -14,6 +14,7 @@ import io.tandemlog.archive.schema.RestoreProgress;
 import io.tandemlog.archive.schema.RestoreStage;
 import io.tandemlog.archive.store.UrlSigner;
 import io.tandemlog.protocol.BackupRoute;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +93,12 @@ public final class BackupRestore {
         .thenCompose(
             _ ->
                 TaskPool.runForEach(
-                    manifest.getPartitionsList(),
+                    // A partition's objects are imported one at a time, so the largest starts
+                    // first.
+                    manifest.getPartitionsList().stream()
+                        .sorted(
+                            Comparator.comparingLong(each -> -each.getTotals().getRecordBytes()))
+                        .toList(),
                     context.getTransferCount(cluster),
                     this::importPartition))
         .thenCompose(_ -> callLeaders(createRequest().setReadRestore(true)))
@@ -153,7 +159,8 @@ public final class BackupRestore {
                     : request.setDownloadUrl(signer.signDownload(object.getName())))
         .thenCompose(
             filled ->
-                context.callNode(partitionId, nodeId, createRequest().setImportObject(filled)))
+                context.transferObject(
+                    partitionId, nodeId, createRequest().setImportObject(filled)))
         .thenRun(
             () -> {
               doneBytes += object.getSize();

@@ -118,6 +118,10 @@ final class PartitionExport {
     }
   }
 
+  long getUncoveredBytes() {
+    return uncoveredBytes;
+  }
+
   PartitionBackup getResult() {
     return result.setPartitionId(partitionId).setTotals(untrimmedRecords.getTotals()).build();
   }
@@ -166,7 +170,11 @@ final class PartitionExport {
             ? completedFuture("")
             : context.runBlocking(() -> signer.signUpload(name)))
         .thenCompose(
-            url -> callNode(attempt.createRequest().setExportObject(request.setUploadUrl(url))))
+            url ->
+                context.transferObject(
+                    partitionId,
+                    nodeId,
+                    attempt.createRequest().setExportObject(request.setUploadUrl(url))))
         .thenCompose(
             response -> context.runBlocking(() -> storeContent(name, response.getExported())))
         .thenCompose(
@@ -181,7 +189,7 @@ final class PartitionExport {
   private ExportResult storeContent(String name, ExportResult exported) {
     if (!exported.getContent().isEmpty()) {
       ArchiveFormat.decodeObject(name, exported.getContent());
-      context.target().store().putObject(name, exported.getContent().toByteArray());
+      context.target().store().putObject(name, exported.getContent());
     }
     return exported.toBuilder().clearContent().build();
   }

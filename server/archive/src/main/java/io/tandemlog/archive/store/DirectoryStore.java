@@ -2,9 +2,10 @@ package io.tandemlog.archive.store;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.FileOutputStream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +28,8 @@ public final class DirectoryStore implements ObjectStore {
   /** A slower write may lose its file, and then fails. */
   private static final Duration MAX_WRITE_DURATION = Duration.ofHours(1);
 
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+
   private final Path root;
 
   public DirectoryStore(Path root) {
@@ -33,17 +37,14 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   @Override
-  public void putObject(String name, byte[] content) {
+  public void putObject(String name, ByteString content) {
     Path file = resolveName(name);
     Path directory = requireNonNull(file.getParent());
     try {
       createDirectory(directory);
       Path partialFile = Files.createTempFile(directory, ".", PARTIAL_SUFFIX);
       try {
-        try (FileOutputStream output = new FileOutputStream(partialFile.toFile())) {
-          output.write(content);
-          output.getFD().sync();
-        }
+        writeFile(partialFile, content);
         Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(partialFile);
@@ -153,6 +154,17 @@ public final class DirectoryStore implements ObjectStore {
       throw new ObjectStoreException("\"" + name + "\" is not the name of an object");
     }
     return root.resolve(name);
+  }
+
+  /** The JDK copies each write to native memory, so small ones stay in the processor's cache. */
+  private static void writeFile(Path file, ByteString content) throws IOException {
+    ByteBuffer bytes = content.asReadOnlyByteBuffer().slice();
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      while (bytes.position() < content.size()) {
+        channel.write(bytes.limit(Math.min(bytes.position() + MAX_WRITE_BYTES, content.size())));
+      }
+      channel.force(true);
+    }
   }
 
   private static void createDirectory(Path directory) throws IOException {

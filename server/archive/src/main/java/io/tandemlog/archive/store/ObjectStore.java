@@ -1,5 +1,7 @@
 package io.tandemlog.archive.store;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ObjectStore extends AutoCloseable {
   /** Stores an object durably. Readers see all of it or none, even if this call fails. */
-  void putObject(String name, byte[] content);
+  void putObject(String name, ByteString content);
+
+  /** {@code content} must not change any more. */
+  default void putObject(String name, byte[] content) {
+    putObject(name, UnsafeByteOperations.unsafeWrap(content));
+  }
 
   /** Returns {@code length} bytes, at least one, from {@code position}. All of them must exist. */
   byte[] readRange(String name, long position, int length);

@@ -1,5 +1,6 @@
 package io.tandemlog.archive.store;
 
+import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URL;
@@ -109,13 +110,15 @@ public final class S3Store implements ObjectStore, UrlSigner {
   }
 
   @Override
-  public void putObject(String name, byte[] content) {
+  public void putObject(String name, ByteString content) {
     callService(
         "write",
         name,
         key ->
             client.putObject(
-                request -> request.bucket(bucket).key(key), RequestBody.fromBytes(content)));
+                request -> request.bucket(bucket).key(key),
+                RequestBody.fromContentProvider(
+                    content::newInput, content.size(), "application/octet-stream")));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tandemlog.archive.memory;
 
+import com.google.protobuf.ByteString;
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.archive.store.UrlClient;
@@ -43,8 +44,8 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   }
 
   @Override
-  public void putObject(String name, byte[] content) {
-    applyChange(name, () -> objects.put(name, content.clone()));
+  public void putObject(String name, ByteString content) {
+    applyChange(name, () -> objects.put(name, content.toByteArray()));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tandemlog.backup.BackupRestore;
 import io.tandemlog.backup.BackupTarget;
 import io.tandemlog.backup.BackupVerifier;
 import io.tandemlog.backup.ProgressListener;
+import io.tandemlog.backup.RelayConnections;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ public final class BackupOperator {
     Scheduler scheduler = cluster.getScheduler();
     context =
         new BackupContext(
-            client.client(),
+            new RelayConnections(List.of(client.client())),
             getTarget(cluster),
             isRelayed,
             client.process().getLoop(0),

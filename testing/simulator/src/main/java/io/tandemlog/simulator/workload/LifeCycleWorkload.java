@@ -73,7 +73,8 @@ public final class LifeCycleWorkload {
   public static LifeCycleWorkload startWorkload(
       SimulatedCluster cluster, Map<String, Long> counts) {
     LifeCycleWorkload workload = new LifeCycleWorkload(cluster, counts);
-    workload.changeRule("\"max_idle_s\":" + MAX_IDLE.toSeconds() + ArchiveWorkload.formatRuleArguments(cluster));
+    workload.changeRule(
+        "\"max_idle_s\":" + MAX_IDLE.toSeconds() + ArchiveWorkload.formatRuleArguments(cluster));
     for (int index = 0; index < WRITER_COUNT; index++) {
       TandemClient writer = workload.addClient();
       workload.repeatUntilStopped(next -> workload.commitRandom(writer, next));

@@ -128,6 +128,7 @@ class BackupRestoreTest extends BackupFixture {
     steps.operator.kill();
     restored.restartNode(restored.findLeader("unused"));
     restored.runFor(5 * SECOND);
+    TandemClient writer = restored.connectClient();
 
     for (CompletableFuture<?> call :
         List.of(
@@ -136,9 +137,11 @@ class BackupRestoreTest extends BackupFixture {
             newClient.listStreams("", "", 10),
             newClient.readAll(STREAMS, Position.earliest()),
             newClient.trim(STREAMS.getFirst(), 1),
-            newClient.commit(appendToAll("", "unused").build(), Duration.ofSeconds(1)))) {
+            writer.commit(appendToAll("", "unused").build(), Duration.ofSeconds(1)))) {
       assertThat(restored.awaitError(call)).hasMessageContaining("a backup is being restored");
     }
+    // A transaction that is in flight at its timeout may be retried, and commit after the restore.
+    writer.abort();
     assertThat(events.texts).isEmpty();
     assertThat(cluster.waitFor(newClient.admin("status", "{}")))
         .contains("\"unavailable\"", "an unfinished restore of a backup", "tandem backup restore");

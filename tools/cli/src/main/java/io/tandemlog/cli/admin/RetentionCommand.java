@@ -44,7 +44,9 @@ public final class RetentionCommand {
         console.printResult(result.toString());
         return ExitCode.OK;
       }
-      Table table = new Table("PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES", "MAX IDLE", "ARCHIVE AFTER");
+      Table table =
+          new Table(
+              "PREFIX", "MAX AGE", "MAX BYTES", "MAX STREAM BYTES", "MAX IDLE", "ARCHIVE AFTER");
       for (JsonNode rule : result.path("rules")) {
         table.addRow(
             '"'
@@ -55,7 +57,7 @@ public final class RetentionCommand {
             formatLimit(rule.path("max_bytes"), ByteSizes::formatSize),
             formatLimit(rule.path("max_stream_bytes"), ByteSizes::formatSize),
             formatLimit(rule.path("max_idle_s"), seconds -> seconds + " s"),
- formatLimit(rule.path("archive_after_s"), seconds -> seconds + " s"));
+            formatLimit(rule.path("archive_after_s"), seconds -> seconds + " s"));
       }
       try (ResultWriter writer = new ResultWriter(console)) {
         table.writeTo(writer);

@@ -10,6 +10,7 @@ import io.tandemlog.archive.store.S3Store;
 import io.tandemlog.backup.BackupContext;
 import io.tandemlog.backup.BackupException;
 import io.tandemlog.backup.BackupTarget;
+import io.tandemlog.backup.RelayConnections;
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
@@ -20,6 +21,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -101,15 +104,29 @@ abstract class TargetCommand implements Callable<Integer> {
     boolean isRelayed = options.isRelayed || target.store().getUrlSigner() == null;
     int objectBytes = isRelayed ? RELAYED_OBJECT_BYTES : UPLOADED_OBJECT_BYTES;
     CompletableFuture<T> loopFailure = new CompletableFuture<>();
-    try (TandemClient client = options.clientOptions.connect();
-        ExecutorService workers = Executors.newCachedThreadPool();
+    List<TandemClient> clients = new ArrayList<>();
+    try (ExecutorService workers = Executors.newCachedThreadPool();
         NettyEventLoop loop =
             NettyEventLoop.start("tandem-backup", loopFailure::completeExceptionally);
         BackupProgress progress = new BackupProgress(console)) {
+      clients.add(options.clientOptions.connect());
+      while (isRelayed && clients.size() < RelayConnections.CONNECTION_COUNT) {
+        clients.add(options.clientOptions.createBuilder().build());
+      }
       return operation
-          .apply(new BackupContext(client, target, isRelayed, loop, workers, objectBytes, progress))
+          .apply(
+              new BackupContext(
+                  new RelayConnections(clients),
+                  target,
+                  isRelayed,
+                  loop,
+                  workers,
+                  objectBytes,
+                  progress))
           .applyToEither(loopFailure, result -> result)
           .join();
+    } finally {
+      clients.forEach(TandemClient::close);
     }
   }
 

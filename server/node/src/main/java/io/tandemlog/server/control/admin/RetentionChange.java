@@ -129,7 +129,7 @@ final class RetentionChange {
         computeLimit(Limit.MAX_BYTES, oldRule),
         computeLimit(Limit.MAX_STREAM_BYTES, oldRule),
         TimeUnit.SECONDS.toMicros(computeLimit(Limit.MAX_IDLE, oldRule)),
- TimeUnit.SECONDS.toMicros(computeLimit(Limit.ARCHIVE_AFTER, oldRule)));
+        TimeUnit.SECONDS.toMicros(computeLimit(Limit.ARCHIVE_AFTER, oldRule)));
   }
 
   /** Describes what the author of this change may not expect of the resulting {@code policy}. */

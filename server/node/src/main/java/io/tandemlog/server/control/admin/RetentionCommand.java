@@ -68,7 +68,8 @@ public final class RetentionCommand implements CommandHandler {
     JsonObject json = new JsonObject().put("prefix", rule.prefix());
     for (RetentionChange.Limit limit : RetentionChange.Limit.values()) {
       // The later limits appear only where they are set.
-      if (limit.compareTo(RetentionChange.Limit.MAX_STREAM_BYTES) <= 0 || limit.getValue(rule) > 0) {
+      if (limit.compareTo(RetentionChange.Limit.MAX_STREAM_BYTES) <= 0
+          || limit.getValue(rule) > 0) {
         json.put(limit.field, limit.getValue(rule));
       }
     }
