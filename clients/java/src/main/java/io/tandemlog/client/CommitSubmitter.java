@@ -64,7 +64,7 @@ final class CommitSubmitter {
       if (earlier != null
           && (earlierError == null || !earlier.canStartAgain())
           && (earlier.clientId == clientId || !content.isKeyed)) {
-        return joinEarlier(earlier, waiter);
+        return joinEarlier(transaction, earlier, waiter);
       }
       StoppedSenders.GapPosition position =
           earlier != null && earlier.clientId == clientId ? earlier.gapPosition : null;
@@ -116,7 +116,8 @@ final class CommitSubmitter {
     return delayedRefusal;
   }
 
-  private CompletableFuture<CommitResult> joinEarlier(PendingCommit earlier, Waiter waiter) {
+  private CompletableFuture<CommitResult> joinEarlier(
+      Transaction transaction, PendingCommit earlier, Waiter waiter) {
     CommitResult result = earlier.result;
     TandemException error = earlier.error;
     if (result != null) {
@@ -129,10 +130,20 @@ final class CommitSubmitter {
               ErrorCode.INVALID_REQUEST,
               "the transaction is pending in another client; only a transaction with an"
                   + " idempotency key can be retried through a different client"));
-    } else if (!context.post(() -> pipeline.addWaiter(earlier, waiter))) {
+    } else if (!context.post(() -> addWaiter(transaction, earlier, waiter))) {
       return CompletableFuture.failedFuture(
           new TandemException(context.getCloseReason(), false, null));
     }
     return waiter.future;
+  }
+
+  /** Runs on the loop. */
+  private void addWaiter(Transaction transaction, PendingCommit earlier, Waiter waiter) {
+    synchronized (transaction.content) {
+      if (earlier.chain == null && earlier.equals(transaction.submission)) {
+        pipeline.stoppedSenders.restoreDiscardedDrop(earlier);
+      }
+    }
+    pipeline.addWaiter(earlier, waiter);
   }
 }

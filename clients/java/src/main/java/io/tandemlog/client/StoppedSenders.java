@@ -94,6 +94,18 @@ final class StoppedSenders {
   }
 
   /**
+   * Stops the sender again if {@code commit} was dropped and discarded before the loop got a call
+   * that has joined it. That call is later than the discard, and fails too.
+   */
+  void restoreDiscardedDrop(PendingCommit commit) {
+    GapPosition position = commit.gapPosition;
+    if (position != null && !position.gap.equals(findGap(commit.content))) {
+      Gap gap = gaps.computeIfAbsent(commit.content.sender, unused -> new Gap());
+      addToGap(commit, gap, gap.endIndex++);
+    }
+  }
+
+  /**
    * May be called from any thread. Earlier calls that have not reached the loop keep their order,
    * so {@code loopQueue} must be the queue that carries them.
    */

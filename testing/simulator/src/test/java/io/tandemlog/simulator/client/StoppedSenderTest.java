@@ -95,6 +95,21 @@ class StoppedSenderTest extends ScriptedClientFixture {
   }
 
   @Test
+  void callAfterADiscardStopsTheSenderIfItJoinsARefusedOne() {
+    dropFirstAndSecond();
+    client.commit(second);
+    client.discardFailed("s");
+    var joined = client.commit(second);
+    var later = client.commit(third);
+    assertStopped(joined);
+    assertStopped(later);
+
+    client.commit(second);
+    client.commit(third);
+    expectCommits("b:1<0", "c:2<1");
+  }
+
+  @Test
   void stopsTheSendersSeriesButNoUnorderedTransactionOrOtherSender() {
     dropFirstAndSecond();
     assertStopped(
