@@ -7,6 +7,7 @@ import time
 from assertions import assert_error
 from fake_gateway import encode_error, wait_until
 from tandemlog import ErrorCode, Transaction, TransactionSeries, _retries
+from tandemlog import _wire as wire
 from tandemlog._commits import ABORTED, DUPLICATE, EXPIRED, KEY_MISMATCH, REFUSED, RESEND
 
 
@@ -244,6 +245,14 @@ async def test_stays_within_the_commit_window_and_the_submission_buffer(cluster,
     first.answer_offset()
     await writable
     assert describe_commits(await cluster.take_commits(1)) == [("z", 3, 2)]
+
+
+async def test_retransmits_beyond_the_commit_window(cluster, client):
+    commit_texts(client, "xy")
+    first, _ = await cluster.take_commits(2)
+    cluster.gateway.send_frame(wire.COMMIT_WINDOW, wire.encode_varint(1))
+    first.answer(RESEND)
+    assert describe_commits(await cluster.take_commits(1)) == [("x", 1, 0)]
 
 
 async def test_leaves_half_of_the_buffer_to_available_partitions(

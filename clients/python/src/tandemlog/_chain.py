@@ -191,6 +191,9 @@ class SenderChain:
     def has_aborted(self) -> bool:
         return self._state_counts[ABORTED] > 0
 
+    def has_unresolved(self) -> bool:
+        return self._state_counts[UNRESOLVED] > 0
+
     def mark_backlog(self) -> None:
         """Records that all its present transactions have waited for an outage."""
         self._backlog_end_ordinal = self.tail.ordinal + 1 if self.tail else 0

@@ -50,6 +50,9 @@ class CommitPipeline:
         self._chains: dict[object, SenderChain] = {}
         self._deadlines = CommitDeadlines(self._list_commits, self._on_deadline)
         self._send_queue: deque[SenderChain] = deque()
+        # An ordered set. Other transactions can wait for those of unknown outcome, and fill the
+        # window meanwhile, so a retransmission does not wait for the window.
+        self._retransmitting_chains: dict[SenderChain, None] = {}
         # The chains with the backlog of an outage, and their part of `_charged_bytes`.
         self._backlog_queue: deque[SenderChain] = deque()
         self._backlog_bytes = 0
@@ -208,12 +211,19 @@ class CommitPipeline:
     def send_queued(self) -> None:
         """Serves the chains in turn, so that one pipelining sender cannot keep the whole window."""
         gateway = self._gateway
-        if not (
-            self._choose_queue()
-            and self._can_send()
-            and gateway.clock.confirm_time(gateway.send_ping)
-        ):
+        is_sendable = (
+            self._can_retransmit()
+            if self._retransmitting_chains
+            else self._choose_queue() and self._can_send()
+        )
+        if not (is_sendable and gateway.clock.confirm_time(gateway.send_ping)):
             return
+        for chain in list(self._retransmitting_chains):
+            while chain.has_unresolved() and self._can_retransmit() and self._send_next(chain):
+                pass
+            if not self._can_retransmit():
+                return
+            del self._retransmitting_chains[chain]
         while (queue := self._choose_queue()) and self._can_send():
             chain = queue.popleft()
             chain.is_queued_to_send = False
@@ -399,6 +409,9 @@ class CommitPipeline:
             self._finish_commit(commit, commit.create_abandon_error(cause))
 
     def _queue_to_send(self, chain: SenderChain) -> None:
+        if chain.has_unresolved() and not chain.is_backing_off:
+            self._retransmitting_chains[chain] = None
+            self._gateway.defer_flush()
         if chain.head and not chain.is_queued_to_send and not chain.is_backing_off:
             chain.is_queued_to_send = True
             (self._backlog_queue if chain.has_backlog() else self._send_queue).append(chain)
@@ -411,25 +424,28 @@ class CommitPipeline:
         return self._send_queue
 
     def _can_send(self) -> bool:
-        return (
-            self._cut_off_reason is None
-            and self._charged_bytes < self.window_bytes
-            and self._gateway.is_writable()
-        )
+        return self._charged_bytes < self.window_bytes and self._can_retransmit()
+
+    def _can_retransmit(self) -> bool:
+        return self._cut_off_reason is None and self._gateway.is_writable()
 
     def _send_turn(self, chain: SenderChain) -> bool:
         """Returns whether `chain` may have more to send."""
         for _ in range(_COMMITS_PER_TURN):
-            commit = chain.poll_sendable()
-            if commit is None:
+            if not self._send_next(chain):
                 return False
-            if commit.is_cancelled:
-                self._finish_commit(commit, commit.create_cancellation_error())
-            else:
-                self._write_commit(commit)
             if not self._can_send():
                 break
         return True
+
+    def _send_next(self, chain: SenderChain) -> bool:
+        """Returns False if `chain` has nothing to send now."""
+        commit = chain.poll_sendable()
+        if commit and commit.is_cancelled:
+            self._finish_commit(commit, commit.create_cancellation_error())
+        elif commit:
+            self._write_commit(commit)
+        return commit is not None
 
     def _write_commit(self, commit: PendingCommit) -> None:
         sequence = commit.sequence
