@@ -2,6 +2,7 @@ package io.tandemlog.http;
 
 import io.tandemlog.http.bridge.Quota;
 import io.tandemlog.http.metrics.NodeSampler;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.node.runtime.DescriptorBudget;
 import io.tandemlog.server.node.runtime.Server;
 import java.util.List;
@@ -21,7 +22,11 @@ record HttpServices(
     Quota commitBytes,
     Quota largeRecordBytes,
     Quota follows) {
+  /** The estimated heap of an HTTP follow, beside what the gateway counts for it. */
+  private static final int FOLLOW_HEAP_BYTES = 512;
+
   static HttpServices create(Server server, HttpSettings settings) {
+    MemoryPool pool = server.getNode().getMemoryPool();
     return new HttpServices(
         server,
         settings,
@@ -35,10 +40,10 @@ record HttpServices(
                 .limitConnectionCount("HTTP", (int) settings.getMaxConnectionCount())),
         new Quota("clients", settings.maxClientCount()),
         new Quota("shared_clients", settings.maxClientCount()),
-        new Quota("request_bytes", settings.getRequestBudgetBytes()),
-        new Quota("commit_bytes", settings.getRequestBudgetBytes()),
+        new Quota("request_bytes", settings.getRequestBudgetBytes(), pool, 1),
+        new Quota("commit_bytes", settings.getRequestBudgetBytes(), pool, 2),
         new Quota("large_record_bytes", settings.getLargeRecordBudgetBytes()),
-        new Quota("follows", settings.getMaxFollowCount()));
+        new Quota("follows", settings.getMaxFollowCount(), pool, FOLLOW_HEAP_BYTES));
   }
 
   List<Quota> listQuotas() {

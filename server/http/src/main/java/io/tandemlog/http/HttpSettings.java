@@ -1,6 +1,7 @@
 package io.tandemlog.http;
 
 import io.tandemlog.client.Compression;
+import io.tandemlog.server.kernel.MemoryPlan;
 import java.util.Set;
 
 /**
@@ -49,11 +50,11 @@ public record HttpSettings(
 
   /** A commit takes about three times the size of its body from the heap. */
   long getRequestBudgetBytes() {
-    return memoryBytes / 8;
+    return new MemoryPlan(memoryBytes).getHttpRequestBytes();
   }
 
   long getLargeRecordBudgetBytes() {
-    return memoryBytes / 4;
+    return new MemoryPlan(memoryBytes).getHttpLargeRecordBytes();
   }
 
   long getMaxConnectionCount() {
@@ -61,6 +62,6 @@ public record HttpSettings(
   }
 
   long getMaxFollowCount() {
-    return memoryBytes / 2048;
+    return new MemoryPlan(memoryBytes).getHttpFollowCount();
   }
 }

@@ -47,7 +47,11 @@ final class MonitorEndpoints {
         call,
         sample -> {
           ByteBuf text = Unpooled.buffer(16 << 10);
-          PrometheusExport.writeMetrics(sample, call.services.listQuotas(), text);
+          PrometheusExport.writeMetrics(
+              sample,
+              call.services.server().getNode().getMemoryPool(),
+              call.services.listQuotas(),
+              text);
           call.sendDocument(PrometheusExport.CONTENT_TYPE, text);
         });
   }

@@ -117,7 +117,8 @@ final class HttpCluster implements AutoCloseable {
                           node.data(),
                           node.replication(),
                           node.control(),
-                          node.scrub()),
+                          node.scrub(),
+                          node.memoryPoolBytes()),
                   tls,
                   null),
               failures::add));

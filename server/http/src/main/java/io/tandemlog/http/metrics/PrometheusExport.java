@@ -19,6 +19,7 @@ import io.tandemlog.http.metrics.NodeSample.Partition;
 import io.tandemlog.server.gateway.commit.LatencyHistogram;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.gateway.follow.FollowSummary;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.io.IOException;
@@ -41,11 +42,13 @@ public final class PrometheusExport {
 
   private PrometheusExport() {}
 
-  public static void writeMetrics(NodeSample sample, List<Quota> quotas, ByteBuf output) {
+  public static void writeMetrics(
+      NodeSample sample, MemoryPool pool, List<Quota> quotas, ByteBuf output) {
     PrometheusExport export = new PrometheusExport();
     export.addNode(sample);
     export.addPartitions(sample.partitions());
     export.addGateway(sample.gateway());
+    export.addMemoryPool(pool);
     export.addQuotas(quotas);
     JVM_METRICS.scrape().forEach(export.metrics::metricSnapshot);
     try {
@@ -184,6 +187,17 @@ public final class PrometheusExport {
                     .sum(gateway.commitLatencies().getSumSeconds())
                     .build())
             .build());
+  }
+
+  private void addMemoryPool(MemoryPool pool) {
+    addGauge(
+        "memory_pool_used_bytes",
+        "The heap that all budgets count",
+        Map.of(Labels.EMPTY, pool.getUsedBytes()));
+    addGauge(
+        "memory_pool_limit_bytes",
+        "The limit of that sum",
+        Map.of(Labels.EMPTY, pool.getCapacityBytes()));
   }
 
   private void addQuotas(List<Quota> quotas) {

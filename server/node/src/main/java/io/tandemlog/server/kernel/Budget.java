@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A child may use its <em>minimum share</em> even if its ancestors are at their limits. Those
  * bytes come from the root's <em>reserve</em>, which lies above the root's limit. The owner of a
  * budget decides what a refusal means: an error, a wait or a closed connection.
+ *
+ * <p>A root in the heap also draws on the node's {@link MemoryPool}, and has fewer free bytes while
+ * that is nearly full.
  */
 public final class Budget {
   /** As a reserve, it leaves the number of children as the only bound on their minimum shares. */
@@ -25,6 +28,8 @@ public final class Budget {
 
   /** Replaces {@code usedBytes} in a shared root. */
   private final @Nullable AtomicLong sharedUsedBytes;
+
+  private MemoryPool.@Nullable Share poolShare;
 
   private Budget(
       @Nullable Budget parent,
@@ -56,6 +61,17 @@ public final class Budget {
     return new Budget(null, 0, limitBytes, reserveBytes, /* isShared= */ true);
   }
 
+  /** Makes this new root draw on {@code pool} for the life of the node, and returns it. */
+  public Budget joinPool(MemoryPool pool) {
+    return joinPool(pool, 1);
+  }
+
+  /** {@code heapFraction} is the part of each charged byte that the heap holds for this budget. */
+  public Budget joinPool(MemoryPool pool, double heapFraction) {
+    poolShare = pool.createShare(limitBytes, heapFraction);
+    return this;
+  }
+
   /** Creates a child that only its ancestors limit. The parent keeps no reference to a child. */
   public Budget createChild(long minimumShareBytes) {
     return createChild(minimumShareBytes, UNLIMITED);
@@ -78,7 +94,7 @@ public final class Budget {
    * negative.
    */
   public long getFreeBytes() {
-    long freeBytes = limitBytes - getUsedBytes();
+    long freeBytes = limitToPool(limitBytes - getUsedBytes(), MemoryPool.Level.NORMAL);
     return parent == null ? freeBytes : Math.min(freeBytes, parent.getFreeBytes());
   }
 
@@ -87,7 +103,9 @@ public final class Budget {
     if (parent == null) {
       return 0;
     }
-    long coveredBytes = root.limitBytes + root.reserveBytes - root.getUsedBytes();
+    long coveredBytes =
+        root.limitToPool(
+            root.limitBytes + root.reserveBytes - root.getUsedBytes(), MemoryPool.Level.RESERVED);
     long ownBytes = Math.min(minimumShareBytes - getUsedBytes(), coveredBytes);
     long inheritedBytes = Math.min(limitBytes - getUsedBytes(), parent.getGuaranteedBytes());
     return Math.max(0, Math.max(ownBytes, inheritedBytes));
@@ -108,15 +126,26 @@ public final class Budget {
           "cannot release " + -bytes + " bytes: usedBytes is " + getUsedBytes());
     }
     for (Budget budget = this; budget != null; budget = budget.parent) {
+      long newBytes;
       if (budget.sharedUsedBytes == null) {
         budget.usedBytes += bytes;
+        newBytes = budget.usedBytes;
       } else {
-        budget.sharedUsedBytes.addAndGet(bytes);
+        newBytes = budget.sharedUsedBytes.addAndGet(bytes);
+      }
+      if (budget.poolShare != null) {
+        budget.poolShare.recordChange(newBytes - bytes, newBytes);
       }
     }
   }
 
   public void releaseBytes(long bytes) {
     chargeBytes(-bytes);
+  }
+
+  private long limitToPool(long freeBytes, MemoryPool.Level level) {
+    return poolShare == null
+        ? freeBytes
+        : Math.min(freeBytes, poolShare.getFreeAmount(getUsedBytes(), level));
   }
 }

@@ -10,8 +10,8 @@ public final class BudgetQueue {
 
   private record Job(long bytes, Consumer<Runnable> starter) {}
 
-  public BudgetQueue(long limitBytes) {
-    budget = Budget.createRoot(limitBytes, /* reserveBytes= */ 0);
+  public BudgetQueue(MemoryPool pool, long limitBytes) {
+    budget = Budget.createRoot(limitBytes, /* reserveBytes= */ 0).joinPool(pool);
   }
 
   public long getLimitBytes() {

@@ -14,9 +14,9 @@ public final class LargeReadQueue {
   private final NodeLoop loop;
   private final BudgetQueue reads;
 
-  public LargeReadQueue(NodeLoop loop, long limitBytes) {
+  public LargeReadQueue(NodeLoop loop, MemoryPool pool, long limitBytes) {
     this.loop = loop;
-    reads = new BudgetQueue(limitBytes);
+    reads = new BudgetQueue(pool, limitBytes);
   }
 
   public long getLimitBytes() {

@@ -11,6 +11,7 @@ public record LoopContext(
     SharedLog log,
     KeyValueStore store,
     Counters counters,
+    MemoryPool memory,
     BulkWork bulkWork,
     LargeReadQueue largeReads,
     ReadPacer readPacer) {
@@ -22,6 +23,7 @@ public record LoopContext(
       SharedLog log,
       KeyValueStore store,
       Counters counters,
+      MemoryPool memory,
       long largeReadBytes) {
     this(
         loop,
@@ -30,8 +32,9 @@ public record LoopContext(
         log,
         store,
         counters,
+        memory,
         new BulkWork(loop),
-        new LargeReadQueue(loop, largeReadBytes),
+        new LargeReadQueue(loop, memory, largeReadBytes),
         new ReadPacer(loop));
   }
 }

@@ -12,6 +12,7 @@ import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.TimelineStatus;
@@ -51,6 +52,7 @@ public final class DataPlane implements PartitionMetrics {
       int loopCount,
       AdminService admin,
       DataSettings settings,
+      MemoryPool memory,
       FollowMemory followMemory,
       RecentTrims recentTrims) {
     this.recentTrims = recentTrims;
@@ -61,6 +63,7 @@ public final class DataPlane implements PartitionMetrics {
         new Gateway(
             loop,
             admin,
+            memory,
             settings.admissionBytes() / loopCount,
             settings.clientBufferBytes() / loopCount);
   }

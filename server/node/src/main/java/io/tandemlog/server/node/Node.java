@@ -26,6 +26,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RestoreMark;
@@ -78,6 +79,7 @@ public final class Node {
   private final NodeSettings settings;
   private final List<Counters> counters;
   private final List<DataPlane> dataPlanes;
+  private final MemoryPool memory;
   private final FollowMemory followMemory;
   private final TokenAuthenticator authenticator;
   private final ConnectionAcceptor acceptor;
@@ -108,7 +110,8 @@ public final class Node {
     this.settings = settings;
     controlLoop = loops.getFirst();
     counters = loops.stream().map(_ -> new Counters()).toList();
-    followMemory = new FollowMemory(settings.data().followBytes());
+    memory = new MemoryPool(settings.memoryPoolBytes());
+    followMemory = new FollowMemory(memory, settings.data().followBytes());
     RecentTrims recentTrims = new RecentTrims();
     dataPlanes =
         loops.stream()
@@ -119,6 +122,7 @@ public final class Node {
                         loops.size(),
                         getAdminService(),
                         settings.data(),
+                        memory,
                         followMemory,
                         recentTrims))
             .toList();
@@ -223,6 +227,11 @@ public final class Node {
     return authenticator;
   }
 
+  /** May be called on any thread. */
+  public MemoryPool getMemoryPool() {
+    return memory;
+  }
+
   /** The caller checks rights; see {@code Access.checkCommand}. */
   public AdminService getAdminService() {
     return (command, argumentsJson, reply) ->
@@ -310,6 +319,7 @@ public final class Node {
                   storage,
                   loops.size(),
                   settings.replication(),
+                  memory,
                   newDiskId,
                   controlLoop::getWallMicros)
               .bindToAddress(storage, settings.advertisedAddress(), newDiskId);
@@ -469,6 +479,7 @@ public final class Node {
             storage.getLog(),
             replication.getStore(),
             counters.get(index),
+            memory,
             settings.replication().getTransferBytes() / loops.size());
     DataPlane dataPlane = dataPlanes.get(index);
     ReplicationHost host =

@@ -2,6 +2,7 @@ package io.tandemlog.server.node;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.kernel.MemoryPlan;
 import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.partition.DataSettings;
@@ -17,6 +18,7 @@ import java.util.List;
  * @param joinAddresses addresses of other nodes, through which this node finds its cluster
  * @param cluster the only cluster that this node may belong to, or {@link ClusterIdentity#NONE}
  * @param zone the failure domain, or empty
+ * @param memoryPoolBytes the bound on the sum of all budgets in the heap
  */
 public record NodeSettings(
     String advertisedAddress,
@@ -28,7 +30,8 @@ public record NodeSettings(
     DataSettings data,
     ReplicationSettings replication,
     ControlSettings control,
-    ScrubSettings scrub) {
+    ScrubSettings scrub,
+    long memoryPoolBytes) {
 
   /** Returns settings without credentials for a node whose maximum heap is {@code heapBytes}. */
   public static NodeSettings createDefault(
@@ -46,7 +49,8 @@ public record NodeSettings(
         DataSettings.createDefault(heapBytes),
         ReplicationSettings.createDefault(heapBytes),
         ControlSettings.createDefault(),
-        ScrubSettings.createDefault());
+        ScrubSettings.createDefault(),
+        new MemoryPlan(heapBytes).getPoolBytes());
   }
 
   public NodeSettings withData(DataSettings newData) {
@@ -60,7 +64,8 @@ public record NodeSettings(
         newData,
         replication,
         control,
-        scrub);
+        scrub,
+        memoryPoolBytes);
   }
 
   public NodeSettings withCluster(ClusterIdentity newCluster) {
@@ -74,6 +79,7 @@ public record NodeSettings(
         data,
         replication,
         control,
-        scrub);
+        scrub,
+        memoryPoolBytes);
   }
 }

@@ -10,6 +10,7 @@ import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.partition.maintenance.CopyEndPosition;
@@ -52,6 +53,7 @@ record RecoveredDisk(
       NodeStorage storage,
       int loopCount,
       ReplicationSettings settings,
+      MemoryPool memory,
       long newDiskId,
       LongSupplier wallMicros) {
     byte[] storedIdentity = storage.readMetadata();
@@ -76,7 +78,8 @@ record RecoveredDisk(
         CopyEndPosition.readPosition(
             store, metadata == null ? 0 : metadata.partitions().getIdLimit());
     ReplicationNode replication =
-        ReplicationNode.recover(storage.getLog(), store, copyEndPosition, loopCount, settings);
+        ReplicationNode.recover(
+            storage.getLog(), store, copyEndPosition, loopCount, settings, memory);
     CopyEndPosition.raisePosition(store, copyEndPosition);
     return new RecoveredDisk(
         identity, replication, store, isMember ? metadata : null, storedIdentity == null);

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.MemoryPlan;
 import io.tandemlog.server.kernel.Windows;
 import java.time.Duration;
 
@@ -28,19 +29,17 @@ public record DataSettings(
     Duration maintenanceInterval,
     Duration eraseDeadline) {
 
-  /** The heap that a node needs whatever its number of follows. */
-  private static final long BASE_HEAP_BYTES = 32 << 20;
-
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static DataSettings createDefault(long heapBytes) {
+    MemoryPlan plan = new MemoryPlan(heapBytes);
     return new DataSettings(
         Windows.DEFAULT.getRetryWindow(),
         Windows.DEFAULT.getKeyWindow(),
-        Math.min(heapBytes / 16, 32 << 20),
-        heapBytes / 8,
-        Math.max(heapBytes / 8, (heapBytes - BASE_HEAP_BYTES) / 8 * 5),
+        plan.getAdmissionBytes(),
+        plan.getClientBufferBytes(),
+        plan.getFollowBytes(),
         MemorySettings.createDefault(heapBytes),
-        heapBytes / 8,
+        plan.getKeyFilterBytes(),
         Duration.ofSeconds(2),
         Duration.ofHours(24));
   }

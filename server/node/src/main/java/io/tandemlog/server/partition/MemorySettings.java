@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition;
 
+import io.tandemlog.server.kernel.MemoryPlan;
 import io.tandemlog.server.partition.index.RecentIndex;
 
 /**
@@ -21,16 +22,11 @@ public record MemorySettings(
   /** The unit of the setting {@code recent-records}. */
   public static final int RECORD_BYTES = RecentIndex.ENTRY_BYTES;
 
-  /** The heap that a node needs without any load, with a margin. */
-  private static final long BASE_HEAP_BYTES = 24 << 20;
-
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static MemorySettings createDefault(long heapBytes) {
-    long spareBytes = heapBytes - BASE_HEAP_BYTES;
-    // A node that takes over all its partitions inherits the transactions of two other nodes.
-    long transactionBytes = Math.max(spareBytes / 7, heapBytes / 16);
-    return new MemorySettings(0, 0, spareBytes / 8 * 3, transactionBytes)
-        .withCounts(Math.min(heapBytes / 1024, 4_000_000), Math.min(heapBytes / 256, 8_000_000));
+    MemoryPlan plan = new MemoryPlan(heapBytes);
+    return new MemorySettings(0, 0, plan.getMaxUnstoredBytes(), plan.getTransactionBytes())
+        .withCounts(plan.getCachedStreamCount(), plan.getRecentRecordCount());
   }
 
   /** Returns budgets in the units of the settings. It never lowers {@code maxUnstoredBytes}. */

@@ -77,6 +77,7 @@ public final class PartitionHost
   final BudgetQueue listingPages;
   final TimelineVerifier timelineVerifier;
   final ArchiveService archive;
+  final ReplicaMemory memory;
   private final DataSettings settings;
   private final LeaderSettings leaderSettings;
 
@@ -116,13 +117,15 @@ public final class PartitionHost
             leaderSettings,
             new PeerWatermarks(context.cluster()),
             new CommittedPrepares(context.loop()),
-            new LeaderBudgets(settings.memory().transactionBytes() / loopCount));
+            new LeaderBudgets(context.memory(), settings.memory().transactionBytes() / loopCount));
     undoQueue =
         new UndoQueue(
             context.loop(),
-            Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES),
+            Budget.createRoot(Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES), 0)
+                .joinPool(context.memory()),
             recentTrims);
-    listingPages = new BudgetQueue(leaderSettings.deliveryBudgetBytes());
+    listingPages = new BudgetQueue(context.memory(), leaderSettings.deliveryBudgetBytes());
+    memory = new ReplicaMemory(context, loopCount, settings.memory(), machines.values());
     timelineVerifier = new TimelineVerifier(context);
     fetches =
         new FetchServer(
@@ -180,24 +183,6 @@ public final class PartitionHost
     blocks.abandonBlocks();
   }
 
-  /**
-   * A partition may use twice its share, since load is uneven and they take turns to checkpoint.
-   */
-  long getCheckpointThresholdBytes() {
-    return 2 * getShare(settings.memory().unstoredBytes());
-  }
-
-  /**
-   * Returns whether this loop's partitions together exceed its part of {@code maxUnstoredBytes}.
-   */
-  boolean isUnstoredLimitExceeded() {
-    long unstoredBytes = 0;
-    for (PartitionMachine machine : machines.values()) {
-      unstoredBytes += machine.state.getUnstoredBytes();
-    }
-    return unstoredBytes > settings.memory().maxUnstoredBytes() / loopCount;
-  }
-
   KeyPolicy getKeyPolicy(Replica replica) {
     WindowPolicy policy = context.cluster().getWindowPolicy();
     Windows retained = policy.retained();
@@ -220,11 +205,7 @@ public final class PartitionHost
   @Override
   public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
     StreamCache streams =
-        new StreamCache(
-            groupId,
-            context.loop(),
-            context.store(),
-            () -> getShare(settings.memory().streamCacheBytes()));
+        new StreamCache(groupId, context.loop(), context.store(), memory::getCacheShareBytes);
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
     state.getArchive().inspectTable(new UploadTable(store, groupId));

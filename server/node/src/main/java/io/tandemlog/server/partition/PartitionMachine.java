@@ -97,7 +97,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
   @Override
   public boolean apply(long index, byte[] operations, long payloadPosition) {
     // Entries can arrive faster than checkpoints release memory, above all in a replay.
-    if (isCheckpointPending && isCheckpointDue() && host.isUnstoredLimitExceeded()) {
+    if (isCheckpointPending && isCheckpointDue() && host.memory.isUnstoredLimitExceeded()) {
       host.context.counters().increment("partition.apply_waited_for_checkpoint");
       isWaitingForCheckpoint = true;
       return false;
@@ -106,6 +106,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
       host.context.counters().increment("partition.apply_waited_for_streams");
       return false;
     }
+    host.memory.onEntryApplied();
     state.setLastEntryIndex(index);
     reportSplit();
     if (leader != null) {
@@ -283,6 +284,6 @@ public final class PartitionMachine implements StateMachine, BackupSource {
   }
 
   private boolean isCheckpointDue() {
-    return state.getUnstoredBytes() > host.getCheckpointThresholdBytes();
+    return state.getUnstoredBytes() > host.memory.getCheckpointThresholdBytes();
   }
 }

@@ -3,6 +3,7 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.raft.RaftMessage;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
@@ -14,7 +15,6 @@ import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.Continuity;
 import io.tandemlog.server.replication.log.LogPins;
 import io.tandemlog.server.replication.log.LogSync;
-import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.transfer.BulkScheduler;
@@ -45,7 +45,7 @@ final class HostServices {
   final BulkScheduler bulkScheduler;
   final TransferReader transferReader;
   final ReplicationNode node;
-  final Operations.Budget budget;
+  final Budget budget;
   final Continuity continuity;
 
   /** What exports and lagging followers read. The cleaner overrides these to save the disk. */
@@ -78,7 +78,7 @@ final class HostServices {
   HostServices(
       LoopContext context,
       ReplicationNode node,
-      Operations.Budget budget,
+      Budget budget,
       IntFunction<StateMachine.Factory> factories,
       ReplicationListener listener) {
     this.loop = context.loop();
@@ -98,7 +98,9 @@ final class HostServices {
         new BulkScheduler(context, settings.catchUpBytesPerSecond() / node.getLoopCount());
     this.reloads =
         new ReloadQueue(
-            context.largeReads(), settings.getTransferBytes() / 2 / node.getLoopCount());
+            context.largeReads(),
+            context.memory(),
+            settings.getTransferBytes() / 2 / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
     this.transferReader = new TransferReader(context, bulkScheduler, node.transferBudget);
   }

@@ -3,8 +3,8 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.RaftLog;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.replication.log.EntryRecord;
-import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.state.GroupCheckpoint;
 import io.tandemlog.server.replication.state.GroupState;
@@ -48,7 +48,8 @@ final class LostReplicaReplay {
       // A repaired copy of an entry that the log already has says nothing about later entries.
       mayHaveStaleEntries &= state.raftLog.containsEntry(entry.getDigest());
     } else if (type == RecordType.SNAPSHOT) {
-      GroupState installed = new GroupState(state.groupId, new Operations.Budget(0));
+      GroupState installed =
+          new GroupState(state.groupId, Budget.createRoot(0, /* reserveBytes= */ 0));
       installed.replayRecord(position, record.slice());
       raiseLastKnownEntry(installed.getLastKnownEntry());
     }

@@ -3,10 +3,10 @@ package io.tandemlog.server.replication;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.Raft;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.api.ReplicationSettings;
-import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.state.DetachedEntries;
 import io.tandemlog.server.replication.state.GroupCheckpoint;
@@ -60,7 +60,7 @@ final class LostReplicas {
 
   /** Returns the state in {@code checkpoint}, or an empty one if the group has lost its tables. */
   GroupState createState(
-      KeyValueStore store, int groupId, Operations.Budget budget, GroupCheckpoint checkpoint) {
+      KeyValueStore store, int groupId, Budget budget, GroupCheckpoint checkpoint) {
     byte mark = ReplicationTables.readLossMark(store, groupId);
     if (mark != ReplicationTables.NO_MARK) {
       markedGroupIds.add(groupId);

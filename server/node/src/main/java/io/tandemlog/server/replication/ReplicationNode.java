@@ -7,19 +7,20 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.replication.api.ReplicationListener;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.Continuity;
 import io.tandemlog.server.replication.log.LogPins;
-import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.state.EntryLinker;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.store.MirroringStore;
 import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.server.replication.store.StagedTables;
+import io.tandemlog.server.replication.transfer.ExportSlots;
 import io.tandemlog.server.replication.transfer.TransferBudget;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.ForkArchive;
@@ -54,6 +55,9 @@ public final class ReplicationNode {
   /** The received parts of snapshots that are not imported yet. */
   final Budget importBudget;
 
+  /** The heap of the snapshot parts that are being read or sent. */
+  final Budget exportBudget;
+
   /** The groups whose open replica started from a checkpoint or a snapshot with entries. */
   final Set<Integer> populatedGroupIds = ConcurrentHashMap.newKeySet();
 
@@ -74,11 +78,11 @@ public final class ReplicationNode {
   /** One loop's recovered groups and, once it has started, its services. */
   private static final class LoopSlot {
     final Map<Integer, GroupState> recovered = new TreeMap<>();
-    final Operations.Budget budget;
+    final Budget budget;
     volatile @Nullable HostServices services;
 
-    LoopSlot(long operationsBytes) {
-      budget = new Operations.Budget(operationsBytes);
+    LoopSlot(MemoryPool memory, long operationsBytes) {
+      budget = Budget.createRoot(operationsBytes, /* reserveBytes= */ 0).joinPool(memory);
     }
   }
 
@@ -87,15 +91,20 @@ public final class ReplicationNode {
       KeyValueStore store,
       long knownSyncedPosition,
       int loopCount,
-      ReplicationSettings settings) {
+      ReplicationSettings settings,
+      MemoryPool memory) {
     this.settings = settings;
-    this.transferBudget = new TransferBudget(settings.getTransferBytes(), settings.chunkBytes());
-    this.importBudget = Budget.createSharedRoot(settings.getTransferBytes(), 0);
+    this.transferBudget =
+        new TransferBudget(memory, settings.getTransferBytes(), settings.chunkBytes());
+    this.importBudget = Budget.createSharedRoot(settings.getTransferBytes(), 0).joinPool(memory);
+    long exportBytes =
+        SnapshotSender.getWindowBytes(settings, loopCount) * ExportSlots.SLOT_COUNT * loopCount;
+    this.exportBudget = Budget.createSharedRoot(exportBytes, 0).joinPool(memory);
     this.log = log;
     this.store = new MirroringStore(store);
     this.lostReplicas = new LostReplicas(settings);
     for (int i = 0; i < loopCount; i++) {
-      slots.add(new LoopSlot(settings.operationsBytes() / loopCount));
+      slots.add(new LoopSlot(memory, settings.operationsBytes() / loopCount));
     }
     // After a crash of the process alone, the store can show writes that are not durable yet.
     store.flush();
@@ -135,8 +144,9 @@ public final class ReplicationNode {
       KeyValueStore store,
       long knownSyncedPosition,
       int loopCount,
-      ReplicationSettings settings) {
-    return new ReplicationNode(log, store, knownSyncedPosition, loopCount, settings);
+      ReplicationSettings settings,
+      MemoryPool memory) {
+    return new ReplicationNode(log, store, knownSyncedPosition, loopCount, settings, memory);
   }
 
   /** Sets the replicas' proofs. Called once, before {@link #startHost}. */

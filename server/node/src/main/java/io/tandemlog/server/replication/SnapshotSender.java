@@ -8,6 +8,7 @@ import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.replication.log.EntryLocations;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.transfer.BulkScheduler;
@@ -87,12 +88,17 @@ final class SnapshotSender {
     this.groupId = member.group.state.groupId;
     this.term = member.raft.getTerm();
     this.transferId = host.loop.getRandom().nextLong();
-    long shareBytes =
-        host.settings.getTransferBytes() / ExportSlots.SLOT_COUNT / host.node.getLoopCount();
-    // A smaller window prolongs the export, which pins the log.
-    long minWindowBytes = (long) WINDOW_CHUNK_COUNT * host.settings.chunkBytes();
-    this.budget = Budget.createRoot(Math.max(shareBytes, minWindowBytes), 0);
+    this.budget =
+        host.node.exportBudget.createChild(
+            0, getWindowBytes(host.settings, host.node.getLoopCount()));
     host.loop.schedule(TICK_NANOS, this::onTick);
+  }
+
+  /** Returns the heap for the parts of one export. */
+  static long getWindowBytes(ReplicationSettings settings, int loopCount) {
+    long shareBytes = settings.getTransferBytes() / ExportSlots.SLOT_COUNT / loopCount;
+    // A smaller window prolongs the export, which pins the log.
+    return Math.max(shareBytes, (long) WINDOW_CHUNK_COUNT * settings.chunkBytes());
   }
 
   /**
@@ -127,7 +133,7 @@ final class SnapshotSender {
     SnapshotExport source = export;
     if (canLayOut
         && source != null
-        && budget.getFreeBytes() > 0
+        && (budget.getUsedBytes() == 0 || budget.getFreeBytes() > 0)
         && reading.size() + unacknowledged.size() < WINDOW_CHUNK_COUNT) {
       canLayOut = false;
       runningJobCount++;
@@ -171,6 +177,7 @@ final class SnapshotSender {
 
   void close() {
     isClosed = true;
+    budget.releaseBytes(budget.getUsedBytes());
     if (export != null) {
       export.cancelReads();
     }

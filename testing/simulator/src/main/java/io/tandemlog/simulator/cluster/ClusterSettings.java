@@ -5,6 +5,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.control.context.ControlSettings;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.partition.DataSettings;
@@ -182,7 +183,8 @@ public record ClusterSettings(
         data,
         replication,
         control,
-        scrub);
+        scrub,
+        Budget.UNLIMITED);
   }
 
   private ClusterSettings withStateMachines(

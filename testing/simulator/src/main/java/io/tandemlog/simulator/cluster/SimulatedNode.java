@@ -9,6 +9,7 @@ import io.tandemlog.server.control.context.ControlSettings;
 import io.tandemlog.server.control.disk.ClusterBinding;
 import io.tandemlog.server.control.disk.DiskIdentity;
 import io.tandemlog.server.control.disk.DiskMismatchException;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.kernel.Windows;
@@ -47,6 +48,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private final ClusterSettings clusterSettings;
   private NodeSettings nodeSettings;
+  private long memoryPoolBytes = Budget.UNLIMITED;
   private final Map<String, Long> earlierCounts = new TreeMap<>();
   private final Map<Long, ByteBuffer> continuityFiles = new TreeMap<>();
   private @Nullable SimulatedProcess process;
@@ -438,7 +440,14 @@ public final class SimulatedNode {
             old.data(),
             old.replication(),
             control,
-            old.scrub());
+            old.scrub(),
+            memoryPoolBytes);
+  }
+
+  /** Limits the sum of the budgets from the next start on. By default it is unlimited. */
+  public void setMemoryPoolBytes(long bytes) {
+    memoryPoolBytes = bytes;
+    replaceSettings(getZone(), nodeSettings.sessions(), nodeSettings.control());
   }
 
   /** Kills the node, and starts it with another {@link SessionSettings#hardLimitBytes}. */

@@ -78,6 +78,11 @@ public final class SeedRun {
     if (settings.data().maintenanceInterval().toSeconds() == 0 && random.nextInt(3) == 0) {
       cluster.enableArchive();
     }
+    if (random.nextInt(6) == 0) {
+      // The guarantees take 2 to 4 MiB, so the budgets can borrow little or nothing.
+      long poolBytes = 1L << random.nextInt(20, 23);
+      cluster.getNodes().forEach(node -> node.setMemoryPoolBytes(poolBytes));
+    }
     administrator = new Administrator(cluster);
   }
 

@@ -8,6 +8,7 @@ import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -90,7 +91,12 @@ final class TestNode {
     SharedLog log = interceptLog(storage.getLog());
     replication =
         ReplicationNode.recover(
-            log, storage.getStore(), /* knownSyncedPosition= */ 0, loopCount, cluster.settings);
+            log,
+            storage.getStore(),
+            /* knownSyncedPosition= */ 0,
+            loopCount,
+            cluster.settings,
+            MemoryPool.createUnlimited());
     if (continuityMemory == null) {
       continuityMemory = ByteBuffer.allocate(Continuity.getByteCount(cluster.groupCount));
     }
@@ -263,6 +269,7 @@ final class TestNode {
               log,
               storage.getStore(),
               counters,
+              MemoryPool.createUnlimited(),
               cluster.settings.getTransferBytes());
       ListMachineFactory factory = new ListMachineFactory(cluster, TestNode.this, context);
       host =

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Vote;
@@ -37,7 +38,8 @@ class CursorReadMemoryTest {
   private final StreamCache streams = new StreamCache(0, loop, store, () -> 16 << 10);
   private final StreamBarriers barriers =
       new StreamBarriers(
-          new LoopContext(loop, null, null, null, store, new Counters(), 1 << 20),
+          new LoopContext(
+              loop, null, null, null, store, new Counters(), MemoryPool.createUnlimited(), 1 << 20),
           streams,
           new LeaderClock(null, 1),
           1 << 20);

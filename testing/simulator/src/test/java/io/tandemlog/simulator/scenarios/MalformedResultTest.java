@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MalformedMessageException;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
@@ -37,6 +38,7 @@ class MalformedResultTest {
                 null,
                 null,
                 new Counters(),
+                MemoryPool.createUnlimited(),
                 1 << 20));
     upstream.submitTo(
         2,

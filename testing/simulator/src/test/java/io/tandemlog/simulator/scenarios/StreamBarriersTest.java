@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Vote;
@@ -38,7 +39,8 @@ class StreamBarriersTest {
   private final LeaderClock clock = new LeaderClock(null, 0);
   private final StreamBarriers barriers =
       new StreamBarriers(
-          new LoopContext(loop, null, null, null, store, new Counters(), 1 << 20),
+          new LoopContext(
+              loop, null, null, null, store, new Counters(), MemoryPool.createUnlimited(), 1 << 20),
           streams,
           clock,
           1 << 30);

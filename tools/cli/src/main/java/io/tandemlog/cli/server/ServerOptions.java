@@ -9,6 +9,7 @@ import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.TlsFiles;
 import io.tandemlog.server.control.bootstrap.JoinProtocol;
+import io.tandemlog.server.kernel.MemoryPlan;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.SharedSecret;
 import io.tandemlog.server.node.NodeSettings;
@@ -176,7 +177,8 @@ final class ServerOptions {
             dataSettings,
             replication.toReplicationSettings(heapBytes, dataSettings.eraseDeadline()),
             replication.toControlSettings(),
-            scrub.toSettings()),
+            scrub.toSettings(),
+            new MemoryPlan(heapBytes).getPoolBytes()),
         tls,
         archive.openStore());
   }

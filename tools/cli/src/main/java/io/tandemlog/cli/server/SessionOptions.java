@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tandemlog.cli.admin.ByteSizes;
 import io.tandemlog.cli.io.DurationConverter;
+import io.tandemlog.server.kernel.MemoryPlan;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.node.runtime.DescriptorBudget;
 import io.tandemlog.server.session.SessionSettings;
@@ -73,7 +74,9 @@ final class SessionOptions {
 
   SessionSettings toSettings(long heapBytes) {
     SessionSettings defaults = SessionSettings.createDefault();
-    int windowBytes = Math.clamp(heapBytes / 128, MIN_WINDOW_BYTES, defaults.laneWindowBytes());
+    MemoryPlan plan = new MemoryPlan(heapBytes);
+    int windowBytes =
+        Math.clamp(plan.getLaneWindowBytes(), MIN_WINDOW_BYTES, defaults.laneWindowBytes());
     return new SessionSettings(
         requireNonNullElse(handshakeTimeout, defaults.handshakeTimeout()),
         requireNonNullElse(keepaliveInterval, defaults.keepaliveInterval()),
@@ -83,7 +86,8 @@ final class SessionOptions {
         Ranges.selectLong(
             "--lane-hard-limit",
             hardLimitBytes,
-            Math.clamp(heapBytes / 4, MIN_HARD_LIMIT_BYTES, defaults.hardLimitBytes()),
+            Math.clamp(
+                plan.getLaneHardLimitBytes(), MIN_HARD_LIMIT_BYTES, defaults.hardLimitBytes()),
             MIN_HARD_LIMIT_BYTES,
             Long.MAX_VALUE),
         DescriptorBudget.ofProcess()

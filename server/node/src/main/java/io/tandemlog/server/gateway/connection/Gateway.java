@@ -25,6 +25,7 @@ import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.BackupCalls;
@@ -61,10 +62,11 @@ public final class Gateway {
   private @Nullable ClientMover mover;
   private boolean isTickScheduled;
 
-  public Gateway(NodeLoop loop, AdminService admin, long budgetBytes, long bufferBytes) {
+  public Gateway(
+      NodeLoop loop, AdminService admin, MemoryPool memory, long budgetBytes, long bufferBytes) {
     outputMonitor = new OutputMonitor(loop, bufferBytes);
     partialFrames = new PartialFrames(loop, bufferBytes);
-    requestBudget = Budget.createRoot(bufferBytes, Budget.UNLIMITED);
+    requestBudget = Budget.createRoot(bufferBytes, Budget.UNLIMITED).joinPool(memory);
     this.loop = loop;
     this.admin = admin;
     coalescer = new Coalescer(loop);

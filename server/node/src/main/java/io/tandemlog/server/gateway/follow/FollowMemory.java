@@ -3,6 +3,7 @@ package io.tandemlog.server.gateway.follow;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.messages.StreamName;
 
 /**
@@ -21,17 +22,25 @@ public final class FollowMemory {
   private static final int SHARE_DIVISOR = 1024;
   private static final int RESERVE_DIVISOR = 8;
 
+  /** The pool counts the other half at the leaders. */
+  private static final double GATEWAY_FRACTION = 0.5;
+
   final ErrorDetail refusal;
   private final Budget budget;
   private final Budget leaderBudget;
 
-  public FollowMemory(long limitBytes) {
-    budget = Budget.createSharedRoot(limitBytes, limitBytes / RESERVE_DIVISOR);
-    leaderBudget = Budget.createSharedRoot(limitBytes / 2 + limitBytes / RESERVE_DIVISOR, 0);
+  public FollowMemory(MemoryPool pool, long limitBytes) {
+    budget =
+        Budget.createSharedRoot(limitBytes, limitBytes / RESERVE_DIVISOR)
+            .joinPool(pool, GATEWAY_FRACTION);
+    leaderBudget =
+        Budget.createSharedRoot(limitBytes / 2 + limitBytes / RESERVE_DIVISOR, 0).joinPool(pool);
     refusal =
         ErrorDetail.of(
             ErrorCode.OVERLOADED,
-            "the node's follows have reached its follow-memory limit of " + limitBytes + " bytes");
+            "the node's follows have reached its follow-memory limit of "
+                + limitBytes
+                + " bytes, or its heap is full");
   }
 
   /** Returns the budget for the subscribed streams of all partitions that the node leads. */

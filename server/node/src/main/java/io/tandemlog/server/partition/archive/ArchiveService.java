@@ -56,7 +56,7 @@ public final class ArchiveService {
     this.upstream = upstream;
     this.eraseDeadline = eraseDeadline;
     intervalNanos = interval.toNanos();
-    uploads = new BudgetQueue(context.largeReads().getLimitBytes());
+    uploads = new BudgetQueue(context.memory(), context.largeReads().getLimitBytes());
     nextWarningNanos = context.loop().getNanos();
     context.messenger().register(USAGE_REQUEST.messageType(), this::onUsageRequest);
   }

@@ -45,7 +45,7 @@ final class BackupExporter {
     this.context = context;
     this.damageListener = damageListener;
     this.objects = objects;
-    changeBudget = Budget.createRoot(objects.getLimitBytes(), 0);
+    changeBudget = Budget.createRoot(objects.getLimitBytes(), 0).joinPool(context.memory());
   }
 
   /** Phase 1. The confirmation puts every trim that was answered earlier into the checkpoint. */

@@ -43,7 +43,7 @@ public final class BackupService {
   public BackupService(LoopContext context, Host host, BackupCalls calls) {
     this.context = context;
     this.host = host;
-    BudgetQueue objects = new BudgetQueue(context.largeReads().getLimitBytes());
+    BudgetQueue objects = new BudgetQueue(context.memory(), context.largeReads().getLimitBytes());
     exporter = new BackupExporter(context, host::reportDamageFromWorker, objects);
     importer = new BackupImporter(context, calls, objects);
   }

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.messages.operation.Prepare;
 
 /** The memory that all leaders of one loop have for transactions. See {@link LeaderMemory}. */
@@ -24,8 +25,8 @@ public final class LeaderBudgets {
   private long lastClientId;
   private long lastSequence;
 
-  public LeaderBudgets(long limitBytes) {
-    heap = Budget.createRoot(limitBytes, /* reserveBytes= */ limitBytes / 4);
+  public LeaderBudgets(MemoryPool pool, long limitBytes) {
+    heap = Budget.createRoot(limitBytes, /* reserveBytes= */ limitBytes / 4).joinPool(pool);
     queue = Budget.createRoot(limitBytes, /* reserveBytes= */ limitBytes / 4);
   }
 

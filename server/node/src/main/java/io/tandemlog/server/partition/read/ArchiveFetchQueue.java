@@ -40,7 +40,7 @@ final class ArchiveFetchQueue {
     this.context = context;
     this.completionHandler = completionHandler;
     this.failureListener = failureListener;
-    jobs = new BudgetQueue(budgetBytes);
+    jobs = new BudgetQueue(context.memory(), budgetBytes);
   }
 
   void add(DiskFetch fetch) {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.read;
 
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.ReadPacer;
@@ -27,7 +28,7 @@ final class DiskFetchQueue {
   private static final int QUEUED_FETCH_BYTES = 512;
 
   private final LoopContext context;
-  private final long budgetBytes;
+  private final Budget queueBudget;
   private final ReadPacer.Share pacedJobs;
   private final Consumer<DiskFetch> completionHandler;
   private final ArrayDeque<Fetch> urgentFetches = new ArrayDeque<>();
@@ -35,26 +36,28 @@ final class DiskFetchQueue {
   private int jobCount;
 
   /** The most that the results of the running jobs can hold. */
-  private long jobBytes;
+  private final Budget jobBudget;
 
-  /** The part of {@link #jobBytes} that holds, or waits for, the budget of large reads. */
+  /** The part of {@link #jobBudget} that holds, or waits for, the budget of large reads. */
   private long largeJobBytes;
 
   private boolean isStartScheduled;
 
   DiskFetchQueue(LoopContext context, long budgetBytes, Consumer<DiskFetch> completionHandler) {
     this.context = context;
-    this.budgetBytes = budgetBytes;
+    queueBudget = Budget.createRoot(budgetBytes, 0).joinPool(context.memory());
+    jobBudget = Budget.createRoot(budgetBytes, 0).joinPool(context.memory());
     this.completionHandler = completionHandler;
     pacedJobs = context.readPacer().createShare();
   }
 
   boolean isFull() {
-    return urgentFetches.size() + otherFetches.size() > budgetBytes / QUEUED_FETCH_BYTES;
+    return queueBudget.getFreeBytes() < 0;
   }
 
   void add(Fetch fetch) {
     (fetch.isUrgent ? urgentFetches : otherFetches).add(fetch);
+    queueBudget.chargeBytes(QUEUED_FETCH_BYTES);
     scheduleJobs();
   }
 
@@ -90,7 +93,7 @@ final class DiskFetchQueue {
    */
   private boolean hasJobCapacity() {
     return jobCount < MAX_JOB_COUNT
-        && jobBytes < budgetBytes
+        && jobBudget.getFreeBytes() > 0
         && largeJobBytes < context.largeReads().getLimitBytes();
   }
 
@@ -113,6 +116,7 @@ final class DiskFetchQueue {
       long recordCount = 0;
       while (maxBytes < MAX_JOB_BYTES && recordCount < targetRecords && !queue.isEmpty()) {
         Fetch fetch = queue.remove();
+        queueBudget.releaseBytes(QUEUED_FETCH_BYTES);
         fetches.add(new DiskFetch(fetch));
         recordCount += fetch.getEndOffset() - fetch.offset;
         maxBytes += fetch.maxBytes;
@@ -121,7 +125,7 @@ final class DiskFetchQueue {
     }
 
     void start() {
-      jobBytes += maxBytes;
+      jobBudget.chargeBytes(maxBytes);
       largeJobBytes += getLargeBytes();
       jobCount++;
       if (isPaced) {
@@ -179,7 +183,7 @@ final class DiskFetchQueue {
       if (unreadPartCount == 0) {
         releaseMemory.run();
         fetches.forEach(completionHandler);
-        jobBytes -= maxBytes;
+        jobBudget.releaseBytes(maxBytes);
         largeJobBytes -= getLargeBytes();
         jobCount--;
         if (isPaced) {

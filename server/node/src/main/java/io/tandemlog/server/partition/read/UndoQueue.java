@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.transport.Timer;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -14,24 +15,23 @@ public final class UndoQueue {
 
   final RecentTrims recentTrims;
   private final NodeLoop loop;
-  private final long budgetBytes;
+  private final Budget budget;
   private final ArrayDeque<Item> items = new ArrayDeque<>();
-  private long usedBytes;
   private final Timer expiryTimer;
 
   private record Item(UndoLog<?>.Change change, int bytes, long addedNanos) {}
 
-  public UndoQueue(NodeLoop loop, long budgetBytes, RecentTrims recentTrims) {
+  public UndoQueue(NodeLoop loop, Budget budget, RecentTrims recentTrims) {
     this.recentTrims = recentTrims;
     this.loop = loop;
     this.expiryTimer = new Timer(loop, this::discardExpired);
-    this.budgetBytes = budgetBytes;
+    this.budget = budget;
   }
 
   void add(UndoLog<?>.Change change, int bytes) {
     items.add(new Item(change, bytes, loop.getNanos()));
-    usedBytes += bytes;
-    while (usedBytes > budgetBytes) {
+    budget.chargeBytes(bytes);
+    while (budget.getFreeBytes() < 0) {
       discardOldest();
     }
     scheduleExpiry();
@@ -54,7 +54,7 @@ public final class UndoQueue {
 
   private void discardOldest() {
     Item oldest = items.remove();
-    usedBytes -= oldest.bytes;
+    budget.releaseBytes(oldest.bytes);
     oldest.change.discard();
   }
 }

@@ -314,6 +314,10 @@ public final class StreamCache {
     }
   }
 
+  public long getCachedBytes() {
+    return cachedBytes;
+  }
+
   /** Evicts the clean streams above the capacity, in slices, even if no entry is applied. */
   public void scheduleEviction(BulkWork bulkWork) {
     if (cachedBytes > getLimitBytes()) {

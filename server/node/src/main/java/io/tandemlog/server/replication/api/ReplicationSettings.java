@@ -1,5 +1,6 @@
 package io.tandemlog.server.replication.api;
 
+import io.tandemlog.server.kernel.MemoryPlan;
 import java.time.Duration;
 
 /**
@@ -32,7 +33,7 @@ public record ReplicationSettings(
         Duration.ofSeconds(30),
         16 << 20,
         8 << 20,
-        heapBytes / 8,
+        new MemoryPlan(heapBytes).getReplicationBytes(),
         1 << 30,
         256 << 10,
         1024);

@@ -28,13 +28,4 @@ public final class Operations {
   public int getHeapBytes() {
     return bytes.length + OVERHEAD_BYTES;
   }
-
-  /** The heap that one loop's unapplied operations may use. */
-  public static final class Budget {
-    public long availableBytes;
-
-    public Budget(long availableBytes) {
-      this.availableBytes = availableBytes;
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.replication.state;
 
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.replication.log.EntryLocations;
 import io.tandemlog.server.replication.log.Operations;
 import java.util.ArrayList;
@@ -13,9 +14,9 @@ public final class EntryTable {
   /** Parallel to {@link #locations}. Null once applied, or if the budget was exhausted. */
   private final List<@Nullable Operations> operations = new ArrayList<>();
 
-  private final Operations.Budget budget;
+  private final Budget budget;
 
-  EntryTable(EntryLocations locations, Operations.Budget budget) {
+  EntryTable(EntryLocations locations, Budget budget) {
     this.locations = locations;
     this.budget = budget;
     for (long index = locations.getFirstIndex(); index < locations.getEndIndex(); index++) {
@@ -24,7 +25,7 @@ public final class EntryTable {
   }
 
   boolean hasCapacityForOperations() {
-    return budget.availableBytes > 0;
+    return budget.getFreeBytes() > 0;
   }
 
   /** Sets the entry at {@code index}, and removes the entries that were at or after it. */
@@ -42,9 +43,9 @@ public final class EntryTable {
 
   public void setOperations(long index, @Nullable Operations value) {
     Operations previous = operations.set(toOffset(index), value);
-    budget.availableBytes +=
-        (previous == null ? 0 : previous.getHeapBytes())
-            - (value == null ? 0 : value.getHeapBytes());
+    budget.chargeBytes(
+        (long) (value == null ? 0 : value.getHeapBytes())
+            - (previous == null ? 0 : previous.getHeapBytes()));
   }
 
   void removeFrom(long index) {

@@ -6,10 +6,10 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.HardState;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftLog;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.replication.log.AgeMark;
 import io.tandemlog.server.replication.log.EntryLocations;
 import io.tandemlog.server.replication.log.EntryRecord;
-import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.log.RaftCodec;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.store.StagedTables;
@@ -22,7 +22,7 @@ public final class GroupState {
   private static final int MAX_TERM_COUNT = 64;
 
   public final int groupId;
-  private final Operations.Budget budget;
+  private final Budget budget;
 
   /** A removed replica keeps its hard state, because the node may get the group again. */
   public boolean isRemoved;
@@ -78,11 +78,11 @@ public final class GroupState {
    */
   public long importPosition = NO_IMPORT;
 
-  public GroupState(int groupId, Operations.Budget budget) {
+  public GroupState(int groupId, Budget budget) {
     this(groupId, budget, GroupCheckpoint.ofSnapshot(HardState.INITIAL, 0, RaftLog.Image.EMPTY));
   }
 
-  public GroupState(int groupId, Operations.Budget budget, GroupCheckpoint checkpoint) {
+  public GroupState(int groupId, Budget budget, GroupCheckpoint checkpoint) {
     this.groupId = groupId;
     this.budget = budget;
     isRemoved = checkpoint.isRemoved();

@@ -1,8 +1,8 @@
 package io.tandemlog.server.replication.store;
 
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.StoreKeys;
-import io.tandemlog.server.replication.log.Operations;
 import io.tandemlog.server.replication.state.GroupCheckpoint;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.storage.KeyValueReader;
@@ -62,7 +62,7 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
 
   /** The node may have had the group, so it must not create the group anew. */
   private static GroupCheckpoint createRemovedCheckpoint(int groupId) {
-    GroupState state = new GroupState(groupId, new Operations.Budget(0));
+    GroupState state = new GroupState(groupId, Budget.createRoot(0, /* reserveBytes= */ 0));
     state.isRemoved = true;
     return state.captureCheckpoint();
   }

@@ -3,6 +3,7 @@ package io.tandemlog.server.replication.transfer;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.LargeReadQueue;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.Priority;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,9 +16,9 @@ public final class ReloadQueue {
   private final LargeReadQueue largeReads;
   private final BudgetQueue reads;
 
-  public ReloadQueue(LargeReadQueue largeReads, long limitBytes) {
+  public ReloadQueue(LargeReadQueue largeReads, MemoryPool pool, long limitBytes) {
     this.largeReads = largeReads;
-    reads = new BudgetQueue(limitBytes);
+    reads = new BudgetQueue(pool, limitBytes);
   }
 
   /** Returns what each of {@code groupCount} groups may keep of its reads until it applies it. */

@@ -3,6 +3,7 @@ package io.tandemlog.server.replication.transfer;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Queue;
@@ -66,10 +67,10 @@ public final class TransferBudget {
   }
 
   /** A peer may use {@code minimumShareBytes} even while others have exhausted the budget. */
-  public TransferBudget(long limitBytes, long minimumShareBytes) {
+  public TransferBudget(MemoryPool pool, long limitBytes, long minimumShareBytes) {
     this.minimumShareBytes = minimumShareBytes;
     peerLimitBytes = limitBytes / 4;
-    root = Budget.createRoot(limitBytes, /* reserveBytes= */ limitBytes / 2);
+    root = Budget.createRoot(limitBytes, /* reserveBytes= */ limitBytes / 2).joinPool(pool);
   }
 
   /**

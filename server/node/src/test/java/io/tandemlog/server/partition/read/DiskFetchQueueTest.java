@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.StoredRecord;
@@ -24,7 +25,15 @@ class DiskFetchQueueTest {
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final LoopContext context =
-      new LoopContext(createLoop(), null, null, null, null, new Counters(), 2 * FETCH_BYTES);
+      new LoopContext(
+          createLoop(),
+          null,
+          null,
+          null,
+          null,
+          new Counters(),
+          MemoryPool.createUnlimited(),
+          2 * FETCH_BYTES);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

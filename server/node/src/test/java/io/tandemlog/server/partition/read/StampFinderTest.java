@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
@@ -45,7 +46,16 @@ class StampFinderTest {
   private final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
   private final StampFinder finder =
       new StampFinder(
-          new LoopContext(createLoop(), null, null, null, store, new Counters(), 1 << 20), state);
+          new LoopContext(
+              createLoop(),
+              null,
+              null,
+              null,
+              store,
+              new Counters(),
+              MemoryPool.createUnlimited(),
+              1 << 20),
+          state);
 
   @ParameterizedTest
   @CsvSource({"0, 1", "6, 1", "6, 4", "10, 1", "10, 3", "10, 10"})

@@ -2,6 +2,7 @@ package io.tandemlog.server.replication.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.replication.transfer.TransferBudget.Reservation;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class TransferBudgetTest {
   private static final long OVERSIZED_BYTES = 5000;
 
-  private final TransferBudget budget = new TransferBudget(1000, 10);
+  private final TransferBudget budget = new TransferBudget(MemoryPool.createUnlimited(), 1000, 10);
   private final List<String> granted = new ArrayList<>();
 
   @Test
