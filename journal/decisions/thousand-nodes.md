@@ -6,7 +6,7 @@ On machines of one core a small packet costs 65 to 180 µs of CPU, nearly all of
 those machines carried 90 to 140 exchanges a second each ([separate-machines.md](../measurements/separate-machines.md)). `status` took 3 to 9 s, and named hundreds of nodes when ten had broken links.
 A review listed seven more costs that grow with the cluster.
 
-The simulator counts writes to sockets (`PeerTraffic`). It has no acknowledgements and no CPU, so **all figures here are counts, and none is from real machines**. The load has one client with a placement key per node,
+The simulator counts writes to sockets (`PeerTraffic`). It has no acknowledgements and no CPU, and **no figure here is from separate machines**. The load has one client with a placement key per node,
 150 exchanges a second each, and links of 1 ms.
 
 ## Packets per exchange
@@ -20,11 +20,27 @@ CPU that the network takes. A message now counts up to ten times on a node whose
 |---|---|---|
 | None, at 100 nodes | 11.3 | 5, 19 |
 | 8; 2; 4 | 6.2 | 21, 42 |
-| **16; 2; 4** (chosen for one processor) | 4.6 | 37, 74 |
+| 16; 2; 4 | 4.6 | 37, 74 |
 | 16; 4; 4 | 4.6 | 45, 87 |
 | 24; 4; 8 | 3.9 | 65, 132 |
 
 The first version applied that weight at any cluster size. It would have added about 15 ms to the commits of three small nodes under a light load, so the weight now starts above 20 nodes.
+
+Real processes then showed that the server's own CPU matters too. 80 nodes, each configured for one processor and with only the C1 compiler, shared 28 cores at 12,000 exchanges a second. TCP segments include acknowledgements and the clients'.
+Most of the CPU was the loop's user time, with a message or two per iteration.
+
+| Cycle; sync interval; longest hold, ms | Runs | Segments per exchange | CPU per exchange, µs | Delivery p50; p99, ms |
+|---|---|---|---|---|
+| Before these changes | 3 | 12.9 to 13.4 | 1,992 to 2,041 | 16 to 22; 102 to 120 |
+| 2; 4; 16, alternating with the above | 3 | 10.0 to 10.3 | 1,802 to 1,825 | 27 to 31; 108 to 144 |
+| The same, on a later build | 1 | 10.7 | 1,706 | 29; 91 |
+| 4; 8; 16 | 1 | 10.3 | 1,481 | 29; 113 |
+| 5; 10; 20 | 1 | 9.8 | 1,418 | 37; 90 |
+| 8; 8; 16 | 1 | 10.1 | 1,321 | 35; 74 |
+| 8; 16; 24 | 1 | 9.4 | 1,076 | 38; 76 |
+| 4; 8; 16, with C2 | 1 | 9.4 | 2,320, of which 1,158 compiling | 65; 389 |
+
+So such a node multiplies all three defaults by four, to 8; 16; 32. The server keeps C2: its threads have a low priority, which may protect a node better on a core of its own than among 80 processes. The load generator has no such priority, and uses only C1 on one processor.
 
 **Durability queries.** A leader forgets a transaction once its peer's watermark covers it, and every vote carries one. Among 1,000 nodes two leaders exchange a vote every 3.3 s, so by arithmetic 64% of the transactions
 were still waiting after 1.5 s. Each then took a query and an answer, beside its three other packets between distant nodes.

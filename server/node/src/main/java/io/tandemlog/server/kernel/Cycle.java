@@ -29,6 +29,14 @@ public final class Cycle {
 
   private static final double MESSAGE_WEIGHT_PER_NODE = 0.25;
 
+  /**
+   * Such a node has a message or two for each iteration, so longer intervals pay. They double at
+   * twice this weight, and again at four times.
+   */
+  private static final double WEIGHT_PER_LENGTH_FACTOR = 2.5;
+
+  private static final int MAX_LENGTH_FACTOR = 4;
+
   /** They also grow between these utilizations, for machines on which a message costs more. */
   private static final double MIN_UTILIZATION = 0.15;
 
@@ -58,6 +66,7 @@ public final class Cycle {
   private final AtomicLong lastSyncNanos;
   private double messagesPerSecond;
   private volatile double messageWeight = 1;
+  private volatile int lengthFactor = 1;
   private volatile int scale;
   private volatile boolean isDense;
 
@@ -77,6 +86,9 @@ public final class Cycle {
   public void setNodeCount(int nodeCount) {
     messageWeight =
         Math.clamp((nodeCount - SPARSE_NODE_COUNT) * MESSAGE_WEIGHT_PER_NODE, 1, maxMessageWeight);
+    lengthFactor =
+        Integer.highestOneBit(
+            Math.clamp((long) (messageWeight / WEIGHT_PER_LENGTH_FACTOR), 1, MAX_LENGTH_FACTOR));
   }
 
   public void countMessages(int count) {
@@ -158,7 +170,7 @@ public final class Cycle {
   }
 
   private long scaleInterval(long fullNanos) {
-    return fullNanos / FULL_SCALE * scale;
+    return fullNanos / FULL_SCALE * scale * lengthFactor;
   }
 
   private long getNextMultiple(long nanos, long intervalNanos) {

@@ -19,12 +19,12 @@ public record CycleSettings(
   private static final int FIRST_PROCESSOR_PACKETS_PER_SECOND = 400;
   private static final int FURTHER_PROCESSOR_PACKETS_PER_SECOND = 1200;
 
-  /** Returns the defaults of a node. With one processor, packets limit its rate. */
+  /** Returns the defaults of a node, whose budget of packets grows with its processors. */
   public static CycleSettings createDefault(int processorCount) {
     return new CycleSettings(
         DEFAULT.length,
         DEFAULT.syncInterval,
-        DEFAULT.maxHold.multipliedBy(processorCount == 1 ? 2 : 1),
+        DEFAULT.maxHold,
         FIRST_PROCESSOR_PACKETS_PER_SECOND
             + FURTHER_PROCESSOR_PACKETS_PER_SECOND * (processorCount - 1));
   }

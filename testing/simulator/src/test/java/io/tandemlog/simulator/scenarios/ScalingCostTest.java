@@ -29,7 +29,7 @@ class ScalingCostTest {
 
   /** A small cluster keeps its latency, and takes about 11 packets. */
   @ParameterizedTest
-  @CsvSource({"8, 12, 10", "64, 7.5, 60"})
+  @CsvSource({"8, 12, 10", "64, 7.5, 100"})
   void singleCoreNodesOfALargeClusterSharePackets(
       int nodeCount, double maxPacketsPerExchange, int maxMedianMillis) {
     Scenario scenario = startSingleCoreNodes(nodeCount, nodeCount);

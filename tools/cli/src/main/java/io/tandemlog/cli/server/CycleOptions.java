@@ -24,8 +24,7 @@ final class CycleOptions {
   @Option(
       names = "--max-hold-micros",
       paramLabel = "N",
-      description =
-          "How long a busy loop may hold messages to coalesce them. Default: 8000, or 16000 with one processor.")
+      description = "How long a busy loop may hold messages to coalesce them. Default: 8000.")
   @Nullable Long maxHoldMicros;
 
   @Option(
