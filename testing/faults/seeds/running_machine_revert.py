@@ -3,9 +3,12 @@
 and C stay up and reachable.
 
 Six HTTP clients commit through all nodes for the whole run. See virtual_machine.py for the
-requirements. --idle has no such load. As A resumes, a client sends it one commit for each partition
-that it led, and A's packets reach its peers only 1 s later. --control suspends the machine for the
+requirements. --idle has no such load. As A resumes, a client sends it one commit per partition,
+and A's packets reach its peers only 1 s later. --control suspends the machine for the
 same time, and resumes it from that state, so that nothing is rolled back.
+
+The emulated guest is a slow node, which leads only if the others are drained of their leaderships.
+So it leads every partition, or with --follower none.
 """
 
 import itertools
@@ -26,6 +29,8 @@ from virtual_machine import VirtualMachine
 
 A, B, C = NODES
 HAS_LOAD = "--idle" not in sys.argv
+IS_FOLLOWER = "--follower" in sys.argv
+PARTITION_COUNT = 6
 STREAMS = [f"agent-{index}" for index in range(24)]
 
 
@@ -36,17 +41,13 @@ def list_leaders_and_terms(cluster):
     ]
 
 
-def list_guest_partitions(cluster):
-    """Returns the partitions that A leads, or nothing until the cluster is healthy and A leads its
-    share.
-    """
+def has_expected_leaders(cluster):
+    """Returns whether the cluster is healthy, and A has its role in every partition."""
     status = cluster.get_status(B)
-    partition_ids = [
-        partition["id"]
-        for partition in status.get("partitions", [])
-        if partition["leader"] == cluster.node_ids[A]
-    ]
-    return partition_ids if status.get("healthy") and len(partition_ids) >= 2 else []
+    return status.get("healthy") and all(
+        (partition["leader"] != cluster.node_ids[A]) == IS_FOLLOWER
+        for partition in status["partitions"]
+    )
 
 
 def count_failures(cluster, node):
@@ -58,7 +59,13 @@ def stage_revert():
     cluster = NamespacedCluster(["--peer-timeout", "3s"])
     machine = VirtualMachine(cluster)
     machine.start()
-    cluster.form_cluster(6)
+    assert wait_until(lambda: cluster.list_log_lines(A, "waiting for init"), 240), "no guest server"
+    cluster.form_cluster(PARTITION_COUNT)
+    for node in [A] if IS_FOLLOWER else [B, C]:
+        result = cluster.run_command(
+            B, "node", "drain", str(cluster.node_ids[node]), "--leaders-only"
+        )
+        assert result.returncode == 0, result.stderr
     acknowledged, stop_event, executor = [], threading.Event(), ThreadPoolExecutor(8)
 
     def commit_record(node, tag, stream):
@@ -72,9 +79,7 @@ def stage_revert():
     for index, node in enumerate([A, A, A, A, B, C] if HAS_LOAD else []):
         executor.submit(run_writer, node, f"writer{index}", itertools.count())
     run_writer(A, "before-snapshot", range(48))
-    assert (partition_ids := wait_until(lambda: list_guest_partitions(cluster), 40)), (  # noqa: RUF018
-        "the guest leads no partitions"
-    )
+    assert wait_until(lambda: has_expected_leaders(cluster), 40), "the guest has another role"
     time.sleep(4)
     leaders_and_terms = list_leaders_and_terms(cluster)
     log_step(
@@ -94,7 +99,7 @@ def stage_revert():
     else:
         cluster.partition_network({A})
         machine.resume_guest()
-        for partition_id in partition_ids:
+        for partition_id in range(PARTITION_COUNT):
             executor.submit(
                 commit_record, A, f"at-resume-{partition_id}", streams_by_partition[partition_id]
             )
@@ -105,7 +110,7 @@ def stage_revert():
         lambda: (
             count_failures(cluster, A) >= 2
             or count_failures(cluster, B)
-            or list_guest_partitions(cluster)
+            or has_expected_leaders(cluster)
         ),
         50,
     )
