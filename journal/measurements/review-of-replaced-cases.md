@@ -1,7 +1,7 @@
 # Review of the replaced cases
 
 These verdicts compare the changed tests with those of c0ce3aa5. They are model-labelled, and come from reading the diffs, by reviewers that had not written the changes.
-Each test that is called weaker up to 9da1f24e has since been [made as strict again](#what-was-restored). Some [later ones](#changes-after-9da1f24e) have not.
+Each test that is called weaker up to 9da1f24e has since been [made as strict again](#what-was-restored). Some [later ones](#changes-after-9da1f24e) have not; [the last section](#a-third-review) has their state.
 
 ## The 31 cases that are no longer open
 
@@ -138,3 +138,31 @@ These ran unchanged with the libraries and a three-node cluster of 877a3e5a. The
 | The first program of `docs/python-client.md` (the README has none) | It prints its record, with and without zstd. |
 | The Java and Python example hosts | Five hosts in turn served four inboxes; two were killed and two paused. All 800 replies were right and in order, and both paused hosts were fenced. |
 | `bin/tandem demo` of 877a3e5a | It passed with 74,067 exchanges. |
+
+## A third review
+
+Its reviewer had written none of these changes.
+
+| Deleted script | Verdict | Reason |
+|---|---|---|
+| `client_selection.py` | Narrower, restored | It was no case, and only chose the client for three cases with `--old-client`. `SocketSessionTest.clientOfProtocol1IsRefusedWithTheRemedy` replaces those. But no other line ran `timed_out_commit_duplicates.py --native`, which now runs with the current client. |
+| `revoked_token_creates_incarnation.py` | Stricter | It looked for a log line of a mechanism that is gone. `revoked_token_recovers_moved_node.py` has the same steps, and requires the refusals and unchanged members. |
+| `old_client_accepts_wrong_history.py` | Obsolete | It was an open case, and its client is refused now. `release_positions.py` checks the stored positions of 0.2.0 after the same reboot and restore. Its control, with 1,024 partitions, was in no list; `first_position_after_restore.py` has that size, and `restore_follow.py` that restore. |
+
+| Weaker test | Now |
+|---|---|
+| Fault cases without compression | A record under 256 bytes is never compressed, and a search of the `loss` and `answers` scripts found few with larger ones. Three write theirs through HTTP or the command line, and run again with `--zstd`. The others use the Python client, mostly to fill segments or to find records in the log, and stay uncompressed. |
+| Scripted tests without the cycle and compression | `CommitStepCrashTest` has a sweep on busy nodes with both. We also ran 105 of about 150 classes once with both defaults. The tests of the commit protocol, reads and recoveries passed. 92 of 1,367 tests failed, nearly all in classes that fill disks or search the log for a record's bytes; the three others that we read depend on a size or a time. Idle nodes hardly use the cycle, so that run says little about it. |
+| `PlannedRestartTest` | It requires 12 and 12 leaderships again. |
+| `InconsistentLeader`, `PlacementTest.growthIsEven...`, `SessionFlowTest.busyLoopHolds...` | Unchanged. They give up progress during endless crashes, and two bounds that the new designs replace. |
+| `SlowLinkLeaderTest` | Its old form still fails, and the README lists both effects. |
+
+`running_machine_revert.py` had stopped staging, because its emulated guest is a slow node and so led nothing. The script now drains the leaderships of the two other nodes, so the guest leads all six partitions instead of two.
+`--follower` reverts a guest that leads none. The final assertions are unchanged.
+
+Two checks of the simulator were wrong, and failed seeds in which the product was right.
+
+| Check | Correction |
+|---|---|
+| A commit may get `HISTORY_CHANGED` only if it has several partitions | The children of a pending split are several. |
+| An object keeps its position until a final error | That error also counts if an earlier call of the object reports it after a later one has timed out. |

@@ -5,16 +5,19 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.Compression;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,21 +41,46 @@ class CommitStepCrashTest {
         "coordinator participant"
       })
   void exchangeCommitsExactlyOnce(String roles) {
+    crashAtEachStep(roles, /* isBusy= */ false);
+  }
+
+  /** Busy nodes hold their entries and messages for the cycle, and this client compresses. */
+  @Test
+  void exchangeCommitsExactlyOnceOnBusyNodes() {
+    crashAtEachStep("coordinator", /* isBusy= */ true);
+  }
+
+  private static void crashAtEachStep(String roles, boolean isBusy) {
     int stepCount = 0;
-    while (new Exchange().runWithCrash(List.of(roles.split(" ")), stepCount)) {
+    while (new Exchange(isBusy).runWithCrash(List.of(roles.split(" ")), stepCount)) {
       stepCount++;
     }
     assertThat(stepCount).isGreaterThan(20);
   }
 
   private static final class Exchange {
+    private final Scheduler scheduler = new Scheduler(SEED);
     private final SimulatedCluster cluster =
-        SimulatedCluster.start(SEED, ClusterSettings.createDefault(5, PARTITION_COUNT));
-    private final Scheduler scheduler = cluster.getScheduler();
-    private final TandemClient client = cluster.addClient().client();
+        new SimulatedCluster(scheduler, ClusterSettings.createDefault(5, PARTITION_COUNT));
+    private final TandemClient client;
+    private final String resultText;
     private final Map<String, SimulatedNode> nodesByRole = new HashMap<>();
     private final List<StreamRecord> followedRecords = new ArrayList<>();
     private int frameCount;
+
+    Exchange(boolean isBusy) {
+      if (isBusy) {
+        for (SimulatedNode node : cluster.getNodes()) {
+          node.getHost().setCycleSettings(CycleSettings.DEFAULT);
+          node.getHost().setLoopUtilization(0.6);
+        }
+      }
+      cluster.initialize();
+      cluster.waitUntilReplicated();
+      Compression compression = isBusy ? Compression.ZSTD : Compression.NONE;
+      client = cluster.addClient(builder -> builder.compression(compression)).client();
+      resultText = "result".repeat(isBusy ? 100 : 1);
+    }
 
     /** Returns false, without a crash, if the exchange settles within {@code step} frames. */
     boolean runWithCrash(List<String> roles, int step) {
@@ -86,7 +114,10 @@ class CommitStepCrashTest {
           .as("step %d", step)
           .extracting(StreamRecord::getOffset)
           .containsExactly(0L, 1L, 0L, 1L);
-      assertThat(followedRecords).as("step %d", step).hasSize(4);
+      assertThat(followedRecords)
+          .as("step %d", step)
+          .extracting(StreamRecord::getText)
+          .containsExactlyInAnyOrder("receipt", "receipt", resultText, resultText);
       return true;
     }
 
@@ -102,10 +133,10 @@ class CommitStepCrashTest {
       }
     }
 
-    private static Transaction createExchange(List<String> streams) {
+    private Transaction createExchange(List<String> streams) {
       return Transaction.builder()
           .append(streams.get(0), "receipt")
-          .append(streams.get(1), "result")
+          .append(streams.get(1), resultText)
           .build();
     }
   }
