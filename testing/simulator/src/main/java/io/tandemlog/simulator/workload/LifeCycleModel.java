@@ -1,6 +1,7 @@
 package io.tandemlog.simulator.workload;
 
 import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -23,6 +25,7 @@ final class LifeCycleModel {
   final String stream;
   final List<Commit> commits = new ArrayList<>();
   final List<Read> reads = new ArrayList<>();
+  final List<Listing> listings = new ArrayList<>();
   final List<Interval> refusedAppends = new ArrayList<>();
   final List<StreamRecord> followedRecords = new ArrayList<>();
 
@@ -97,6 +100,10 @@ final class LifeCycleModel {
       List<StreamRecord> records)
       implements Event {}
 
+  /** {@code entry} is empty if the listing lacks the stream. */
+  record Listing(Interval interval, long timestamp, Optional<StreamSummary> entry)
+      implements Event {}
+
   LifeCycleModel(String stream, long maxIdleNanos) {
     this.stream = stream;
     this.maxIdleNanos = maxIdleNanos;
@@ -128,6 +135,7 @@ final class LifeCycleModel {
   private void checkStates() {
     List<Event> events = new ArrayList<>(commits);
     events.addAll(reads);
+    events.addAll(listings);
     events.sort(Comparator.comparingLong(Event::timestamp));
     Set<StreamState> states = new LinkedHashSet<>(List.of(new StreamState(0, 0, false, Map.of())));
     long lastChangeNanos = 0;
@@ -149,6 +157,10 @@ final class LifeCycleModel {
       states.clear();
       switch (event) {
         case Read read -> candidates.stream().filter(read.state::equals).forEach(states::add);
+        case Listing listing ->
+            candidates.stream()
+                .filter(state -> listing.entry.equals(getListedEntry(state)))
+                .forEach(states::add);
         case Commit commit -> {
           candidates.stream()
               .filter(
@@ -161,6 +173,12 @@ final class LifeCycleModel {
       }
       check(!states.isEmpty(), () -> event + " follows none of " + candidates);
     }
+  }
+
+  private Optional<StreamSummary> getListedEntry(StreamState state) {
+    return state.nextOffset() == state.startOffset()
+        ? Optional.empty()
+        : Optional.of(new StreamSummary(stream, state.firstOffset(), state.nextOffset()));
   }
 
   private static StreamState applyChange(StreamState state, Change change) {

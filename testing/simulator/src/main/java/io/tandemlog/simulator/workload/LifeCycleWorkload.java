@@ -12,6 +12,7 @@ import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -80,6 +81,7 @@ public final class LifeCycleWorkload {
       workload.repeatUntilStopped(next -> workload.commitRandom(writer, next));
     }
     workload.repeatUntilStopped(workload::readStreams);
+    workload.repeatUntilStopped(workload::listStreams);
     workload.models.values().forEach(workload::followStream);
     return workload;
   }
@@ -250,6 +252,23 @@ public final class LifeCycleWorkload {
                         countEvent("expired_name_reused");
                       }
                     }),
+        next);
+  }
+
+  private void listStreams(Runnable next) {
+    long callNanos = scheduler.getNanos();
+    calls.handleResult(
+        reader.listPage(PREFIX, "", STREAM_COUNT, ListingSnapshot.NEW),
+        page ->
+            models.forEach(
+                (stream, model) ->
+                    model.listings.add(
+                        new LifeCycleModel.Listing(
+                            endInterval(callNanos),
+                            page.snapshot().timestamp(),
+                            page.streams().stream()
+                                .filter(summary -> summary.name().equals(stream))
+                                .findFirst()))),
         next);
   }
 

@@ -9,10 +9,12 @@ import io.tandemlog.backup.BackupCreation;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamPage;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.replication.api.ReplicationSettings;
@@ -128,6 +130,22 @@ class IdleExpiryTest {
     assertThat(scenario.commit(client, appendToAll("new", "job/0", "job/4999")).getOffsets())
         .containsExactly(1, 1);
     splits.assertDataOn(cluster.getNode(0));
+  }
+
+  @Test
+  void laterPageHasAStreamThatHasExpiredSinceItsTimestamp() {
+    setRule("job/", MAX_IDLE_SECONDS);
+    scenario.commit(client, appendToAll("old", "job/1", "job/2"));
+    StreamPage first = cluster.waitFor(client.listPage("job/", "", 1, ListingSnapshot.NEW));
+    awaitExpiry("job/2");
+    StreamPage empty = cluster.waitFor(client.listPage("job/", "", 1, ListingSnapshot.NEW));
+    scenario.runFor(2 * SECOND);
+
+    assertThat(cluster.waitFor(client.listPage("job/", "job/1", 9, first.snapshot())).streams())
+        .containsExactly(new StreamSummary("job/2", 0, 1));
+    scenario.commit(client, appendToAll("new", "job/2"));
+    assertThat(cluster.waitFor(client.listPage("job/", "", 9, empty.snapshot())).streams())
+        .isEmpty();
   }
 
   @Test

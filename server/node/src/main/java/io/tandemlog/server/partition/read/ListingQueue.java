@@ -9,12 +9,14 @@ import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
 import io.tandemlog.server.messages.RequestResponder;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** Runs a leader's listings, a few at a time, in slices between the loop's other work. */
 public final class ListingQueue {
@@ -96,14 +98,15 @@ public final class ListingQueue {
     private final ChangedStreamView changed = state.getStreams().createChangedView();
     private final KeyValueStore.Snapshot snapshot = context.store().openSnapshot();
     private final boolean mayStoreLaterChanges;
-    private final boolean hasLaterDeletes;
+    private final List<StreamName> laterRemovals;
 
     Job(Request request, StreamListing listing, Runnable release) {
       this.request = request;
       this.listing = listing;
       this.release = release;
       mayStoreLaterChanges = state.mayStoreChangesAfter(request.range.timestamp());
-      hasLaterDeletes = history.hasAnyDeleteOrExpiryAfter(request.range.timestamp());
+      laterRemovals =
+          mayStoreLaterChanges ? history.listRemovedAfter(request.range.timestamp()) : List.of();
     }
 
     /** Returns whether steps remain. The last one passes the listing to a worker. */
@@ -124,7 +127,7 @@ public final class ListingQueue {
 
     private int readStore() {
       try (snapshot) {
-        listing.addStored(snapshot, mayStoreLaterChanges, hasLaterDeletes);
+        listing.addStored(snapshot, mayStoreLaterChanges, laterRemovals);
       }
       // A checkpoint may have moved index entries from memory to the store since the snapshot.
       return listing.searchStore(context.store());

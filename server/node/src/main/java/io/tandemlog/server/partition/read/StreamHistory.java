@@ -154,8 +154,9 @@ public final class StreamHistory {
     return firstOffsets.hasAllChangesAfter(timestamp) && removals.hasAllChangesAfter(timestamp);
   }
 
-  boolean hasAnyDeleteOrExpiryAfter(long timestamp) {
-    return removals.hasAnyChangeAfter(timestamp);
+  /** Returns the streams that were deleted or have expired above {@code timestamp}. */
+  List<StreamName> listRemovedAfter(long timestamp) {
+    return removals.listChangedAfter(timestamp);
   }
 
   boolean isDeletedAfter(StreamName name, long timestamp) {

@@ -9,6 +9,7 @@ import io.tandemlog.server.messages.ListMessages.ListResult;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.StreamValueCodec;
+import io.tandemlog.server.partition.retention.IdleIndex;
 import io.tandemlog.server.partition.state.ChangedStreamView;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
@@ -94,38 +95,46 @@ final class StreamListing {
    * Blocks.
    *
    * @param mayHaveLaterChanges whether {@code snapshot} may have a change above the timestamp
-   * @param mayHaveLaterDeletes whether such a change may be a delete or an expiry
+   * @param laterRemovals the streams for which such a change may be a delete or an expiry
    */
   void addStored(
-      KeyValueReader snapshot, boolean mayHaveLaterChanges, boolean mayHaveLaterDeletes) {
+      KeyValueReader snapshot, boolean mayHaveLaterChanges, List<StreamName> laterRemovals) {
     int partitionId = state.getPartitionId();
     candidateCount = 0;
     activeCount = 0;
-    snapshot.scan(
-        PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, range.startName()),
-        PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, endName),
-        (key, value) -> {
-          StreamValue stored = StreamValueCodec.decode(value);
-          long nextOffset = stored.getNextOffset();
-          if (nextOffset == 0
-              || ((stored.getIsDeleted() || nextOffset == stored.getStartOffset())
-                  && !(mayHaveLaterChanges && mayHaveLaterDeletes))) {
-            return true;
-          }
-          StreamName name = new StreamName(PartitionKeys.getSuffix(key));
-          var search =
-              new EndOffsetSearch(
-                  name, timestamp, mayHaveLaterChanges ? 0 : nextOffset, nextOffset);
-          return candidates.containsKey(name.getBytes())
-              || addCandidate(
-                  new Candidate(
-                      name,
-                      stored.getStartOffset(),
-                      stored.getFirstOffset(),
-                      stored.getIsDeleted(),
-                      search));
-        });
+    new IdleIndex(snapshot, partitionId)
+        .scanStreams(
+            range.startName(),
+            endName,
+            (name, stored) ->
+                stored.getIsDeleted()
+                    || stored.getNextOffset() == stored.getStartOffset()
+                    || candidates.containsKey(name.getBytes())
+                    || addCandidate(createCandidate(name, stored, mayHaveLaterChanges)));
+    for (StreamName name : laterRemovals) {
+      byte[] bytes = name.getBytes();
+      boolean isMissing =
+          Arrays.compareUnsigned(bytes, range.startName()) >= 0
+              && Arrays.compareUnsigned(bytes, endName) < 0
+              && !candidates.containsKey(bytes);
+      byte[] value = isMissing ? snapshot.get(PartitionKeys.getStreamKey(partitionId, name)) : null;
+      if (value != null) {
+        candidates.put(
+            bytes, createCandidate(name, StreamValueCodec.decode(value), mayHaveLaterChanges));
+      }
+    }
     candidates.tailMap(endName).clear();
+  }
+
+  private Candidate createCandidate(
+      StreamName name, StreamValue stored, boolean mayHaveLaterChanges) {
+    long nextOffset = stored.getNextOffset();
+    return new Candidate(
+        name,
+        stored.getStartOffset(),
+        stored.getFirstOffset(),
+        stored.getIsDeleted(),
+        new EndOffsetSearch(name, timestamp, mayHaveLaterChanges ? 0 : nextOffset, nextOffset));
   }
 
   /** Completes the searches for end offsets, and returns how many needed {@code store}. Blocks. */

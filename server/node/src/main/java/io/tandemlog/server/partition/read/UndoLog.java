@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +102,14 @@ final class UndoLog<V> {
     return timestamp >= horizonTimestamp;
   }
 
-  boolean hasAnyChangeAfter(long timestamp) {
-    return newestTimestamp > timestamp;
+  /** Returns the streams with a change above {@code timestamp}. */
+  List<StreamName> listChangedAfter(long timestamp) {
+    return newestTimestamp <= timestamp
+        ? List.of()
+        : newestChanges.values().stream()
+            .filter(change -> change.timestamp > timestamp)
+            .map(change -> change.name)
+            .toList();
   }
 
   @Nullable Change findNewestChange(StreamName stream) {

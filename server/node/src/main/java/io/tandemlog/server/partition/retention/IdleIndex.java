@@ -14,17 +14,20 @@ import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's stored streams that can expire, in the order of their last change, for each range
- * of names with an idle limit. Each replica derives its own, in its checkpoints. The methods block.
+ * A partition's stored streams that can expire, in the order of their last change and of their
+ * names, for each range of names with an idle limit. Each replica derives its own, in its
+ * checkpoints. The methods block.
  */
 public final class IdleIndex {
   // These follow the kinds of keys in IndexTable.
@@ -34,6 +37,9 @@ public final class IdleIndex {
    * A stream's {@link StreamAttributes#findLastActivity last activity} and its name, to nothing.
    */
   private static final int ENTRY = 6;
+
+  /** The name of a stream with an entry, to nothing. A listing then passes no expired name. */
+  private static final int NAME = 7;
 
   private static final int STREAMS_PER_BUILD_STEP = 4096;
   private static final byte[] NO_VALUE = {};
@@ -118,16 +124,89 @@ public final class IdleIndex {
         List<Entry> oldest = listEntries(range, null, Long.MAX_VALUE, 1);
         range.setOldestTimestamp(oldest.isEmpty() ? Long.MAX_VALUE : oldest.getFirst().timestamp);
       }
-      if (oldActivity != StreamAttributes.NEVER_IDLE) {
+      if (oldActivity == StreamAttributes.NEVER_IDLE) {
+        batch.put(getNameKey(range, name.getBytes()), NO_VALUE);
+      } else {
         batch.delete(getEntryKey(range, oldActivity, name.getBytes()));
       }
-      putEntry(batch, range, activity, name.getBytes());
+      if (activity == StreamAttributes.NEVER_IDLE) {
+        batch.delete(getNameKey(range, name.getBytes()));
+      } else {
+        putEntry(batch, range, activity, name.getBytes());
+      }
     }
   }
 
   /** Called after the last {@link #updateStream}. */
   public void storeRanges(KeyValueStore.Batch batch) {
     changedRanges.values().forEach(range -> putRange(batch, range));
+  }
+
+  /**
+   * Passes the stored streams from {@code startName} and below {@code endName} in order, until
+   * {@code visitor} declines. It may leave out deleted and expired ones.
+   */
+  public void scanStreams(
+      byte[] startName, byte[] endName, BiPredicate<StreamName, StreamValue> visitor) {
+    byte[] nextName = startName;
+
+    for (IdleRange.Builder range : rangesByStart.values()) {
+      byte[] fromName =
+          Collections.max(
+              List.of(nextName, range.getStartName().toByteArray()), Arrays::compareUnsigned);
+      byte[] toName =
+          Collections.min(
+              List.of(endName, range.getBuildName().toByteArray()), Arrays::compareUnsigned);
+      if (Arrays.compareUnsigned(fromName, toName) < 0) {
+        if (!scanTable(nextName, fromName, visitor)
+            || !scanNames(range, fromName, toName, visitor)) {
+          return;
+        }
+        nextName = toName;
+      }
+    }
+    scanTable(nextName, endName, visitor);
+  }
+
+  /** Returns false if {@code visitor} has declined. */
+  private boolean scanTable(
+      byte[] startName, byte[] endName, BiPredicate<StreamName, StreamValue> visitor) {
+    return scanKeys(
+        PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, startName),
+        PartitionKeys.getKey(partitionId, PartitionKeys.STREAM_TABLE, endName),
+        (key, value) ->
+            visitor.test(
+                new StreamName(PartitionKeys.getSuffix(key)), StreamValueCodec.decode(value)));
+  }
+
+  private boolean scanNames(
+      IdleRange.Builder range,
+      byte[] startName,
+      byte[] endName,
+      BiPredicate<StreamName, StreamValue> visitor) {
+    int nameIndex = getPrefix(NAME, 0).length;
+    return scanKeys(
+        getNameKey(range, startName),
+        getNameKey(range, endName),
+        (key, _) -> {
+          StreamName name = new StreamName(Arrays.copyOfRange(key, nameIndex, key.length));
+          byte[] value = store.get(PartitionKeys.getStreamKey(partitionId, name));
+          return value == null || visitor.test(name, StreamValueCodec.decode(value));
+        });
+  }
+
+  private boolean scanKeys(byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+    boolean[] isAccepted = {true};
+    if (Arrays.compareUnsigned(startKey, endKey) < 0) {
+      store.scan(
+          startKey,
+          endKey,
+          (key, value) -> {
+            isAccepted[0] = visitor.test(key, value);
+            return isAccepted[0];
+          });
+    }
+    return isAccepted[0];
   }
 
   /** Returns the first entries of {@code names} that follow {@code after}, up to {@code cutoff}. */
@@ -175,11 +254,11 @@ public final class IdleIndex {
             range.setBuildName(ByteString.copyFrom(name));
             return false;
           }
-          putEntry(
-              batch,
-              range,
-              StreamAttributes.findLastActivity(StreamValueCodec.decode(value)),
-              name);
+          long activity = StreamAttributes.findLastActivity(StreamValueCodec.decode(value));
+          if (activity != StreamAttributes.NEVER_IDLE) {
+            batch.put(getNameKey(range, name), NO_VALUE);
+            putEntry(batch, range, activity, name);
+          }
           count[0]++;
           return true;
         });
@@ -189,10 +268,8 @@ public final class IdleIndex {
 
   private void putEntry(
       KeyValueStore.Batch batch, IdleRange.Builder range, long activity, byte[] name) {
-    if (activity != StreamAttributes.NEVER_IDLE) {
-      batch.put(getEntryKey(range, activity, name), NO_VALUE);
-      range.setOldestTimestamp(Math.min(range.getOldestTimestamp(), activity));
-    }
+    batch.put(getEntryKey(range, activity, name), NO_VALUE);
+    range.setOldestTimestamp(Math.min(range.getOldestTimestamp(), activity));
   }
 
   private void putRange(KeyValueStore.Batch batch, IdleRange.Builder range) {
@@ -200,8 +277,9 @@ public final class IdleIndex {
   }
 
   private void deleteRange(KeyValueStore.Batch batch, int id) {
-    batch.delete(getPrefix(RANGE, id));
-    batch.deleteRange(getPrefix(ENTRY, id), getPrefix(ENTRY, id + 1));
+    for (int kind = RANGE; kind <= NAME; kind++) {
+      batch.deleteRange(getPrefix(kind, id), getPrefix(kind, id + 1));
+    }
   }
 
   private static boolean isBuilt(IdleRange.Builder range) {
@@ -217,6 +295,10 @@ public final class IdleIndex {
 
   private byte[] getPrefix(int kind, int id) {
     return IndexTable.allocateKey(partitionId, kind, id, 0).array();
+  }
+
+  private byte[] getNameKey(IdleRange.Builder range, byte[] name) {
+    return IndexTable.allocateKey(partitionId, NAME, range.getId(), name.length).put(name).array();
   }
 
   private byte[] getEntryKey(IdleRange.Builder range, long timestamp, byte[] name) {

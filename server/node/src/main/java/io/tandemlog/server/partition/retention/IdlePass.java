@@ -4,6 +4,7 @@ import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.messages.StreamName;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the idle streams of a partition, a page at a time, on a worker. */
@@ -18,11 +19,12 @@ final class IdlePass {
   /** The stored values of {@code names} have had no change above {@code cutoff}. */
   record Page(long cutoff, List<StreamName> names) {}
 
-  IdlePass(RetentionPolicy policy, RetainedPartition partition) {
+  /** {@code cutoffs} is {@link RetainedPartition#getExpiredTimestamp}. */
+  IdlePass(RetentionPolicy policy, LongUnaryOperator cutoffs) {
     NameRange.listIdleRanges(policy)
         .forEach(
             (names, rule) -> {
-              long cutoff = partition.getExpiredTimestamp(rule.maxIdleMicros());
+              long cutoff = cutoffs.applyAsLong(rule.maxIdleMicros());
               if (cutoff > 0) {
                 ranges.add(new Range(names, cutoff));
               }

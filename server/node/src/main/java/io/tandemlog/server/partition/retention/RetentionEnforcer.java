@@ -108,7 +108,7 @@ public final class RetentionEnforcer {
       publicationAges.addSample(nowMicros, partition.getClock(), partition.getExpiredTimestamp(0));
       RetentionPolicy policy = context.cluster().getRetentionPolicy();
       if (!isExpiring && policy.version() == policyVersion) {
-        expireNextPage(new IdlePass(policy, partition));
+        expireNextPage(new IdlePass(policy, partition::getExpiredTimestamp));
       }
       if (!runningPasses.isEmpty()) {
         return;
