@@ -129,6 +129,18 @@ async def test_a_rewound_follow_stays_open_at_the_gateway(cluster, create_client
     assert await take_offsets(stalled, 3) == [0, 1, 2]
 
 
+async def test_a_follow_that_is_rewound_after_a_close_gets_every_record(cluster, create_client):
+    client = await create_client(delivery_budget_bytes=64 << 10)
+    for stream in ("closed", "other"):
+        cluster.append_records(stream, 1, 20_000)
+    stalled = client.follow("closed")
+    await wait_until(lambda: cluster.sent_record_count == 1)
+    cluster.gateway.end_follow(cluster.gateway.find_follow("closed"), ErrorCode.STREAM_CLOSED)
+    with client.follow("other"):
+        await wait_until(lambda: client.statistics.rewinds >= 2)
+    assert await take_offsets(stalled, 1) == [0]
+
+
 async def test_a_stalled_only_consumer_receives_at_most_the_budget(cluster, create_client):
     client = await create_client(delivery_budget_bytes=100_000)
     streams = [f"stream-{index}" for index in range(50)]

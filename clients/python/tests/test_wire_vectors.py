@@ -73,7 +73,10 @@ def test_decodes_errors(vector):
 
 @parametrize_vectors("states")
 def test_decodes_states(vector):
-    assert read_state(create_reader(vector)) == tuple(vector[name] for name in StreamState._fields)
+    state = read_state(create_reader(vector))
+    assert state == tuple(vector[name] for name in StreamState._fields)
+    for name, default in {"is_closed": False, "metadata": {}, "start_offset": 0}.items():
+        assert getattr(state, name) == vector.get(name, default)
 
 
 @parametrize_vectors("records")
@@ -94,6 +97,7 @@ def test_decodes_records_and_rejects_truncated_ones(vector):
 def test_encodes_transactions(vector):
     content = build_transaction(vector)._encode_content()
     assert content.body.hex() == vector["hex"]
+    assert content.tagged_fields.hex() == vector.get("tagged_hex", "")
     assert content.convert_offsets(vector["stream_offsets"]) == vector["append_offsets"]
 
 

@@ -14,6 +14,7 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.RecordStamp;
+import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
@@ -125,7 +126,10 @@ class WireVectorsTest {
                   vector.get("first_offset").asLong(),
                   vector.get("next_offset").asLong(),
                   vector.get("is_deleted").asBoolean(),
-                  convertToMap(vector.get("cursors"), JsonNode::asLong)));
+                  convertToMap(vector.get("cursors"), JsonNode::asLong),
+                  vector.path("is_closed").asBoolean(false),
+                  StreamMetadata.copyOf(convertToMap(vector.path("metadata"), JsonNode::asString)),
+                  vector.path("start_offset").asLong(0)));
     }
   }
 
@@ -161,6 +165,10 @@ class WireVectorsTest {
       assertThat(ByteBufUtil.hexDump(content.body.fields))
           .as(vector.get("name").asString())
           .isEqualTo(vector.get("hex").asString());
+      ByteBuf taggedFields = Unpooled.buffer();
+      content.body.taggedFields.write(taggedFields);
+      assertThat(ByteBufUtil.hexDump(taggedFields))
+          .isEqualTo(vector.path("tagged_hex").asString(""));
       assertThat(content.toAppendOffsets(convertToLongs(vector.get("stream_offsets"))))
           .isEqualTo(convertToLongs(vector.get("append_offsets")));
     }
@@ -193,20 +201,26 @@ class WireVectorsTest {
     vector.optional("sender").map(JsonNode::asString).ifPresent(builder::sender);
     for (JsonNode operation : vector.get("operations")) {
       String stream = operation.get("stream").asString();
-      String kind = operation.get("operation").asString();
-      if (kind.equals("append")) {
-        byte[] data = operation.get("data").asString().getBytes(UTF_8);
-        builder.append(stream, data, convertToMap(operation.path("headers"), JsonNode::asString));
-        operation
-            .optional("expected_offset")
-            .map(JsonNode::asLong)
-            .ifPresent(builder::expectOffset);
-      } else if (kind.equals("expect_cursor")) {
-        builder.expectCursor(
-            stream, operation.get("name").asString(), operation.get("value").asLong());
-      } else {
-        builder.setCursor(
-            stream, operation.get("name").asString(), operation.get("value").asLong());
+      String name = operation.path("name").asString("");
+      long value = operation.path("value").asLong(0);
+      switch (operation.get("operation").asString()) {
+        case "append" -> {
+          byte[] data = operation.get("data").asString().getBytes(UTF_8);
+          builder.append(stream, data, convertToMap(operation.path("headers"), JsonNode::asString));
+          operation
+              .optional("expected_offset")
+              .map(JsonNode::asLong)
+              .ifPresent(builder::expectOffset);
+        }
+        case "expect_cursor" -> builder.expectCursor(stream, name, value);
+        case "set_cursor" -> builder.setCursor(stream, name, value);
+        case "remove_cursor" -> builder.removeCursor(stream, name);
+        case "close" -> builder.close(stream);
+        case "trim" -> builder.trim(stream, operation.get("offset").asLong());
+        case "set_metadata" ->
+            builder.setMetadata(
+                stream, convertToMap(operation.get("metadata"), JsonNode::asString));
+        default -> throw new AssertionError("unknown operation " + operation);
       }
     }
     return builder.build();

@@ -8,6 +8,7 @@ import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -47,8 +48,9 @@ public final class GatewayFuzzTarget {
     long recordCount = 0;
     for (int i = 0; i < STREAMS.size(); i++) {
       FollowEvents events = follows.get(i);
-      // A valid DELETE or TRIM is allowed to end a follow.
-      if (!cluster.waitFor(otherClient.stat(STREAMS.get(i))).isDeleted()) {
+      // A valid delete, close or trim is allowed to end a follow.
+      StreamState state = cluster.waitFor(otherClient.stat(STREAMS.get(i)));
+      if (!state.isDeleted() && !state.isClosed()) {
         long offset =
             scenario
                 .commit(otherClient, Scenario.appendToAll("probe", STREAMS.get(i)))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
@@ -75,7 +76,7 @@ class GatewayFuzzTargetTest {
 
   /** Returns the frame's type. */
   private int writeRandomBody(ByteBuf body) {
-    return switch (random.nextInt(24)) {
+    return switch (random.nextInt(27)) {
       case 0 -> writeFields(body, FrameType.FINISHED, "vl0");
       case 1, 2 -> writeFields(body, FrameType.FOLLOW_OPEN, "isbbvsvv");
       case 3 -> writeFields(body, FrameType.FOLLOW_CREDIT, "ivv");
@@ -112,6 +113,12 @@ class GatewayFuzzTargetTest {
       }
       case 15 -> writeFields(body, FrameType.WATCH_OPEN, random.nextBoolean() ? "ist" : "i0");
       case 16 -> writeFields(body, FrameType.WATCH_CLOSE, "i");
+      case 17, 18, 19 -> {
+        RawClient.Commit.of(1L + random.nextInt(8), "x", pickElement(GatewayFuzzTarget.STREAMS))
+            .writeBody(body, 0);
+        TaggedFields.writeField(body, FieldTag.COMMIT_STREAM_CHANGES, this::writeStreamChanges);
+        yield FrameType.COMMIT;
+      }
       default -> {
         long sequence = 1L + random.nextInt(8);
         List<String> streams =
@@ -150,6 +157,20 @@ class GatewayFuzzTargetTest {
       }
     }
     return frameType;
+  }
+
+  private void writeStreamChanges(ByteBuf value) {
+    ByteBuf changes = Unpooled.buffer();
+    List<List<String>> fieldKindsByTag =
+        List.of(List.of("", "b"), List.of("ss", "ssss", "s", "v"), List.of("b", "v", "l"));
+    for (int i = 0; i < fieldKindsByTag.size(); i++) {
+      String fieldKinds = pickElement(fieldKindsByTag.get(i));
+      if (random.nextBoolean()) {
+        TaggedFields.writeField(changes, 2 * i + 1, field -> writeFields(field, 0, fieldKinds));
+      }
+    }
+    writeFields(value, 0, pickElement(List.of("10", "10", "10", "vv")));
+    value.writeByte(changes.readableBytes()).writeBytes(changes);
   }
 
   private void writeTaggedFields(ByteBuf body) {

@@ -18,17 +18,23 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.security.Tokens;
+import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closes, metadata, trims and removals of cursors, inside transactions. */
@@ -360,5 +366,58 @@ class StreamChangesTest extends TwoPartitionFixture {
 
   private ErrorCode getError(Transaction.Builder builder) {
     return scenario.awaitError(client.commit(builder.build())).getCode();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "append, false, false",
+    "sender, false, false",
+    "append sender, true, false",
+    "manage, true, true"
+  })
+  void changesNeedTheirRights(String rights, boolean mayClose, boolean mayTrim) {
+    String grants =
+        Arrays.stream(rights.split(" "))
+            .map(right -> ",\"" + right + ":job/\"")
+            .collect(Collectors.joining());
+    Scenario secured = Scenario.startWithSecret(1, ClusterSettings.createDefault(3, 1));
+    SimulatedNode node = secured.cluster.getNode(0);
+    secured.cluster.waitFor(
+        secured
+            .connectClient(node)
+            .admin(
+                "token.create",
+                "{\"name\":\"a\",\"sha256\":\"%s\",\"grants\":[\"append:own\",\"sender:own\"%s]}"
+                    .formatted(Tokens.hashToken("tdm_a"), grants)));
+    TandemClient holder = secured.connectClient(node, "tdm_a");
+    BiConsumer<Transaction.Builder, Boolean> assertPermission =
+        (builder, isPermitted) -> {
+          if (isPermitted) {
+            secured.commit(holder, builder);
+          } else {
+            assertThat(secured.awaitError(holder.commit(builder.build())).getCode())
+                .isEqualTo(ErrorCode.PERMISSION_DENIED);
+          }
+        };
+
+    assertPermission.accept(appendToAll("", "own").setMetadata("job/1", METADATA), mayClose);
+    assertPermission.accept(appendToAll("", "own").close("job/1"), mayClose);
+    assertPermission.accept(appendToAll("", "own").trim("job/1", 0), mayTrim);
+  }
+
+  @Test
+  void streamDoesNotExpireUnderATransactionInDoubt() {
+    cluster.waitFor(
+        client.admin("retention", "{\"prefix\":\"%s\",\"max_idle_s\":5}".formatted(receiver)));
+    scenario.commit(client, appendToAll("first", receiver).setCursor(receiver, "c", 1));
+    scenario.runFor(4 * SECOND);
+    scenario.holdMessages(coordinator, participant);
+    var commit =
+        startCommit(client, appendToAll("second", sender, receiver).expectCursor(receiver, "c", 1));
+    scenario.runFor(4 * SECOND);
+    scenario.network.heal();
+
+    cluster.waitFor(commit);
+    assertThat(scenario.readTexts(receiver)).containsExactly("first", "second");
   }
 }
