@@ -75,4 +75,4 @@ An AOT cache with profiles of a failover might give both gains. It is specific t
   their client to leave the gateway. Scripted simulator tests therefore keep the immediate behaviour that they had, and the seeds run the cycle.
 - Two scripted tests had passed by luck. One asked a removed node for the cluster's status, and one used 9.7 s of a 10 s timeout.
 - A third, `PlannedRestartTest`, required a stopping node to divide its leaderships exactly in half, and failed after a change to batching. The loops choose successors from routes that lag,
-  so the division can be off by one. The test now allows 11 and 13, which is weaker. A plan that all loops compute from the metadata would be exact; it is not built.
+  so the division can be off by one. The test now allows 11 and 13, which is weaker. [A common plan](leadership-handover.md#even-counts) has since restored the exact bound.

@@ -1,5 +1,7 @@
 # One measure of a node's delay
 
+Extended by [cpu-wait-and-loss.md](cpu-wait-and-loss.md).
+
 ## Problem
 
 Every busy inbox and every sender's chain soon touches every node, so one slow node delays nearly all exchanges. Release 0.2.0 had three rules against that:

@@ -47,6 +47,7 @@ import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.routing.AddressSampler;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.control.routing.LoopViews;
+import io.tandemlog.server.control.routing.MovePacer;
 import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.control.status.DelayReport;
@@ -139,6 +140,7 @@ public final class ControlPlane {
             sessions.getMessenger(0),
             services.counters().getFirst());
     addressSampler = new AddressSampler(context.loop().getRandom());
+    MovePacer movePacer = new MovePacer(context.getNanos());
     views =
         new LoopViews(
             services.loops().stream()
@@ -152,6 +154,7 @@ public final class ControlPlane {
                             sessions.getClusterTime(),
                             services.authenticator().getTokenVersions(),
                             windowSettings,
+                            movePacer,
                             this::onMisrouted))
                 .toList());
     metadata =

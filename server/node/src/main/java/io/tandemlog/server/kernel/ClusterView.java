@@ -150,6 +150,11 @@ public interface ClusterView {
     return 0;
   }
 
+  /** Returns whether it is the turn of a client with this many follows to leave this node. */
+  default boolean tryStartClientMove(int followCount) {
+    return true;
+  }
+
   /** Returns whether a partition has just lost its leader, and has no new one yet. */
   default boolean isElectionInProgress() {
     return false;

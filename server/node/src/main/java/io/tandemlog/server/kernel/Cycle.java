@@ -54,6 +54,8 @@ public final class Cycle {
   /** One loop's rate of writes to clients above which it holds their output for further cycles. */
   private static final long CLIENT_WRITE_NANOS = 500_000;
 
+  private static final long EXPECTED_LOAD_NANOS = 5_000_000_000L;
+
   private static final double AVERAGING_NANOS = 80e6;
 
   private final long fullLengthNanos;
@@ -67,6 +69,7 @@ public final class Cycle {
   private double messagesPerSecond;
   private volatile double messageWeight = 1;
   private volatile int lengthFactor = 1;
+  private volatile long expectedLoadEndNanos;
   private volatile int scale;
   private volatile boolean isDense;
 
@@ -80,6 +83,7 @@ public final class Cycle {
         Math.max(
             1, (double) CycleSettings.DEFAULT.packetsPerSecond() / settings.packetsPerSecond());
     this.originNanos = originNanos;
+    this.expectedLoadEndNanos = originNanos;
     this.lastSyncNanos = new AtomicLong(originNanos - fullSyncNanos);
   }
 
@@ -112,6 +116,16 @@ public final class Cycle {
             (utilization - MIN_UTILIZATION) / (FULL_UTILIZATION - MIN_UTILIZATION));
     scale = Integer.highestOneBit(Math.clamp((long) (share * FULL_SCALE), 0, FULL_SCALE));
     isDense = messagesPerSecond >= DENSE_MESSAGES_PER_SECOND;
+  }
+
+  /** Announces a burst of work, such as a handover, that the measured load would show too late. */
+  public void expectLoad(long nowNanos) {
+    expectedLoadEndNanos = nowNanos + EXPECTED_LOAD_NANOS;
+  }
+
+  /** Returns whether loops may share threads: they iterate per cycle, and expect no burst. */
+  public boolean canShareThreads(long nowNanos) {
+    return getLengthNanos() > 0 && nowNanos - expectedLoadEndNanos >= 0;
   }
 
   /** Returns the average of about the last 80 ms, after {@code elapsedNanos} at {@code value}. */

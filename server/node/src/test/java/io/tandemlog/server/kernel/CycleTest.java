@@ -38,6 +38,18 @@ class CycleTest {
   }
 
   @Test
+  void expectedLoadKeepsLoopsApartForFiveSeconds() {
+    assertThat(cycle.canShareThreads(ORIGIN)).as("when idle").isFalse();
+    applyLoad(25_000, 0);
+    assertThat(cycle.canShareThreads(ORIGIN)).isTrue();
+
+    cycle.expectLoad(ORIGIN);
+
+    assertThat(cycle.canShareThreads(ORIGIN + 4999 * MILLISECOND)).isFalse();
+    assertThat(cycle.canShareThreads(ORIGIN + 5000 * MILLISECOND)).isTrue();
+  }
+
+  @Test
   void everyDeadlineIsTheStartOfAnIteration() {
     applyLoad(25_000, 0);
     long lastNanos = ORIGIN + 10 * MILLISECOND + 300_000;

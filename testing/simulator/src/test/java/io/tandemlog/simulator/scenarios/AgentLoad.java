@@ -8,6 +8,7 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -68,6 +69,10 @@ final class AgentLoad implements FollowHandler {
     long deliveryNanos = maxDeliveryNanos;
     maxDeliveryNanos = 0;
     return deliveryNanos;
+  }
+
+  long countClients(SimulatedNode node) {
+    return SteadyLoad.countClients(clients, node);
   }
 
   long sumCounts(Counter counter) {

@@ -10,6 +10,7 @@ import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.scenarios.RawClient.Commit;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +38,27 @@ class HandoverTest {
     assertThat(load.sumCounts(Counter.ABORTS)).isZero();
     assertThat(scenario.getCount("commit.resend_after_timeout")).isZero();
     assertThat(scenario.getCount("follow.fetch_from_disk")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientsWithManyFollowsLeaveABusyNodeOneAfterAnother(boolean hasKeys) {
+    scenario.cluster.getNodes().forEach(node -> node.getHost().setLoopUtilization(0.5));
+    AgentLoad load = new AgentLoad(scenario, 9, 27_000, hasKeys, 100);
+    load.runFor(6 * SECOND);
+    SimulatedNode node =
+        scenario.cluster.getNodes().stream()
+            .max(Comparator.comparingLong(load::countClients))
+            .orElseThrow();
+    assertThat(load.countClients(node)).isGreaterThanOrEqualTo(3);
+
+    node.stop();
+
+    while (load.countClients(node) > 0) {
+      long clientCount = load.countClients(node);
+      load.runFor(100 * MILLISECOND);
+      assertThat(load.countClients(node)).isBetween(clientCount - 1, clientCount);
+    }
   }
 
   @ParameterizedTest

@@ -67,6 +67,10 @@ final class SteadyLoad {
   }
 
   long countClients(SimulatedNode node) {
+    return countClients(clients, node);
+  }
+
+  static long countClients(List<TandemClient> clients, SimulatedNode node) {
     return clients.stream()
         .filter(client -> node.getAddress().equals(client.getGatewayAddress()))
         .count();

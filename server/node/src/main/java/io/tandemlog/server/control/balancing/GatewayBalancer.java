@@ -190,6 +190,9 @@ public final class GatewayBalancer {
           if (report.replicas().stream()
               .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
             long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
+            if (isImbalanceSustained) {
+              view.expectLoad();
+            }
             context.sendMessage(
                 sourceId,
                 ClientRequest.TYPE,

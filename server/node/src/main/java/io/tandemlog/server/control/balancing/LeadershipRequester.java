@@ -97,6 +97,9 @@ public final class LeadershipRequester {
     } else {
       ticksSinceStep = 0;
     }
+    if (!requestedIds.isEmpty()) {
+      view.expectLoad();
+    }
     readiness =
         new LeaderReadiness(
             detector.isSlow(),

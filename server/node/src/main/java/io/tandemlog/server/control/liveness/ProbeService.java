@@ -188,6 +188,8 @@ public final class ProbeService {
   }
 
   public void onLeaderStart(int groupId, long term) {
+    // Gateways now subscribe again, and keyed clients follow their partition.
+    context.loop().getCycle().expectLoad(context.getNanos());
     ownClaims.put(groupId, term);
     routes.applyLeaderTerms(context.nodeId(), ownClaims);
     probeAllNodes();

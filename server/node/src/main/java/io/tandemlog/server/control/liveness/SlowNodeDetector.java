@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this node is slow, by comparing its {@link NodeDelay} with the median of those in
- * other nodes' probes. See {@code journal/decisions/node-delay.md}.
+ * other nodes' probes. See {@code journal/decisions/node-delay.md} and {@code
+ * journal/decisions/cpu-wait-and-loss.md}.
  */
 public final class SlowNodeDetector {
   /** Bounds the work in a large cluster, in which probes come from random nodes. */

@@ -37,6 +37,7 @@ public final class LoopView implements ClusterView {
   private final NodeLoop loop;
   private final ClusterIdentity cluster;
   private final int localNodeId;
+  private final MovePacer movePacer;
   private final IntConsumer misrouteHandler;
   private final List<Listener> listeners = new ArrayList<>();
   private final Int2IntOpenHashMap leaders = new Int2IntOpenHashMap();
@@ -80,7 +81,9 @@ public final class LoopView implements ClusterView {
       ClusterTime time,
       TokenVersions tokenVersions,
       Windows windowSettings,
+      MovePacer movePacer,
       IntConsumer misrouteHandler) {
+    this.movePacer = movePacer;
     this.loop = loop;
     this.cluster = cluster;
     this.localNodeId = localNodeId;
@@ -305,6 +308,16 @@ public final class LoopView implements ClusterView {
     return handoverStepNanos;
   }
 
+  @Override
+  public boolean tryStartClientMove(int followCount) {
+    return movePacer.tryStartMove(followCount, handoverStepNanos, loop.getNanos());
+  }
+
+  /** Announces that leaderships or clients are about to arrive. */
+  public void expectLoad() {
+    loop.getCycle().expectLoad(loop.getNanos());
+  }
+
   public void setHandoverStepNanos(long nanos) {
     handoverStepNanos = nanos;
   }
@@ -351,6 +364,9 @@ public final class LoopView implements ClusterView {
   public void setPeerState(int nodeId, NodeCondition condition) {
     boolean isAlive = condition.isWorking();
     conditions.put(nodeId, condition);
+    if (condition.isStopping()) {
+      expectLoad();
+    }
     if (alivePeers.get(nodeId) != isAlive) {
       alivePeers.set(nodeId, isAlive);
       if (!isAlive) {

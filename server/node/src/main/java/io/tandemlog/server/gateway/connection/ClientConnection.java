@@ -233,14 +233,25 @@ final class ClientConnection implements ConnectionHandler {
         && gateway.loop.getNanos() - startNanos >= MIN_MOVABLE_AGE_NANOS;
   }
 
+  /** Returns whether the client has yet to get a MOVE to the leader of its key. */
+  boolean awaitsMoveToKey() {
+    return acceptsMove
+        && placement != null
+        && !hasLimitedFollows()
+        && placement.findLeaderAddress() != null;
+  }
+
   /** Only the destination knows whether a token's limit leaves room for the client's follows. */
   private boolean hasLimitedFollows() {
     return access.hasFollowLimit() && follows != null && follows.getFollowCount() > 0;
   }
 
   private void moveToKeyLeader(long nowNanos) {
-    String address = placement == null ? null : placement.pollMoveAddress(nowNanos);
-    if (address != null && hasSentWelcome && !hasLimitedFollows()) {
+    String address =
+        placement == null || !hasSentWelcome || hasLimitedFollows()
+            ? null
+            : placement.pollMoveAddress(requireNonNull(follows).getFollowCount(), nowNanos);
+    if (address != null) {
       requireNonNull(gateway.services).context().counters().increment("connection.moved_to_key");
       sendMove(address);
     }

@@ -80,9 +80,13 @@ final class ClientMover {
     shedCount = Math.max(shedCount, movable.size());
     long stepNanos = Math.max(MIN_STEP_NANOS, context.cluster().getHandoverStepNanos());
     for (int index = 0; index < movable.size() && nowNanos - nextShedNanos >= 0; index++) {
+      ClientConnection client = movable.get(index);
+      if (!context.cluster().tryStartClientMove(requireNonNull(client.follows).getFollowCount())) {
+        return;
+      }
       nextShedNanos += ClusterView.HANDOVER_STEP_COUNT * stepNanos / shedCount;
       context.counters().increment("connection.shed");
-      movable.get(index).sendMove(context.cluster().assignGateway().getFirst());
+      client.sendMove(context.cluster().assignGateway().getFirst());
     }
   }
 
@@ -90,7 +94,7 @@ final class ClientMover {
     ClusterView cluster = context.cluster();
     return cluster.isNodeAvoided(cluster.getLocalNodeId())
         && !cluster.getNodeAddresses().gateways().isEmpty()
-        && clients.stream().anyMatch(ClientConnection::isMovable);
+        && clients.stream().anyMatch(client -> client.isMovable() || client.awaitsMoveToKey());
   }
 
   private static long getWeight(ClientConnection client) {

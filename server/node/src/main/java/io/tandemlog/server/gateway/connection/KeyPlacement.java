@@ -44,20 +44,24 @@ final class KeyPlacement {
   }
 
   /**
-   * Returns the address for a MOVE that is due, or null. The MOVE is repeated, because a client
-   * ignores it for a while after a failed move.
+   * Returns the address for a MOVE that is due and has its turn, or null. The MOVE is repeated,
+   * because a client ignores it for a while after a failed move.
    */
-  @Nullable String pollMoveAddress(long nowNanos) {
+  @Nullable String pollMoveAddress(int followCount, long nowNanos) {
     if (getLeader() != leaderId) {
       leaderId = getLeader();
-      // The client of a slow or stopping node leaves together with its partition.
+      // The client of a slow or stopping node leaves once its subscriptions have been renewed.
       moveNanos =
-          nowNanos + (cluster.isNodeAvoided(cluster.getLocalNodeId()) ? 0 : STABLE_LEADER_NANOS);
+          nowNanos
+              + (cluster.isNodeAvoided(cluster.getLocalNodeId())
+                  ? cluster.getHandoverStepNanos() / 2
+                  : STABLE_LEADER_NANOS);
     }
     String address = nowNanos - moveNanos >= 0 ? findLeaderAddress() : null;
-    if (address != null) {
-      moveNanos = nowNanos + STABLE_LEADER_NANOS;
+    if (address == null || !cluster.tryStartClientMove(followCount)) {
+      return null;
     }
+    moveNanos = nowNanos + STABLE_LEADER_NANOS;
     return address;
   }
 

@@ -27,7 +27,7 @@ final class LoopScheduler {
 
   /** Chooses the number of threads; see {@link ThreadCountPolicy#selectThreadCount}. */
   interface Policy {
-    int selectThreadCount(long nowNanos, boolean isCycling, double utilization, double usedCores);
+    int selectThreadCount(long nowNanos, boolean canShare, double utilization, double usedCores);
   }
 
   /** The home thread of one loop. */
@@ -147,8 +147,9 @@ final class LoopScheduler {
       usedCores += thread.load.getUsedCores();
     }
     cycle.recordLoad(elapsedNanos, utilization);
-    boolean isCycling = cycle.getLengthNanos() > 0;
-    setThreadCount(policy.selectThreadCount(nowNanos, isCycling, utilization, usedCores));
+    setThreadCount(
+        policy.selectThreadCount(
+            nowNanos, cycle.canShareThreads(nowNanos), utilization, usedCores));
   }
 
   private void setThreadCount(int count) {

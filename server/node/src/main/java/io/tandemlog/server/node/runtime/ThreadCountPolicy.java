@@ -35,15 +35,15 @@ final class ThreadCountPolicy implements LoopScheduler.Policy {
   /**
    * Returns the number of threads for the recent load.
    *
-   * @param isCycling whether the loops iterate once per cycle, and not at every event
+   * @param canShare the result of {@code Cycle.canShareThreads}
    * @param utilization the share of time that the busiest thread has spent working
    * @param usedCores the CPU time of all threads per unit of time. Utilization would include their
    *     waits for a processor, and so keep them separate on a machine that lacks processors.
    */
   @Override
   public int selectThreadCount(
-      long nowNanos, boolean isCycling, double utilization, double usedCores) {
-    if (!isCycling) {
+      long nowNanos, boolean canShare, double utilization, double usedCores) {
+    if (!canShare) {
       separateLoops(nowNanos, MIN_MERGE_DELAY_NANOS);
     } else if (threadCount < loopCount && utilization > MAX_UTILIZATION) {
       separateLoops(
