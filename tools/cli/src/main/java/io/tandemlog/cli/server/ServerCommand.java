@@ -3,6 +3,7 @@ package io.tandemlog.cli.server;
 import io.tandemlog.http.HttpServer;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.server.control.disk.DiskMismatchException;
+import io.tandemlog.server.node.runtime.ClassPreloader;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.server.node.runtime.ThreadNiceness;
@@ -51,6 +52,7 @@ public final class ServerCommand implements Callable<Integer> {
                 process.exitImmediately(
                     failure instanceof DiskMismatchException ? ExitCode.USAGE : ExitCode.SOFTWARE));
     ThreadNiceness.raiseForCompiler(settings.loopCount());
+    ClassPreloader.startPreloading();
     HttpServer http;
     try {
       http = httpSettings == null ? null : HttpServer.start(server, httpSettings);
