@@ -22,8 +22,37 @@ thread's iterations minus its CPU time has stopped processes, collections and pa
 
 Six nodes on shared cores measured 2% on 9 cores, 8 to 20% on 6, and 30 to 39% while those were saturated. Their differences stayed under 20 points. The stopped node had 46% against 2% after 1.2 s.
 
-CPU wait alone moves nothing, because a node that answers in time does no harm. It blocks a return, lowers the limit for the delay, and replaces the second of evidence, since two independent signals agree.
+CPU wait blocks a return, and replaces the second of evidence, since two independent signals agree.
 That second had been counted in ticks, which a starved loop stretches. It also lifts the limit of 75% utilization: a node with a third of its CPU limits the rate more than its absence does.
+
+## On 48 machines
+
+With that rule (ae63e61b), runs of about 100 s had 23 to 28 slow periods instead of four or five on each of 13 nodes. With placement keys and 96 partitions the windows' p99 was 63 to 230 ms, against up to 4.4 s on other hosts before.
+The ratio does hold up without work: slow nodes still had 40 to 75% of steal time, at about half of their earlier demand.
+
+Two weaknesses remained. The nodes' reports during two runs show the first:
+
+| CPU wait of a node that was not slow | Reports | Median delay, ms |
+|---|---|---|
+| Under 10% | 142 | 8 |
+| 10 to 29% | 197 | 9 to 10 |
+| 30 to 39% | 46 | 12 |
+| 40% or more | 51 | 13 to 14 |
+
+The upper quartile hardly rises with steal time, so about five such nodes led at any time. Second, most nodes that returned after 15 s without starvation were slow again within 2 to 40 s.
+
+We replayed rules on each second's steal time of five runs. The replay is short, and ignores that work raises a node's share.
+
+| Slow after | Return after | Changes per minute | Slow nodes | Working nodes above 40% |
+|---|---|---|---|---|
+| 30 points above the median for 2 s | 15 s | 10.8 | 15.8 | 1.8 |
+| The same | 45 s | 8.0 | 16.7 | 1.8 |
+| 20 points for 3 s | 15 s | 15.2 | 18.7 | 1.2 |
+| The same | 60 s | 6.8 | 21.2 | 1.1 |
+| 20 points for 1 s | 30 s | 13.6 | 23.6 | 0.6 |
+
+So 20 points for 2 s now suffice without a high delay, and the return takes 45 s. This replaced a lower limit on the delay of starved nodes. The last row fills the limit of 24 slow nodes, which would keep
+a worse node from shedding, so this rule stops at 40% of the nodes. It also needs a median utilization of at most 50%, because a busy node's own threads raise its wait.
 
 ## Packet loss
 

@@ -1,6 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.SteadyLoad.countLeaderships;
@@ -205,29 +204,42 @@ class SlowNodeTest {
     load.runUntil(() -> countLeaderships(node) == 0, 1400 * MILLISECOND);
     setSlow(node, Cause.LINK, false);
 
-    load.runFor(25 * SECOND);
+    scenario.runFor(25 * SECOND);
     assertThat(countLeaderships(node) + load.countClients(node)).isZero();
     assertThat(getStatus()).contains("\"cpu_wait_percent\":60");
 
     node.getHost().setCpuWaitShare(0);
-    load.runFor(15 * SECOND);
+    scenario.runFor(45 * SECOND);
     assertThat(countLeaderships(node)).isZero();
     load.runUntil(() -> countLeaderships(node) > 0, 8 * SECOND);
     assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(1);
   }
 
   @Test
-  void cpuWaitAloneMovesNothingButLowersTheLimitOfTheDelay() {
-    startCluster(6, 0);
+  void cpuWaitAloneMovesWorkOnlyIfItLastsAndTheOthersHaveAReserve() {
+    startCluster(9, 0);
     nodes.forEach(node -> node.getHost().setCpuWaitShare(0.3));
+    scenario.runFor(4 * SECOND);
     nodes.get(1).getHost().setCpuWaitShare(0.6);
-    scenario.network.setExtraDelay(nodes.get(4).getHost(), 2500 * MICROSECOND);
-    load.runFor(8 * SECOND);
+    scenario.runFor(2 * SECOND);
+    nodes.get(1).getHost().setCpuWaitShare(0.3);
+    nodes.forEach(node -> node.getHost().setLoopUtilization(0.6));
+    scenario.runFor(3 * SECOND);
+    for (int index = 0; index < 8; index += 2) {
+      nodes.get(index).getHost().setCpuWaitShare(0.6);
+    }
+    scenario.runFor(5 * SECOND);
     assertNothingMoved();
 
-    nodes.get(4).getHost().setCpuWaitShare(0.6);
+    nodes.forEach(node -> node.getHost().setCpuWaitShare(0.3));
+    nodes.forEach(node -> node.getHost().setLoopUtilization(0.3));
+    scenario.runFor(3 * SECOND);
+    for (int index = 0; index < 8; index += 2) {
+      nodes.get(index).getHost().setCpuWaitShare(0.6);
+      scenario.runFor(4 * SECOND);
+    }
 
-    load.runUntil(() -> countLeaderships(nodes.get(4)) == 0, 5 * SECOND);
+    assertThat(scenario.getCount(SLOW_COUNTER)).as("the nodes above a reserve of 60%").isEqualTo(3);
   }
 
   @Test

@@ -30,6 +30,20 @@ public final class SlowNodeDetector {
   /** A node is starved from this far above the median CPU wait, until it is within half of that. */
   private static final int STARVED_MARGIN_PERCENT = 20;
 
+  /**
+   * A node that exceeds that margin for this long is slow at any delay, because the delay omits its
+   * longest stalls. The two limits below leave a reserve for the nodes whose delay is high.
+   */
+  private static final int STARVED_TICK_COUNT = 20;
+
+  private static final int SPARE_MAX_UTILIZATION_PERCENT = 50;
+  private static final int SPARE_MIN_AVAILABLE_PERCENT = 60;
+
+  /** A host's load comes and goes in tens of seconds, and each return costs two handovers. */
+  private static final long STARVED_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+  private static final int MIN_AVAILABLE_PERCENT = 50;
+
   /** Above this median utilization, only a starved node limits the rate more than its absence. */
   private static final int MAX_UTILIZATION_PERCENT = 75;
 
@@ -64,6 +78,7 @@ public final class SlowNodeDetector {
   private int baselineMicros;
   private int medianUtilizationPercent;
   private int medianCpuWaitPercent;
+  private int starvedTickCount;
   private boolean isStarved;
   private @Nullable Long lastStarvedNanos;
 
@@ -154,12 +169,7 @@ public final class SlowNodeDetector {
     }
     medianUtilizationPercent = computeMedian(clusterDelays, NodeDelay::utilizationPercent);
     medianCpuWaitPercent = computeMedian(clusterDelays, NodeDelay::cpuWaitPercent);
-    isStarved =
-        ownDelay.cpuWaitPercent() - medianCpuWaitPercent
-            > STARVED_MARGIN_PERCENT / (isStarved ? 2 : 1);
-    if (isStarved) {
-      lastStarvedNanos = nowNanos;
-    }
+    updateStarvation(ownDelay.cpuWaitPercent() - medianCpuWaitPercent, nowNanos);
     boolean isNearBaseline =
         ownDelay.delayMicros() <= FAST_FACTOR * baselineMicros + FAST_MARGIN_MICROS;
     boolean isAboveLimit = exceedsLimit(ownDelay.delayMicros(), baselineMicros);
@@ -168,22 +178,30 @@ public final class SlowNodeDetector {
       slowTickCount = 0;
       firstBaselineMicros = baselineMicros;
     }
-    slowTickCount =
-        isAboveLimit || (isStarved && !isNearBaseline)
-            ? Math.min(slowTickCount + 1, SLOW_TICK_COUNT)
-            : 0;
+    slowTickCount = isAboveLimit ? Math.min(slowTickCount + 1, SLOW_TICK_COUNT) : 0;
     fastTickCount = isNearBaseline ? Math.min(fastTickCount + 1, FAST_TICK_COUNT) : 0;
     wasAvailable |= ownDelay.isAvailable();
     // A starved node accumulates a backlog, which a second of waiting would double.
     updateState(slowTickCount == SLOW_TICK_COUNT || (isStarved && isAboveLimit), nowNanos);
   }
 
+  private void updateStarvation(int excessPercent, long nowNanos) {
+    starvedTickCount =
+        excessPercent > STARVED_MARGIN_PERCENT
+            ? Math.min(starvedTickCount + 1, STARVED_TICK_COUNT)
+            : 0;
+    isStarved = excessPercent > STARVED_MARGIN_PERCENT / (isStarved ? 2 : 1);
+    if (isStarved) {
+      lastStarvedNanos = nowNanos;
+    }
+  }
+
   private static boolean exceedsLimit(int delayMicros, int referenceMicros) {
     return delayMicros > SLOW_FACTOR * referenceMicros + SLOW_MARGIN_MICROS;
   }
 
-  private void updateState(boolean hasEvidence, long nowNanos) {
-    if (!isSlow && hasEvidence && canOthersTakeOver()) {
+  private void updateState(boolean hasHighDelay, long nowNanos) {
+    if (!isSlow && shouldShed(hasHighDelay)) {
       if (wasAvailable) {
         backoffNanos =
             Math.clamp(
@@ -204,11 +222,24 @@ public final class SlowNodeDetector {
 
   private boolean wasRecentlyStarved(long nowNanos) {
     return lastStarvedNanos != null
-        && nowNanos - lastStarvedNanos < (wasAvailable ? MIN_BACKOFF_NANOS : START_BACKOFF_NANOS);
+        && nowNanos - lastStarvedNanos
+            < (wasAvailable ? STARVED_BACKOFF_NANOS : START_BACKOFF_NANOS);
   }
 
-  /** Returns whether at least half of the nodes would remain, and have spare capacity. */
-  private boolean canOthersTakeOver() {
+  private boolean shouldShed(boolean hasHighDelay) {
+    if (baselineMicros > MAX_BASELINE_MICROS) {
+      return false;
+    } else if (hasHighDelay) {
+      return (isStarved || medianUtilizationPercent <= MAX_UTILIZATION_PERCENT)
+          && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
+    }
+    return starvedTickCount == STARVED_TICK_COUNT
+        && medianUtilizationPercent <= SPARE_MAX_UTILIZATION_PERCENT
+        && computeAvailablePercent() >= SPARE_MIN_AVAILABLE_PERCENT;
+  }
+
+  /** Returns the share of the nodes that would be available without this one. */
+  private long computeAvailablePercent() {
     long availableCount =
         delaysByNode.entrySet().stream()
             .filter(
@@ -217,9 +248,7 @@ public final class SlowNodeDetector {
                         && entry.getValue().isAvailable()
                         && reachabilityTest.test(entry.getKey()))
             .count();
-    return 2 * availableCount >= delaysByNode.size()
-        && baselineMicros <= MAX_BASELINE_MICROS
-        && (isStarved || medianUtilizationPercent <= MAX_UTILIZATION_PERCENT);
+    return 100 * availableCount / delaysByNode.size();
   }
 
   /** Of two middle values it returns the higher, so under half of the nodes are above it. */
