@@ -16,6 +16,8 @@ import java.util.function.LongConsumer;
 final class BackupAttempt {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
 
+  final TransferSlots slots;
+
   private final BackupContext context;
   private final BackupResponse cluster;
   private final Inventory inventory;
@@ -37,6 +39,7 @@ final class BackupAttempt {
       LongConsumer storedBytesListener) {
     this.context = context;
     this.cluster = cluster;
+    slots = new TransferSlots(context.getTransferCount(cluster));
     this.inventory = inventory;
     this.storedBytesListener = storedBytesListener;
     header =
@@ -65,7 +68,7 @@ final class BackupAttempt {
         .thenCompose(_ -> new ClusterRules(context).addRules(header))
         .thenAccept(withRules -> header = withRules)
         .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportStreams))
-        // A partition's objects are exported one at a time, so the largest must start first.
+        // Otherwise the end could wait for one node alone.
         .thenRun(() -> partitions.sort(Comparator.comparingLong(each -> -each.getUncoveredBytes())))
         .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportRecordsAndKeys))
         .thenCompose(_ -> writeManifest())
@@ -89,6 +92,10 @@ final class BackupAttempt {
   /** Returns whether a partition has failed, so that the others should stop. */
   boolean hasFailed() {
     return hasFailed;
+  }
+
+  void onFailure() {
+    hasFailed = true;
   }
 
   void addProgress(long addedDoneBytes, long addedTotalBytes) {

@@ -29,6 +29,7 @@ public final class BackupRestore {
   private final BackupManifest manifest;
   private final BackupResponse cluster;
   private final ClusterRules rules;
+  private final TransferSlots slots;
 
   /** By partition id, its answer in the last round of calls. */
   private final Map<Integer, BackupResponse> answers = new TreeMap<>();
@@ -42,6 +43,7 @@ public final class BackupRestore {
     this.manifest = manifest;
     this.cluster = cluster;
     rules = new ClusterRules(context);
+    slots = new TransferSlots(context.getTransferCount(cluster));
     totalBytes = BackupTarget.sumObjectBytes(manifest);
   }
 
@@ -93,8 +95,7 @@ public final class BackupRestore {
         .thenCompose(
             _ ->
                 TaskPool.runForEach(
-                    // A partition's objects are imported one at a time, so the largest starts
-                    // first.
+                    // A large stream is imported in sequence, so it must start early.
                     manifest.getPartitionsList().stream()
                         .sorted(
                             Comparator.comparingLong(each -> -each.getTotals().getRecordBytes()))
@@ -139,7 +140,21 @@ public final class BackupRestore {
 
   private CompletableFuture<?> importPartition(PartitionBackup partition) {
     return TaskPool.runForEach(
-        BackupTarget.listReferences(partition), 1, object -> importObject(partition, object));
+        ImportOrder.listSteps(partition),
+        1,
+        step ->
+            TaskPool.runForEach(
+                step,
+                context.getTransferCount(cluster),
+                sequence ->
+                    TaskPool.runForEach(
+                        sequence,
+                        1,
+                        object ->
+                            slots
+                                .acquireSlot()
+                                .thenCompose(
+                                    _ -> slots.runInSlot(importObject(partition, object))))));
   }
 
   private CompletableFuture<?> importObject(PartitionBackup source, ObjectReference object) {

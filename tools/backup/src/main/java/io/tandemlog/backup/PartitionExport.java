@@ -94,10 +94,7 @@ final class PartitionExport {
   }
 
   CompletableFuture<?> exportRecordsAndKeys() {
-    CompletableFuture<Boolean> records =
-        uncoveredBytes == 0
-            ? completedFuture(true)
-            : exportObjects(ObjectKind.OBJECT_KIND_RECORDS, ByteString.EMPTY, 0);
+    CompletableFuture<?> records = uncoveredBytes == 0 ? completedFuture(true) : exportRecords();
     return records
         .thenCompose(_ -> exportObjects(ObjectKind.OBJECT_KIND_KEYS, ByteString.EMPTY, 0))
         .thenRun(this::releasePin);
@@ -149,22 +146,91 @@ final class PartitionExport {
     recordCoverage.add(CoveredRange.getDefaultInstance());
   }
 
+  /** Ends once every started object has, so that a later attempt finds them in the target. */
+  private CompletableFuture<?> exportRecords() {
+    List<CompletableFuture<ExportResult>> exports = new ArrayList<>();
+    List<ObjectReference> chain = result.getRecordObjectsList();
+    CompletableFuture<Boolean> planning =
+        planRecords(ByteString.EMPTY, chain.isEmpty() ? "" : chain.getLast().getName(), exports);
+    return planning
+        .handle((_, _) -> exports.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(CompletableFuture::allOf)
+        .thenCompose(_ -> planning)
+        .thenRun(
+            () ->
+                exports.forEach(
+                    each -> addExported(ObjectKind.OBJECT_KIND_RECORDS, each.resultNow())));
+  }
+
+  /** A plan gives the start of the next object, so several objects can be in transfer at once. */
+  private CompletableFuture<Boolean> planRecords(
+      ByteString position, String previousName, List<CompletableFuture<ExportResult>> exports) {
+    ExportRequest request =
+        createExport(ObjectKind.OBJECT_KIND_RECORDS, position)
+            .setPreviousName(previousName)
+            .build();
+    String name = getObjectName(request.getKind(), exports.size());
+    return callNode(attempt.createRequest().setExportObject(request.toBuilder().setIsPlan(true)))
+        .thenApply(BackupResponse::getExported)
+        .thenCompose(
+            plan ->
+                plan.getIsPlannedObjectEmpty()
+                    ? completedFuture(plan)
+                    : attempt
+                        .slots
+                        .acquireSlot()
+                        .thenApply(
+                            _ -> {
+                              exports.add(
+                                  attempt.slots.runInSlot(exportObject(name, request.toBuilder())));
+                              return plan;
+                            }))
+        .thenCompose(
+            plan ->
+                plan.getNextPosition().isEmpty() || attempt.hasFailed()
+                    ? completedFuture(true)
+                    : planRecords(
+                        plan.getNextPosition(),
+                        plan.getIsPlannedObjectEmpty() ? previousName : name,
+                        exports));
+  }
+
+  /** Exports streams or keys, one object after the other. */
   private CompletableFuture<Boolean> exportObjects(
       ObjectKind kind, ByteString position, int index) {
-    String name = BackupTarget.getObjectName(attempt.getHeader(), partitionId, kind, index);
+    return attempt
+        .slots
+        .acquireSlot()
+        .thenCompose(
+            _ ->
+                attempt.slots.runInSlot(
+                    exportObject(getObjectName(kind, index), createExport(kind, position))))
+        .thenCompose(
+            exported -> {
+              addExported(kind, exported);
+              return exported.getNextPosition().isEmpty() || attempt.hasFailed()
+                  ? completedFuture(true)
+                  : exportObjects(kind, exported.getNextPosition(), index + 1);
+            });
+  }
+
+  private String getObjectName(ObjectKind kind, int index) {
+    return BackupTarget.getObjectName(attempt.getHeader(), partitionId, kind, index);
+  }
+
+  private ExportRequest.Builder createExport(ObjectKind kind, ByteString position) {
     ExportRequest.Builder request =
         ExportRequest.newBuilder()
             .setKind(kind)
             .setStartPosition(position)
             .setMaxBytes(context.objectBytes());
-    if (kind == ObjectKind.OBJECT_KIND_KEYS) {
-      request.addCoverageBuilder().setTimestamp(keyCoverageTimestamp);
-    } else {
-      request.addAllCoverage(recordCoverage);
-    }
-    if (result.getRecordObjectsCount() > 0) {
-      request.setPreviousName(result.getRecordObjectsList().getLast().getName());
-    }
+    return kind == ObjectKind.OBJECT_KIND_KEYS
+        ? request.addCoverage(CoveredRange.newBuilder().setTimestamp(keyCoverageTimestamp))
+        : request.addAllCoverage(recordCoverage);
+  }
+
+  /** The result's object has its name, and no content. */
+  private CompletableFuture<ExportResult> exportObject(String name, ExportRequest.Builder request) {
     UrlSigner signer = context.getSigner();
     return (signer == null
             ? completedFuture("")
@@ -177,12 +243,13 @@ final class PartitionExport {
                     attempt.createRequest().setExportObject(request.setUploadUrl(url))))
         .thenCompose(
             response -> context.runBlocking(() -> storeContent(name, response.getExported())))
-        .thenCompose(
-            exported -> {
-              addExported(kind, name, exported);
-              return exported.getNextPosition().isEmpty() || attempt.hasFailed()
-                  ? completedFuture(true)
-                  : exportObjects(kind, exported.getNextPosition(), index + 1);
+        .whenComplete(
+            (exported, failure) -> {
+              if (failure != null) {
+                attempt.onFailure();
+              } else if (exported.hasObject()) {
+                attempt.onObjectStored(exported.getObject());
+              }
             });
   }
 
@@ -191,21 +258,24 @@ final class PartitionExport {
       ArchiveFormat.decodeObject(name, exported.getContent());
       context.target().store().putObject(name, exported.getContent());
     }
-    return exported.toBuilder().clearContent().build();
+    ExportResult.Builder stored = exported.toBuilder().clearContent();
+    if (exported.hasObject()) {
+      stored.getObjectBuilder().setName(name);
+    }
+    return stored.build();
   }
 
-  private void addExported(ObjectKind kind, String name, ExportResult exported) {
+  private void addExported(ObjectKind kind, ExportResult exported) {
     result.setStreamCount(result.getStreamCount() + exported.getStreamCount());
     untrimmedRecords.addTotals(exported.getTotals());
     uncoveredBytes += exported.getUncoveredBytes();
     if (exported.hasObject()) {
-      ObjectReference object = exported.getObject().toBuilder().setName(name).build();
+      ObjectReference object = exported.getObject();
       switch (kind) {
         case OBJECT_KIND_STREAMS -> result.addStreamObjects(object);
         case OBJECT_KIND_RECORDS -> result.addRecordObjects(object);
         default -> result.addKeyObjects(object);
       }
-      attempt.onObjectStored(object);
     }
   }
 

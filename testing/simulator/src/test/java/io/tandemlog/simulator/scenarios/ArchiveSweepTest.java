@@ -45,6 +45,28 @@ class ArchiveSweepTest extends ArchiveFixture {
   }
 
   @Test
+  void deletedRecordsLeaveTheDisksThatHadThemBeforeTheArchive() {
+    for (int round = 0; round < 5; round++) {
+      appendRounds(1);
+      scenario.commit(client, Scenario.appendToAll(PADDING.repeat(10), "local"));
+    }
+    startArchiving();
+    scenario.runFor(5 * SECOND);
+    assertThat(listLogContents()).allMatch(content -> content.contains("<s-0@"));
+
+    cluster.waitFor(client.delete("s-0"));
+    scenario.runFor(6 * SECOND);
+
+    assertThat(listLogContents()).noneMatch(content -> content.contains("<s-0@"));
+  }
+
+  private List<String> listLogContents() {
+    return cluster.getNodes().stream()
+        .map(node -> node.getDisk().getStorage().readLogFiles())
+        .toList();
+  }
+
+  @Test
   void replicaThatWasDownPassesDeletedObjects() {
     appendRounds(3);
     SimulatedNode node = cluster.getNode(2);

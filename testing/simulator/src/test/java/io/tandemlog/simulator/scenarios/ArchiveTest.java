@@ -11,11 +11,13 @@ import io.tandemlog.backup.BackupCreation;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,11 @@ class ArchiveTest extends ArchiveFixture {
 
     assertThat(BackupFixture.describeStreams(scenario)).isEqualTo(before);
     assertThat(scenario.getCount("follow.fetch_from_archive")).isPositive();
+    assertThat(
+            Scenario.getTexts(
+                cluster.waitFor(
+                    client.readAll(List.of("s-1"), Position.time(seen.getTimestamp())))))
+        .isEqualTo(listTexts("s-1", 7));
     FollowEvents follow = FollowEvents.followStream(client, "s-1", seen.getNextPosition());
     appendRounds(2);
     follow.awaitTexts(scenario, listTexts("s-1", 8));
@@ -216,6 +223,8 @@ class ArchiveTest extends ArchiveFixture {
   void backupHasArchivedRecords(boolean hasArchive) {
     archiveRounds(20);
     appendRounds(2);
+    scenario.commit(
+        client, Transaction.builder().setMetadata("s-3", Map.of("a", "b")).close("s-3"));
     BackupCreation.Result backup =
         cluster.waitFor(new SteppedOperator(scenario, false).operator.createBackup());
     store.listNames().forEach(store::deleteObject);
@@ -235,6 +244,8 @@ class ArchiveTest extends ArchiveFixture {
     steps.runToEnd(restore);
 
     assertTexts(restored, STREAMS);
+    assertThat(cluster.waitFor(restored.connectClient().stat(STREAMS)))
+        .isEqualTo(cluster.waitFor(client.stat(STREAMS)));
   }
 
   /** The quota is what the log may use above its reserve, which has the same size. */

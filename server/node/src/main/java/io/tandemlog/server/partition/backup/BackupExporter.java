@@ -124,7 +124,7 @@ final class BackupExporter {
         Math.min(MAX_OBJECT_BYTES, objects.getLimitBytes() / (2 * BackupService.OBJECT_COPY_COUNT));
     int maxBytes = Math.clamp(request.getMaxBytes(), 1, (int) limitBytes);
     objects.submitJob(
-        (long) BackupService.OBJECT_COPY_COUNT * maxBytes,
+        request.getIsPlan() ? 0 : (long) BackupService.OBJECT_COPY_COUNT * maxBytes,
         releaseBytes -> {
           CheckpointPin pin = renewPin(responder, id);
           PartitionImage image = pin == null ? null : pin.findImage();
@@ -133,20 +133,27 @@ final class BackupExporter {
             context.loop().execute(releaseBytes);
             return;
           }
-          context.counters().increment("backup.object_exported");
           pin.addReference();
           ExportReader reader =
               new ExportReader(id.partitionId, context.store(), context.log(), damageListener);
-          runExport(
+          ObjectJob job =
               new ObjectJob(
                   context,
                   responder,
                   () -> {
                     pin.releaseReference();
                     releaseBytes.run();
-                  }),
-              new ObjectBuilder(image, request, maxBytes, reader, context.cluster().getCluster()),
-              request.getUploadUrl());
+                  });
+          ObjectBuilder builder =
+              new ObjectBuilder(image, request, maxBytes, reader, context.cluster().getCluster());
+          if (request.getIsPlan()) {
+            job.runOnDiskWorker(
+                builder::layOutObject,
+                _ -> job.endWithResult(BackupResponse.newBuilder().setExported(builder.getPlan())));
+          } else {
+            context.counters().increment("backup.object_exported");
+            runExport(job, builder, request.getUploadUrl());
+          }
         });
   }
 

@@ -123,6 +123,11 @@ final class ObjectBuilder {
     return object;
   }
 
+  /** Returns the result of a plan, after the layout. */
+  ExportResult.Builder getPlan() {
+    return result.setIsPlannedObjectEmpty(objectBytes == 0);
+  }
+
   /** Returns the result without the object. */
   ExportResult.Builder getResult() {
     return result.setTotals(streamRecords.getTotals());
@@ -133,7 +138,8 @@ final class ObjectBuilder {
   }
 
   private boolean visitStream(StreamName name, StreamValue value, ExportPosition start) {
-    if (isFull()) {
+    // Objects that share no stream can be restored at the same time.
+    if (isFull() || objectBytes > maxBytes - maxBytes / 4) {
       return stopAt(name, 0);
     }
     scanCost += STREAM_SCAN_COST;
@@ -182,10 +188,12 @@ final class ObjectBuilder {
     }
     scanCost++;
     if (!isCovered(name, chunk, offset)) {
-      if (runs.getRunRecordCount() == 0) {
+      if (blockBytes == 0) {
         objectBytes += 2L * name.getBytes().length;
       }
-      runs.addRecord(name, chunk, offset);
+      if (!request.getIsPlan()) {
+        runs.addRecord(name, chunk, offset);
+      }
       countBytes(chunk.getLength(offset));
     }
     return true;
