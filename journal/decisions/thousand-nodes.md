@@ -75,6 +75,7 @@ A broken link is attributed to the end that has more of them.
 | Timeline verification | The queries to one node already shared a packet, so one query per pair would save only decoding. Rounds are now paced by nodes, at 250 packets a second instead of up to 10,000 messages. The timeout counts from the last answer. After a power loss, 400 simulated nodes were healthy in 3 s, with 9.5 packets per ordered pair. |
 | Dependencies | A bit set keeps them in order, so a checkpoint sorts nothing. Arrays by id were written first, but ids are sparse, and one deep split would have cost each replica 512 KB. Encoding 4,000 stays on the loop, once per checkpoint. |
 | Probes after an election | Unchanged. Close elections already share them, and each is a route that a gateway waits for. Forming 400 nodes took 2.9 probes per ordered pair. Each new route did visit every partition, which it no longer does. |
+| The cleaner and log repair | Both visit only the partitions that the store has. |
 | Listings | They already asked all partitions at once. A test now pins that. |
 | Two partitions per node instead of four | Written and dropped. With one key per client only one partition of a node has streams, and no count of packets depends on the others. |
 

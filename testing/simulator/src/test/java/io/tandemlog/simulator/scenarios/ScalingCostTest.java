@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.server.kernel.CycleSettings;
+import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +155,31 @@ class ScalingCostTest {
                 .map(partition -> partition.path("term").asLong())
                 .distinct())
         .hasSize(1);
+  }
+
+  @Test
+  void repairVisitsOnlyThePartitionsInTheStore() {
+    assertThat(measureRepairNanos(30_000)).isLessThan(measureRepairNanos(0) + SECOND);
+  }
+
+  private static long measureRepairNanos(int partitionId) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(3, 1));
+    cluster.setPartitions(
+        new PartitionMap(Map.of(partitionId, new HashRange(0, HashRange.HASH_COUNT))));
+    cluster.initialize();
+    Scenario scenario = new Scenario(cluster);
+    TandemClient client = scenario.connectClient();
+    for (int i = 0; i < 50; i++) {
+      scenario.commit(client, Scenario.appendToAll(".".repeat(10_000), "stream"));
+    }
+    scenario.runFor(40 * SECOND);
+    MemoryStorage storage = cluster.getNode(0).getDisk().getStorage();
+    storage.commitAll();
+    IntStream.range(0, 100).forEach(_ -> storage.flipBits());
+    long startNanos = scenario.getNanos();
+    cluster.waitUntil("a repair", () -> scenario.getCount("record.repaired") > 0);
+    return scenario.getNanos() - startNanos;
   }
 
   private static Scenario startSingleCoreNodes(int nodeCount, int partitionCount) {

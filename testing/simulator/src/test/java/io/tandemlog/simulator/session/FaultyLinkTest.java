@@ -149,6 +149,25 @@ class FaultyLinkTest {
     assertThat(peakBytes[0]).isLessThan(2L * messageBytes);
   }
 
+  @Test
+  void nodeWithManyBrokenLinksProbesFewAtATime() {
+    int peerCount = 100;
+    SessionCluster cluster = new SessionCluster(1, peerCount + 2);
+    TestNode node = cluster.startNode(1, 1);
+    cluster.startNode(2, 1).send(1, CONTROL, 1);
+    for (int peerId = 3; peerId <= peerCount + 2; peerId++) {
+      cluster.network.cutLink(cluster.hosts.getFirst(), cluster.hosts.get(peerId - 1));
+      TestNode peer = cluster.startNode(peerId, 1);
+      peer.send(2, CONTROL, 1);
+      peer.send(1, CONTROL, 1);
+    }
+    cluster.waitUntil(() -> node.sessions.countSessions(true) == peerCount, 30_000);
+    cluster.runForMillis(20_000);
+
+    // An attempt lasts 2 s, so 20 a second keep 40 open.
+    assertThat(cluster.network.countPendingAttempts(cluster.hosts.getFirst())).isBetween(1L, 40L);
+  }
+
   private static boolean isDirect(TestNode node, int peerId) {
     return node.sessions.isConnected(peerId) && !node.sessions.isRelayed(peerId);
   }

@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.maintenance;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.replication.log.RecordType;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -69,7 +70,7 @@ final class LogRepair {
           round.isCheckpointed =
               target.getRecoveryPosition() > endPosition
                   && target.getLowestImportPosition() >= endPosition;
-          round.searchPartition(0);
+          round.searchNextPartition(/* previousId= */ -1);
         };
     if (target.getRecoveryPosition() > endPosition) {
       search.run();
@@ -117,12 +118,19 @@ final class LogRepair {
       this.ranges = ranges;
     }
 
-    void searchPartition(int partitionId) {
-      if (partitionId == context.cluster().getPartitions().getIdLimit()) {
-        flushAndFinish();
-      } else {
-        searchPage(partitionId, new DamageSearch(context, partitionId, ranges));
-      }
+    void searchNextPartition(int previousId) {
+      context
+          .loop()
+          .runBlocking(
+              Priority.MAINTENANCE,
+              () -> PartitionKeys.findNextPartition(context.store(), previousId),
+              partitionId -> {
+                if (partitionId < 0) {
+                  flushAndFinish();
+                } else {
+                  searchPage(partitionId, new DamageSearch(context, partitionId, ranges));
+                }
+              });
     }
 
     /** Without the flush, a crash would point the index at the damage again. */
@@ -154,7 +162,7 @@ final class LogRepair {
                             damaged.iterator(),
                             page.hasMore()
                                 ? () -> searchPage(partitionId, search)
-                                : () -> searchPartition(partitionId + 1));
+                                : () -> searchNextPartition(partitionId));
                       }));
     }
 
