@@ -157,6 +157,24 @@ class DataFormatTest {
     }
   }
 
+  /** That format has no time of a cursor's change. */
+  @Test
+  void expiresIdleStreamsWithCursorsOfAnEarlierRelease() throws IOException, InterruptedException {
+    extractFixture(getArchiveName(5));
+    try (Server _ = startServer();
+        TandemClient client = connectClient(SECRET)) {
+      StreamState before = client.stat("checkpointed/sender").join();
+      assertThat(before.cursors()).isNotEmpty();
+      runCommand("retention set --max-idle 1s --prefix checkpointed/");
+      while (!client.stat("checkpointed/sender").join().isUnused()) {
+        Thread.sleep(100);
+      }
+      assertThat(client.stat("checkpointed/sender").join().nextOffset())
+          .isEqualTo(before.nextOffset());
+      assertThat(client.stat("logged/sender").join().cursors()).isNotEmpty();
+    }
+  }
+
   /** Release 0.1.0 lost node 2 after the first transaction, and the other two after the second. */
   @Test
   void firstStartAfterTheUpgradeWaitsForAllReplicas() throws IOException, InterruptedException {

@@ -20,8 +20,10 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -146,6 +148,52 @@ class IdleExpiryTest {
     scenario.commit(client, appendToAll("new", "job/2"));
     assertThat(cluster.waitFor(client.listPage("job/", "", 9, empty.snapshot())).streams())
         .isEmpty();
+  }
+
+  /** One of the transactions arrives between the append and the commit of the expiry rows. */
+  @Test
+  void conditionSeesTheStateOnItsSideOfTheExpiry() {
+    setRule("job/", MAX_IDLE_SECONDS);
+    scenario.runFor(2 * SECOND);
+    scenario.commit(client, appendToAll("", "job/earlier"));
+    scenario.runFor(2 * SECOND);
+    List<String> streams = IntStream.range(0, 2500).mapToObj(index -> "job/" + index).toList();
+    for (int start = 0; start < streams.size(); start += 500) {
+      Transaction.Builder builder = Transaction.builder();
+      streams
+          .subList(start, start + 500)
+          .forEach(stream -> builder.append(stream, "").setCursor(stream, "c", 1));
+      scenario.commit(client, builder);
+    }
+    awaitExpiry("job/earlier");
+    scenario.runFor(SECOND / 2);
+    List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
+    for (String stream : streams) {
+      Transaction transaction = appendToAll("", stream).expectCursor(stream, "c", 1).build();
+      outcomes.add(client.commit(transaction).handle((_, failure) -> failure == null));
+      scenario.runFor(SECOND / 1000);
+    }
+
+    List<Boolean> commits = outcomes.stream().map(cluster::waitFor).toList();
+    assertThat(commits).contains(true, false);
+    assertThat(cluster.waitFor(client.stat(streams)))
+        .map(state -> state.firstOffset() == 0)
+        .isEqualTo(commits);
+  }
+
+  @Test
+  void prefixFollowFindsAClosedNameAgainAfterItsExpiry() {
+    setRule("job/", MAX_IDLE_SECONDS);
+    List<String> texts = new ArrayList<>();
+    client.followPrefix(
+        "job/", FollowOptions.from(Position.earliest()), record -> texts.add(record.getText()));
+    scenario.commit(client, appendToAll("old", "job/1").close("job/1"));
+    awaitExpiry("job/1");
+
+    scenario.commit(client, appendToAll("new", "job/1"));
+
+    scenario.runFor(SECOND);
+    assertThat(texts).containsExactly("old", "new");
   }
 
   @Test

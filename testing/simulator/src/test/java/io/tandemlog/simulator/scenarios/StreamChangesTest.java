@@ -407,14 +407,16 @@ class StreamChangesTest extends TwoPartitionFixture {
 
   @Test
   void streamDoesNotExpireUnderATransactionInDoubt() {
-    cluster.waitFor(
-        client.admin("retention", "{\"prefix\":\"%s\",\"max_idle_s\":5}".formatted(receiver)));
-    scenario.commit(client, appendToAll("first", receiver).setCursor(receiver, "c", 1));
+    String idle = scenario.findStream(participant, "receiver-idle");
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"receiver\",\"max_idle_s\":5}"));
+    scenario.commit(client, appendToAll("first", receiver, idle).setCursor(receiver, "c", 1));
     scenario.runFor(4 * SECOND);
-    scenario.holdMessages(coordinator, participant);
+    scenario.holdMessages(thirdLeader, participant);
     var commit =
-        startCommit(client, appendToAll("second", sender, receiver).expectCursor(receiver, "c", 1));
+        startCommit(
+            client, appendToAll("second", receiver, thirdStream).expectCursor(receiver, "c", 1));
     scenario.runFor(4 * SECOND);
+    assertThat(getState(idle).isUnused()).isTrue();
     scenario.network.heal();
 
     cluster.waitFor(commit);
