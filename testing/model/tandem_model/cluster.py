@@ -520,7 +520,10 @@ class Cluster:
                     self.deliver_message()
             unfinished = [
                 bool(client.get_unfinished_requests()) for client in self.clients.values()
-            ] or [bool(leader.attempts or leader.held) for leader in self.leaders]
+            ] or [
+                bool(leader.attempts or leader.held or not leader.is_serving)
+                for leader in self.leaders
+            ]
             if iteration > 8 and not any(unfinished) and not self.has_lagging_follow():
                 return
 
