@@ -43,6 +43,21 @@ class GatewayLimitTest {
     assertKeepsUp(load, /* maxP99Millis= */ 500);
   }
 
+  @Test
+  void slowSyncsAbortNoSuccessorAtABusyInbox() {
+    List<String> senders = ExchangeLoad.findStreams(scenario, "sender", 200, senderLeader);
+    List<String> inbox = List.of(scenario.findStream(healthy, "inbox"));
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getDisk().setExtraSyncDelayNanos(100 * MILLISECOND));
+    ExchangeLoad load = new ExchangeLoad(scenario, client, senders, inbox).setRate(500);
+    scenario.runFor(4 * SECOND);
+    load.drainExchanges();
+
+    assertNoRetries(load);
+  }
+
   /** The more transactions are in flight, the more of them wait for a slow one in the inbox. */
   @Test
   void waitForTimestampOrderCostsNoLastingThroughput() {

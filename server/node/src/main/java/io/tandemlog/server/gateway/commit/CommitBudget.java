@@ -55,8 +55,13 @@ public final class CommitBudget {
     windowSizer.updateWindow(utilization, nodeCount, nowNanos);
   }
 
-  public boolean isOverloadStarting(NodeLoop loop) {
-    return windowSizer.isOverloadStarting(usedBytes, loop);
+  /** Shrinks the windows if an overload has just begun, and returns whether it has. */
+  public boolean detectOverload(NodeLoop loop) {
+    boolean isStarting = windowSizer.isOverloadStarting(usedBytes, loop);
+    if (isStarting) {
+      windowSizer.markBusy();
+    }
+    return isStarting;
   }
 
   /**
@@ -64,7 +69,7 @@ public final class CommitBudget {
    * then finish first, instead of sharing the loops with all the others.
    */
   public void expectBacklog() {
-    windowSizer.markBusy();
+    windowSizer.recordFailover();
   }
 
   void recordCommit(GatewayCommit commit, long nowNanos) {

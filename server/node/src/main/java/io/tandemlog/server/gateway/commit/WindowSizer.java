@@ -18,7 +18,11 @@ final class WindowSizer {
   private static final int BUSY_LATENCY_FACTOR = 6;
 
   /** Being busy never takes them below this part of the budget, so it cannot collapse the rate. */
-  private static final int BUSY_BUDGET_DIVISOR = 12;
+  private static final int BUSY_BUDGET_DIVISOR = 4;
+
+  // After a failover, a short round trip matters more than large batches, for this many updates.
+  private static final int FAILOVER_BUDGET_DIVISOR = 12;
+  private static final int FAILOVER_UPDATE_COUNT = 10;
 
   /** If most commits take longer, the slower ones start recoveries, which add to the overload. */
   private static final long MAX_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -34,7 +38,8 @@ final class WindowSizer {
   /** What keeps most commits within {@link #MAX_LATENCY_NANOS}. */
   private long maxWindowBytes;
 
-  private long busyWindowBytes;
+  private long coveredBytes;
+  private int failoverUpdateCount;
 
   // Since the last update.
   private long startNanos;
@@ -45,7 +50,6 @@ final class WindowSizer {
   WindowSizer(long budgetBytes, long nowNanos) {
     this.budgetBytes = budgetBytes;
     maxWindowBytes = budgetBytes;
-    busyWindowBytes = budgetBytes / BUSY_BUDGET_DIVISOR;
     startNanos = nowNanos;
   }
 
@@ -62,14 +66,19 @@ final class WindowSizer {
     isBusy = true;
   }
 
+  void recordFailover() {
+    failoverUpdateCount = FAILOVER_UPDATE_COUNT;
+    markBusy();
+  }
+
   /** Returns whether an overload has begun that the smoothed utilization does not show yet. */
   boolean isOverloadStarting(long usedBytes, NodeLoop loop) {
-    return !isBusy && usedBytes > busyWindowBytes && loop.getUtilization() >= BUSY_UTILIZATION;
+    return !isBusy && usedBytes > getBusyWindowBytes() && loop.getUtilization() >= BUSY_UTILIZATION;
   }
 
   /** Returns the sum of the windows. */
   long getWindowBytes() {
-    return isBusy ? Math.min(maxWindowBytes, busyWindowBytes) : maxWindowBytes;
+    return isBusy ? Math.min(maxWindowBytes, getBusyWindowBytes()) : maxWindowBytes;
   }
 
   void updateWindow(double loopUtilization, int nodeCount, long nowNanos) {
@@ -79,8 +88,8 @@ final class WindowSizer {
     bytesPerNano += UPDATE_WEIGHT * (latestRate - bytesPerNano);
     if (slowCountExcess > 0) {
       // A latency that every commit has is a distance, or a queue that an InFlightLimit handles.
-      long coveredBytes = getCoveredBytes(MAX_LATENCY_NANOS, /* latencyFactor= */ 2);
-      maxWindowBytes = Math.clamp(coveredBytes, maxWindowBytes / 2, 2 * maxWindowBytes);
+      long targetBytes = getCoveredBytes(MAX_LATENCY_NANOS, /* latencyFactor= */ 2);
+      maxWindowBytes = Math.clamp(targetBytes, maxWindowBytes / 2, 2 * maxWindowBytes);
     } else if (committedBytes > 0) {
       maxWindowBytes += maxWindowBytes / 8;
     }
@@ -88,13 +97,16 @@ final class WindowSizer {
     long minBytes =
         Math.max(InFlightLimit.MIN_LIMIT_BYTES, 3 * budgetBytes / 8 / Math.max(3, nodeCount));
     maxWindowBytes = Math.min(budgetBytes, Math.max(minBytes, maxWindowBytes));
-    busyWindowBytes =
-        Math.max(
-            budgetBytes / BUSY_BUDGET_DIVISOR,
-            getCoveredBytes(BUSY_COVERED_NANOS, BUSY_LATENCY_FACTOR));
+    coveredBytes = getCoveredBytes(BUSY_COVERED_NANOS, BUSY_LATENCY_FACTOR);
+    failoverUpdateCount = Math.max(0, failoverUpdateCount - 1);
     startNanos = nowNanos;
     committedBytes = 0;
     slowCountExcess = 0;
+  }
+
+  private long getBusyWindowBytes() {
+    int divisor = failoverUpdateCount > 0 ? FAILOVER_BUDGET_DIVISOR : BUSY_BUDGET_DIVISOR;
+    return Math.max(budgetBytes / divisor, coveredBytes);
   }
 
   private long getCoveredBytes(long minNanos, int latencyFactor) {

@@ -247,13 +247,17 @@ public final class Gateway {
   }
 
   void onCommitReceived() {
-    if (budget.isOverloadStarting(loop)) {
-      expectBacklog();
+    if (budget.detectOverload(loop)) {
+      updateWindows();
     }
   }
 
   private void expectBacklog() {
     budget.expectBacklog();
+    updateWindows();
+  }
+
+  private void updateWindows() {
     for (ClientConnection client : clients.values()) {
       if (client.commits != null) {
         client.commits.updateWindow(loop.getNanos());

@@ -30,6 +30,7 @@ final class InDoubtResolver {
   private static final long WATERMARK_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final long MAX_WATERMARK_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int LATE_VOTE_ROUND_COUNT = 3;
   private static final AbortReason LATE_VOTE =
       new AbortReason.Refusal(
           ErrorDetail.of(
@@ -235,7 +236,7 @@ final class InDoubtResolver {
   private void reviewAttempt(Attempt attempt, long nowNanos) {
     if (mayAbortAlone(attempt)
         && attempt.isCommitHandled
-        && nowNanos - attempt.prepareCommitNanos >= Timeouts.LATE_VOTE_NANOS
+        && nowNanos - attempt.prepareCommitNanos >= getLateVoteNanos(attempt)
         && shouldAbortAlone(attempt)) {
       overlay.countEvent("commit.aborted_by_last_voter");
       if (!attempt.isCoordinator()) {
@@ -264,6 +265,12 @@ final class InDoubtResolver {
 
   private boolean waitsForOutage(Attempt attempt) {
     return overlay.findLeaderlessPeer(attempt) >= 0 || overlay.findBlockingPartition(attempt) >= 0;
+  }
+
+  /** A successor's vote takes up to three replication rounds, which slow syncs make long. */
+  private static long getLateVoteNanos(Attempt attempt) {
+    return Timeouts.LATE_VOTE_NANOS
+        + LATE_VOTE_ROUND_COUNT * (attempt.prepareCommitNanos - attempt.startNanos);
   }
 
   private static boolean mayAbortAlone(Attempt attempt) {

@@ -22,10 +22,18 @@ class CommitBudgetTest {
   @Test
   void onlyABusyLoopKeepsABacklogInItsClients() {
     assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
-    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 12);
-    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 12);
-    assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 12 + 1000);
+    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
+    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
+    assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 4 + 1000);
     assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void failoverShrinksTheWindowsAtOnceAndOnlyBriefly() {
+    runTicks(0.5, 10, 5);
+    budget.expectBacklog();
+    assertThat(budget.getWindowBytes(0)).isEqualTo(BUDGET_BYTES / 12);
+    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
   }
 
   @Test
