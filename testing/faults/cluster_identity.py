@@ -8,6 +8,9 @@ from pathlib import Path
 
 INIT_TIMEOUT_SECONDS = 120
 
+# The default depends on the machine's cores, and a case must stage on every machine.
+PARTITION_COUNT = 48
+
 
 def initialize_cluster(
     run_command: Callable[..., subprocess.CompletedProcess], node_count: int, *options: str
@@ -19,6 +22,8 @@ def initialize_cluster(
     """
     if node_count < 3 and "--replicas" not in options:
         options += ("--replicas", str(node_count))
+    if not any(option.startswith("--partitions") for option in options):
+        options += ("--partitions", str(PARTITION_COUNT))
     arguments = ["cluster", "init", "--json", "--expected-nodes", str(node_count), *options]
     deadline = time.monotonic() + INIT_TIMEOUT_SECONDS
     while (result := run_command(*arguments)).returncode != 0:

@@ -78,6 +78,8 @@ class Cluster:
             "start",
             "--nodes",
             str(self.node_count),
+            "--partitions",
+            "48",
             "--dir",
             str(self.directory / "cluster"),
             "--base-port",

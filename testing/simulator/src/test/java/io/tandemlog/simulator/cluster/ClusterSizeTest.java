@@ -34,7 +34,7 @@ class ClusterSizeTest {
   @Test
   void idleTrafficIsBoundedAndExchangesSurviveAKill() {
     ControlFixture fixture =
-        startCluster(1, NODE_COUNT, InitialPlacement.getDefaultPartitionCount(NODE_COUNT));
+        startCluster(1, NODE_COUNT, InitialPlacement.getDefaultPartitionCount(NODE_COUNT, 1));
     SimulatedCluster cluster = fixture.cluster;
     fixture.runFor(3 * SECOND);
     long[] frameCount = {0};

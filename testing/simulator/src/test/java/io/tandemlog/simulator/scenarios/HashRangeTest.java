@@ -103,6 +103,7 @@ class HashRangeTest {
             metadata.clusterId(),
             metadata.nodes().values().stream().map(NodeRecord::description).toList(),
             swapped,
-            3));
+            3,
+            1));
   }
 }

@@ -13,7 +13,6 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.CommitStatus;
-import io.tandemlog.server.control.placement.InitialPlacement;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -188,14 +187,14 @@ class SplitTest {
 
   @Test
   void addedNodesCauseSplitsAndGetTheRing() {
-    SplitScenario split = new SplitScenario(1, ClusterSettings.createDefault(3, 26));
+    SplitScenario split = new SplitScenario(1, ClusterSettings.createDefault(3, 13));
     SimulatedCluster cluster = split.cluster;
     IntStream.range(0, 10).forEach(_ -> cluster.addNode().start());
 
     cluster.waitUntil(
-        "12 replicas on each node",
+        "6 replicas on each node",
         () ->
-            cluster.getPartitions().getCount() == InitialPlacement.getDefaultPartitionCount(13)
+            cluster.getPartitions().getCount() == 26
                 && cluster.getNodes().stream()
                     .allMatch(
                         node ->
@@ -204,7 +203,7 @@ class SplitTest {
                                         status ->
                                             status.groupId() != MessageTargets.CONTROLLER_GROUP)
                                     .count()
-                                == 12));
+                                == 6));
     cluster.waitUntilReplicated();
     assertThat(split.scenario.readTexts(STREAMS.toArray(String[]::new))).hasSameSizeAs(STREAMS);
   }

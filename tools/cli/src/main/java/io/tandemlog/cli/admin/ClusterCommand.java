@@ -45,7 +45,7 @@ public final class ClusterCommand {
         names = "--partitions",
         paramLabel = "P",
         description =
-            "Fixed for the cluster's lifetime. Default: 48, or 4 per node if that is more.")
+            "At the start; they split as nodes are added. Default: 2 per node, or more if the nodes have many cores.")
     private @Nullable Integer partitionCount;
 
     @Option(names = "--replicas", paramLabel = "R", description = "Per partition. Default: 3.")

@@ -433,15 +433,17 @@ public final class ClusterFounder implements CommandHandler {
                     : ""));
       }
       isDecided = true;
+      int loopCount = services.loops().size();
       ClusterMetadata metadata =
           InitialPlacement.createMetadata(
               loop.getRandom().nextLong(1, Long.MAX_VALUE),
               nodes,
               partitions == null
                   ? PartitionMap.createUniform(
-                      InitialPlacement.getDefaultPartitionCount(nodes.size()))
+                      InitialPlacement.getDefaultPartitionCount(nodes.size(), loopCount))
                   : partitions,
-              replicaCount);
+              replicaCount,
+              loopCount);
       listener.onAdmitted(
           nodes.indexOf(services.self()) + 1,
           metadata,

@@ -35,10 +35,20 @@ import java.util.stream.IntStream;
  * 4 replica peers at any cluster size. See {@code journal/decisions/placement.md}.
  */
 public final class InitialPlacement {
+  /** A node that stops or is slow then divides its work between both of its followers. */
+  private static final int MIN_LEADERS_PER_NODE = 2;
+
   private InitialPlacement() {}
 
-  public static int getDefaultPartitionCount(int nodeCount) {
-    return Math.max(48, 4 * nodeCount);
+  /**
+   * Returns the fewest partitions that keep the loops of {@code nodeCount} nodes busy, because each
+   * partition costs a log entry and its messages in every cycle. See {@code
+   * journal/decisions/partition-count.md}.
+   */
+  public static int getDefaultPartitionCount(int nodeCount, int loopCount) {
+    // The nodes of a small cluster have few sessions to serve, so each of their loops can lead.
+    int leaderCount = Math.max(loopCount - 1, Math.ceilDiv(3 * loopCount, Math.max(3, nodeCount)));
+    return Math.max(3, nodeCount) * Math.max(MIN_LEADERS_PER_NODE, leaderCount);
   }
 
   static int getControllerSize(int nodeCount) {
@@ -50,7 +60,8 @@ public final class InitialPlacement {
       long clusterId,
       List<NodeDescription> initialNodes,
       PartitionMap partitions,
-      int replicationFactor) {
+      int replicationFactor,
+      int loopCount) {
     int partitionCount = partitions.getCount();
     TreeMap<Integer, NodeRecord> nodes = new TreeMap<>();
     for (NodeDescription initialNode : initialNodes) {
@@ -95,7 +106,8 @@ public final class InitialPlacement {
         1,
         replicationFactor,
         ring.length + 1,
-        new GrowthState(ring.length, RingLayout.computeId(nodes.values(), partitionCount), false),
+        new GrowthState(
+            ring.length, loopCount, RingLayout.computeId(nodes.values(), partitionCount), false),
         nodes,
         Collections.emptySortedMap(),
         partitions,

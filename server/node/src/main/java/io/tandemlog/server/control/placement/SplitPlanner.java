@@ -32,12 +32,14 @@ final class SplitPlanner {
     ClusterMetadata metadata = editor.getResult();
     PartitionMap partitions = metadata.partitions();
     List<PartitionSplit> pendingSplits = partitions.listPendingSplits();
-    int goalCount = InitialPlacement.getDefaultPartitionCount(nodeCount);
+    int loopCount = metadata.growth().foundingLoopCount();
+    int goalCount = InitialPlacement.getDefaultPartitionCount(nodeCount, loopCount);
     int missingCount = goalCount - partitions.getCount() - pendingSplits.size();
     // An operator's own choice holds until the cluster has outgrown the default of that time.
     if (missingCount <= 0
         || goalCount
-            <= InitialPlacement.getDefaultPartitionCount(metadata.growth().foundingNodeCount())) {
+            <= InitialPlacement.getDefaultPartitionCount(
+                metadata.growth().foundingNodeCount(), loopCount)) {
       return;
     }
     int[] replicaCounts = new int[metadata.nextNodeId()];

@@ -18,7 +18,8 @@ class SplitReportTest {
           1,
           VOTER_IDS.stream().map(id -> new NodeDescription(id, "host-" + id, "")).toList(),
           PartitionMap.createUniform(1),
-          3);
+          3,
+          1);
   private static final NodeHealth ALL_UP =
       new NodeHealth() {
         @Override

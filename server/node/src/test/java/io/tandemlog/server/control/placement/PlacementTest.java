@@ -34,9 +34,12 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
+  private static final int LOOP_COUNT = 3;
+
   private ClusterMetadata metadata = ClusterMetadata.EMPTY;
   private final Set<Integer> lostIds = new HashSet<>();
   private int moveCount;
@@ -98,7 +101,8 @@ class PlacementTest {
 
   @Property(tries = 30)
   void balancedClusterPlansNoMove(@ForAll @IntRange(min = 1, max = 60) int nodeCount) {
-    formCluster(nodeCount, InitialPlacement.getDefaultPartitionCount(nodeCount), 3, _ -> "");
+    formCluster(
+        nodeCount, InitialPlacement.getDefaultPartitionCount(nodeCount, LOOP_COUNT), 3, _ -> "");
     settleCluster();
 
     assertThat(metadata.version()).isEqualTo(1);
@@ -130,12 +134,16 @@ class PlacementTest {
       @ForAll boolean hasZones) {
     IntFunction<String> zones = index -> hasZones ? "zone-" + index % 3 : "";
     int nodeCount = 3 * oldPerZone * factor;
-    formCluster(3 * oldPerZone, 48, 3, zones);
+    formCluster(
+        3 * oldPerZone,
+        InitialPlacement.getDefaultPartitionCount(3 * oldPerZone, LOOP_COUNT),
+        3,
+        zones);
     addNodes(nodeCount - 3 * oldPerZone, zones);
     settleCluster();
 
     assertThat(metadata.partitions().getCount())
-        .isEqualTo(InitialPlacement.getDefaultPartitionCount(nodeCount));
+        .isEqualTo(InitialPlacement.getDefaultPartitionCount(nodeCount, LOOP_COUNT));
     assertThat(IntStream.of(SplitPlanner.classifyWidths(metadata.partitions())).max())
         .isIn(OptionalInt.of(0), OptionalInt.of(1));
     assertThat(getMaxPeerCount()).isLessThanOrEqualTo(4);
@@ -168,8 +176,8 @@ class PlacementTest {
         assertThat(getMaxPeerCount()).as("the peers of %d nodes", index + 1).isLessThanOrEqualTo(6);
       }
     }
-    assertThat(metadata.partitions().getCount()).isEqualTo(240);
-    assertThat(moveCount).isLessThan(3500);
+    assertThat(metadata.partitions().getCount()).isEqualTo(120);
+    assertThat(moveCount).isLessThan(1750);
   }
 
   @Test
@@ -188,12 +196,19 @@ class PlacementTest {
   @Test
   void splitsAlternateWithMovesInALargeGrowth() {
     formCluster(3, 48, 3, index -> "zone-" + index);
-    addNodes(297, index -> "zone-" + index % 3);
+    addNodes(597, index -> "zone-" + index % 3);
     settleCluster();
 
     assertThat(metadata.partitions().getCount()).isEqualTo(1200);
     assertThat(highestReplicaCount).isEqualTo(SplitPlanner.MAX_REPLICAS_PER_NODE);
     assertThat(getMaxPeerCount()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3,9", "3,1,6", "3,3,9", "3,8,24", "4,3,12", "12,3,24", "48,8,336", "1000,1,2000"})
+  void defaultPartitionCountFollowsNodesAndLoops(int nodeCount, int loopCount, int expectedCount) {
+    assertThat(InitialPlacement.getDefaultPartitionCount(nodeCount, loopCount))
+        .isEqualTo(expectedCount);
   }
 
   @Test
@@ -204,7 +219,7 @@ class PlacementTest {
 
     addNodes(1, _ -> "");
     settleCluster();
-    assertThat(metadata.partitions().getCount()).isEqualTo(100);
+    assertThat(metadata.partitions().getCount()).isEqualTo(50);
   }
 
   @Test
@@ -449,7 +464,7 @@ class PlacementTest {
             .toList();
     metadata =
         InitialPlacement.createMetadata(
-            1, initialVoters, PartitionMap.createUniform(partitionCount), replicaCount);
+            1, initialVoters, PartitionMap.createUniform(partitionCount), replicaCount, LOOP_COUNT);
     moveCount = 0;
   }
 
