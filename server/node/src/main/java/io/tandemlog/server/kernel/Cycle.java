@@ -66,7 +66,9 @@ public final class Cycle {
   private final long originNanos;
   private final LongAdder messageCount = new LongAdder();
   private final AtomicLong lastSyncNanos;
+  private final LongAdder transactionCount = new LongAdder();
   private double messagesPerSecond;
+  private double transactionsPerSecond;
   private volatile double messageWeight = 1;
   private volatile int lengthFactor = 1;
   private volatile long expectedLoadEndNanos;
@@ -95,6 +97,11 @@ public final class Cycle {
             Math.clamp((long) (messageWeight / WEIGHT_PER_LENGTH_FACTOR), 1, MAX_LENGTH_FACTOR));
   }
 
+  /** Counts applied transactions, because a node that only follows gets many in one message. */
+  public void countTransactions(int count) {
+    transactionCount.add(count);
+  }
+
   public void countMessages(int count) {
     messageCount.add(count);
   }
@@ -109,9 +116,11 @@ public final class Cycle {
     messagesPerSecond =
         updateAverage(
             messagesPerSecond, messageCount.sumThenReset() * 1e9 / elapsedNanos, elapsedNanos);
+    transactionsPerSecond = updateAverage(transactionsPerSecond, transactionCount.sumThenReset() * 1e9 / elapsedNanos, elapsedNanos);
+    double eventsPerSecond = Math.max(messageWeight * messagesPerSecond, transactionsPerSecond);
     double share =
         Math.max(
-            (messageWeight * messagesPerSecond - MIN_MESSAGES_PER_SECOND)
+            (eventsPerSecond - MIN_MESSAGES_PER_SECOND)
                 / (FULL_MESSAGES_PER_SECOND - MIN_MESSAGES_PER_SECOND),
             (utilization - MIN_UTILIZATION) / (FULL_UTILIZATION - MIN_UTILIZATION));
     scale = Integer.highestOneBit(Math.clamp((long) (share * FULL_SCALE), 0, FULL_SCALE));

@@ -107,6 +107,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
       return false;
     }
     host.memory.onEntryApplied();
+    host.context.loop().getCycle().countTransactions(applier.takePrepareCount());
     state.setLastEntryIndex(index);
     reportSplit();
     if (leader != null) {

@@ -24,6 +24,17 @@ class CycleTest {
   }
 
   @Test
+  void nodeThatOnlyFollowsCyclesByItsTransactions() {
+    cycle.countTransactions(3000);
+    applyLoad(4000, 0.1);
+    assertThat(cycle.getLengthNanos()).isZero();
+
+    cycle.countTransactions(100_000);
+    applyLoad(4000, 0.1);
+    assertThat(cycle.getLengthNanos()).isEqualTo(2 * MILLISECOND);
+  }
+
+  @Test
   void lengthFollowsTheLoadBothWays() {
     applyLoad(8000, 0);
     assertThat(cycle.getLengthNanos()).isEqualTo(MILLISECOND / 2);

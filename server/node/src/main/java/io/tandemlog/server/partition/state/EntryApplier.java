@@ -47,6 +47,7 @@ public final class EntryApplier {
   private final IntArrayList nameHashes = new IntArrayList();
 
   private int nextHashIndex;
+  private int prepareCount;
 
   private final Set<Stream> loadingStreams = new HashSet<>();
 
@@ -97,6 +98,9 @@ public final class EntryApplier {
     state.streams.onEntryApplied(streams.size(), preloadedEntryCount > 0);
     return true;
   }
+
+  /** Returns the number of {@code PREPARE} rows that were applied since the last call. */
+  public int takePrepareCount() { int count = prepareCount; prepareCount = 0; return count; }
 
   /** A follower applies in bursts, so the misses of many small entries can overlap. */
   private void prefetchEntries(byte[] operations) {
@@ -221,7 +225,7 @@ public final class EntryApplier {
     for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
       ArrayReader input = rows.body;
       switch (rows.getType()) {
-        case Rows.PREPARE -> payloadPosition += applyPrepare(input, payloadPosition);
+        case Rows.PREPARE -> {payloadPosition += applyPrepare(input, payloadPosition); prepareCount++;}
         case Rows.PUBLISH -> applyPublish(rows, streams.get(streamIndex++));
         case Rows.TRIM -> {
           input.skipBytes(input.readVarintAsInt());
