@@ -1,5 +1,7 @@
 # CPU per exchange on three nodes
 
+The default of 48 partitions is superseded by [partition-count.md](../decisions/partition-count.md).
+
 ## Problem
 
 [The cycle](../decisions/cycle.md) cut the CPU of 12 nodes to about 40%, but on 3 nodes at 100,000/s it cost more than 0.2.0. The goal was 70% of 0.2.0's 43 µs, with a p99 of at most its 25 ms.

@@ -116,7 +116,11 @@ public final class Cycle {
     messagesPerSecond =
         updateAverage(
             messagesPerSecond, messageCount.sumThenReset() * 1e9 / elapsedNanos, elapsedNanos);
-    transactionsPerSecond = updateAverage(transactionsPerSecond, transactionCount.sumThenReset() * 1e9 / elapsedNanos, elapsedNanos);
+    transactionsPerSecond =
+        updateAverage(
+            transactionsPerSecond,
+            transactionCount.sumThenReset() * 1e9 / elapsedNanos,
+            elapsedNanos);
     double eventsPerSecond = Math.max(messageWeight * messagesPerSecond, transactionsPerSecond);
     double share =
         Math.max(

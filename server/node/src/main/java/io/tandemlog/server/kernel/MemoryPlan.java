@@ -63,6 +63,10 @@ public record MemoryPlan(long heapBytes) {
     return Math.min(heapBytes / 16, 32 << 20);
   }
 
+  public long getReusedBufferBytes() {
+    return Math.min(heapBytes / 128, 28 << 20);
+  }
+
   public long getKeyFilterBytes() {
     return heapBytes / 8;
   }

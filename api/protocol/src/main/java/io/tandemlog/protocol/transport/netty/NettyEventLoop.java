@@ -90,7 +90,7 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public final ByteBufAllocator getAllocator() {
+  public ByteBufAllocator getAllocator() {
     return Sockets.ALLOCATOR;
   }
 

@@ -1,13 +1,16 @@
 package io.tandemlog.server.node.runtime;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.tandemlog.archive.store.HttpUrlClient;
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.netty.MovableEventLoop;
+import io.tandemlog.protocol.transport.netty.Sockets;
 import io.tandemlog.protocol.transport.netty.TlsContexts;
 import io.tandemlog.server.kernel.Cycle;
 import io.tandemlog.server.kernel.Iteration;
+import io.tandemlog.server.kernel.MemoryPlan;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
 import java.time.Instant;
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The production {@link NodeLoop}. */
 final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration.Phases {
+  private static final ByteBufAllocator ALLOCATOR =
+      new StackAllocator(
+          Sockets.ALLOCATOR,
+          new MemoryPlan(Runtime.getRuntime().maxMemory()).getReusedBufferBytes());
+
   private final int index;
   private final Workers workers;
   private final LoopScheduler scheduler;
@@ -42,6 +50,11 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
     this.index = index;
     this.workers = workers;
     this.tls = tls;
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return ALLOCATOR;
   }
 
   @Override

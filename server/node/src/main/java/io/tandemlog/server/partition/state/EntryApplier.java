@@ -100,7 +100,11 @@ public final class EntryApplier {
   }
 
   /** Returns the number of {@code PREPARE} rows that were applied since the last call. */
-  public int takePrepareCount() { int count = prepareCount; prepareCount = 0; return count; }
+  public int takePrepareCount() {
+    int count = prepareCount;
+    prepareCount = 0;
+    return count;
+  }
 
   /** A follower applies in bursts, so the misses of many small entries can overlap. */
   private void prefetchEntries(byte[] operations) {
@@ -225,7 +229,10 @@ public final class EntryApplier {
     for (RowCursor rows = new RowCursor(operations); rows.moveToNext(); ) {
       ArrayReader input = rows.body;
       switch (rows.getType()) {
-        case Rows.PREPARE -> {payloadPosition += applyPrepare(input, payloadPosition); prepareCount++;}
+        case Rows.PREPARE -> {
+          payloadPosition += applyPrepare(input, payloadPosition);
+          prepareCount++;
+        }
         case Rows.PUBLISH -> applyPublish(rows, streams.get(streamIndex++));
         case Rows.TRIM -> {
           input.skipBytes(input.readVarintAsInt());

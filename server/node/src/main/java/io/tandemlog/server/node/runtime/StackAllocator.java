@@ -1,0 +1,148 @@
+package io.tandemlog.server.node.runtime;
+
+import io.netty.buffer.AbstractByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.internal.CleanableDirectBuffer;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a loop the small buffer that its thread has released last, which is still in the cache.
+ * Netty's pool reuses the oldest one. The number of these buffers is bounded, and all other
+ * requests go to the pool. See {@code journal/decisions/buffer-reuse.md}.
+ */
+final class StackAllocator extends AbstractByteBufAllocator {
+
+  private static final int MIN_BUFFER_BYTES = 512;
+  private static final int SIZE_CLASS_COUNT = 7;
+
+  private final ByteBufAllocator pool;
+  private final List<SizeClass> sizeClasses;
+
+  /** {@code maxBytes} bounds the initial capacities of all reused buffers. */
+  StackAllocator(ByteBufAllocator pool, long maxBytes) {
+    super(/* preferDirect= */ true);
+    this.pool = pool;
+    sizeClasses =
+        IntStream.range(0, SIZE_CLASS_COUNT)
+            .mapToObj(
+                index -> new SizeClass(MIN_BUFFER_BYTES << index, maxBytes / SIZE_CLASS_COUNT))
+            .toList();
+  }
+
+  @Override
+  public boolean isDirectBufferPooled() {
+    return true;
+  }
+
+  @Override
+  protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+    return pool.heapBuffer(initialCapacity, maxCapacity);
+  }
+
+  @Override
+  protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+    int index =
+        Integer.SIZE
+            - Integer.numberOfLeadingZeros(Math.max(initialCapacity - 1, 0) / MIN_BUFFER_BYTES);
+    ByteBuf buffer =
+        index < SIZE_CLASS_COUNT && maxCapacity == Integer.MAX_VALUE && isLoopThread()
+            ? sizeClasses.get(index).takeBuffer()
+            : null;
+    return buffer != null ? buffer : pool.directBuffer(initialCapacity, maxCapacity);
+  }
+
+  private static boolean isLoopThread() {
+    return Thread.currentThread() instanceof FastThreadLocalThread;
+  }
+
+  private final class SizeClass extends FastThreadLocal<ArrayDeque<ReusedBuffer>> {
+    private final int bufferBytes;
+    private final int maxStackSize;
+    private final AtomicInteger uncreatedCount;
+
+    /** Returns buffers from the threads that release more than they allocate. */
+    private final ConcurrentLinkedDeque<ReusedBuffer> sharedBuffers = new ConcurrentLinkedDeque<>();
+
+    SizeClass(int bufferBytes, long maxBytes) {
+      this.bufferBytes = bufferBytes;
+      uncreatedCount = new AtomicInteger((int) (maxBytes / bufferBytes));
+      maxStackSize = Math.min(128, uncreatedCount.get() / 8);
+    }
+
+    @Override
+    protected ArrayDeque<ReusedBuffer> initialValue() {
+      return new ArrayDeque<>();
+    }
+
+    @Nullable ByteBuf takeBuffer() {
+      ReusedBuffer buffer = get().pollLast();
+      buffer = buffer != null ? buffer : sharedBuffers.pollLast();
+      if (buffer != null) {
+        return buffer.reset();
+      }
+      return uncreatedCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0
+          ? new ReusedBuffer(this)
+          : null;
+    }
+
+    void returnBuffer(ReusedBuffer buffer) {
+      if (isLoopThread() && get().size() < maxStackSize) {
+        get().addLast(buffer);
+      } else {
+        sharedBuffers.addLast(buffer);
+      }
+    }
+  }
+
+  private final class ReusedBuffer extends UnpooledUnsafeDirectByteBuf {
+    private final SizeClass sizeClass;
+
+    ReusedBuffer(SizeClass sizeClass) {
+      super(StackAllocator.this, sizeClass.bufferBytes, Integer.MAX_VALUE);
+      this.sizeClass = sizeClass;
+    }
+
+    ByteBuf reset() {
+      resetRefCnt();
+      return clear();
+    }
+
+    /** A buffer can grow to any size, and the pool's pages need no page faults. */
+    @Override
+    protected CleanableDirectBuffer allocateDirectBuffer(int capacity) {
+      return new PooledMemory(((StackAllocator) alloc()).pool.directBuffer(capacity, capacity));
+    }
+
+    @Override
+    protected void deallocate() {
+      if (capacity() == sizeClass.bufferBytes) {
+        sizeClass.returnBuffer(this);
+      } else {
+        super.deallocate();
+        sizeClass.uncreatedCount.incrementAndGet();
+      }
+    }
+  }
+
+  private record PooledMemory(ByteBuf pooledBuffer) implements CleanableDirectBuffer {
+    @Override
+    public ByteBuffer buffer() {
+      return pooledBuffer.nioBuffer(0, pooledBuffer.capacity());
+    }
+
+    @Override
+    public void clean() {
+      pooledBuffer.release();
+    }
+  }
+}
