@@ -55,6 +55,36 @@ class LogCleanerTest {
     assertRecordsOnEveryNode();
   }
 
+  @Test
+  void retentionKeepsUpOnADiskThatHoldsLessThanTwoCheckpointIntervals() {
+    startCluster(1, 1, 2, ClusterSettings.createDefault(1, 2).replication());
+    cluster.waitFor(
+        client.admin("retention", "{\"prefix\":\"\",\"max_bytes\":" + QUOTA_BYTES * 6 / 10 + "}"));
+
+    for (int second = 0; second < 120; second++) {
+      appendRecords(STREAMS, 40);
+      scenario.runFor(SECOND);
+    }
+
+    assertThat(scenario.getCount("commit.refused_by_leader.DISK_FULL")).isZero();
+  }
+
+  @Test
+  void logOfTinyRecordsIsCompactedBeforeRetentionFirstTrims() {
+    startCluster(1, 1, 1);
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"\",\"max_age_s\":86400}"));
+    MemoryStorage storage = cluster.getNode(0).getDisk().getStorage();
+    storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + RESERVE_BYTES * 3 / 2);
+
+    for (int index = 0; index < 4000; index++) {
+      scenario.commit(client, appendToAll("text", "tiny"));
+      scenario.runFor(SECOND / 50);
+    }
+
+    assertThat(storage.getLog().hasReleasedRecords()).isTrue();
+    assertThat(scenario.getCount("commit.refused_by_leader.DISK_FULL")).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {250, 300})
   void readGetsRecentlyTrimmedRecordsWhichAreFreedLater(int firstOffset) {

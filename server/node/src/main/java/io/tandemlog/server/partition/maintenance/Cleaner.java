@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
@@ -30,6 +31,9 @@ public final class Cleaner {
 
   /** Writes during a pause must leave most of the headroom to those during the next run. */
   private static final int HEADROOM_BYTES_PER_PAUSE_BYTE = 4;
+
+  /** Retention trims a record after one checkpoint, and the cleaner frees it after the next. */
+  private static final int HEADROOM_BYTES_PER_UNCHECKPOINTED_BYTE = 3;
 
   /** A pause, the wait for a check and a run's scans can take this many intervals together. */
   private static final int LOOKAHEAD_INTERVAL_COUNT = 5;
@@ -227,15 +231,21 @@ public final class Cleaner {
     eraser.startAttemptIfDue();
     SharedLog log = context.log();
     // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
-    // But only a whole log can rebuild a damaged store, so it stays whole down to the reserve.
-    boolean keepsWholeLog = garbageEndPosition == 0 && !log.hasReleasedRecords();
+    // But only a whole log can rebuild a damaged store, so it stays whole down to the reserve,
+    // unless retention is going to trim it anyway.
+    boolean keepsWholeLog =
+        garbageEndPosition == 0
+            && !log.hasReleasedRecords()
+            && context.cluster().getRetentionPolicy().rules().stream()
+                .noneMatch(RetentionRule::hasLimit);
     boolean isShortOfSpace = log.getSpacePressure() > 0 && !keepsWholeLog;
+    long uncheckpointedBytes = log.getEndPosition() - logOwner.getLowestNeededPosition();
     boolean needsCheckpoint =
-        log.isNearlyFull()
-            || (isShortOfSpace
-                && log.getEndPosition() - logOwner.getLowestNeededPosition()
-                    > log.getHeadroomBytes());
-    if (erasureRequest != null || (needsCheckpoint && !isPausing())) {
+        uncheckpointedBytes > log.getHeadroomBytes() / HEADROOM_BYTES_PER_UNCHECKPOINTED_BYTE;
+    if (needsCheckpoint && keepsWholeLog && !log.isNearlyFull() && erasureRequest == null) {
+      logOwner.checkpointNode(this::scheduleCheck);
+    } else if (erasureRequest != null
+        || ((needsCheckpoint || log.isNearlyFull()) && !isPausing())) {
       logOwner.checkpointNode(this::run);
     } else if (isShortOfSpace
         || hasNewGarbage
@@ -284,7 +294,7 @@ public final class Cleaner {
   }
 
   /** On a full disk the log does not grow by a segment, so idle runs keep their pauses. */
-  private static long getPauseBytes(SharedLog log) {
+  static long getPauseBytes(SharedLog log) {
     return Math.max(log.getHeadroomBytes() / HEADROOM_BYTES_PER_PAUSE_BYTE, log.getSegmentBytes());
   }
 }

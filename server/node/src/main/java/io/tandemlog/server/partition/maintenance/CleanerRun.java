@@ -35,6 +35,9 @@ final class CleanerRun {
    */
   private static final double LIVE_FRACTION_MARGIN = 1.0 / 8;
 
+  /** A step with a higher live fraction copies more than it frees. */
+  private static final double DENSE_LIVE_FRACTION = 0.5;
+
   private static final int SEGMENT_BYTES_PER_PAGE_BYTE = 1024;
 
   private final LoopContext context;
@@ -51,6 +54,12 @@ final class CleanerRun {
 
   /** What the steps have compacted since the last release. */
   private LogRanges unreleasedRanges = new LogRanges();
+
+  /**
+   * The end of the log from which no dense step starts. Other writes have then taken so much space
+   * that a new run, which sees the trims since this one began, frees more for less.
+   */
+  private long denseEndPosition;
 
   private double startPressure;
   private boolean needsRepeat;
@@ -224,6 +233,7 @@ final class CleanerRun {
                     options.isShortOfSpace ? liveOffset : chunk.getFirstOffset()),
             chunkCount -> {
               scannedChunkCount = chunkCount;
+              denseEndPosition = log.getEndPosition() + Cleaner.getPauseBytes(log);
               runStep(steps, plan, 0);
             })
         .scanRemainingPages();
@@ -237,6 +247,7 @@ final class CleanerRun {
       runJob(() -> MovePlan.deletePages(context.store()), () -> releaseRanges(this::finish));
       return;
     }
+    denseEndPosition += steps.get(stepIndex).liveBytes();
     new SegmentCompaction(
             context,
             steps.get(stepIndex),
@@ -248,6 +259,12 @@ final class CleanerRun {
   }
 
   private boolean shouldRunStep(CleaningStep step) {
+    if (options.census == null
+        && step.liveFraction() > DENSE_LIVE_FRACTION
+        && log.getEndPosition() > denseEndPosition) {
+      hasMoreToFree = true;
+      return false;
+    }
     double pressure = log.getSpacePressure();
     if (pressure < startPressure
         && options.census == null
