@@ -1,6 +1,7 @@
 """Consumer groups against a real node. The Java client's ConsumerGroupTest has more schedules."""
 
 import asyncio
+import itertools
 import json
 from collections import Counter
 from pathlib import Path
@@ -148,6 +149,16 @@ async def test_failing_input_becomes_a_dead_letter_and_its_inbox_goes_on(group, 
     assert group.calls == {"poison": 3, "after": 1}
     assert (letter.text, letter.headers["dead-letter-offset"]) == ("poison", "0")
     assert type(error).__name__ in letter.headers["dead-letter-error"]
+
+
+async def test_waiting_inputs_share_a_transaction_unless_one_of_them_fails(group):
+    for data in "a", "b", "c", "d", b"\xff", "e", "f", "g", "h":
+        await group.send_input(data, "a")
+    async with group.join(max_batch_size=3):
+        replies = await group.take_records(group.caller, 8)
+    batches = itertools.groupby(replies, lambda reply: reply.transaction_id)
+    assert ["".join(one.text for one in batch) for _, batch in batches] == ["abc", "d", "e", "fgh"]
+    assert [letter.data for letter in await group.take_records(group.dead_letters, 1)] == [b"\xff"]
 
 
 async def test_last_takeovers_run_one_at_a_time_and_the_next_is_a_dead_letter(group):

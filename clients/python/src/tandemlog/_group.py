@@ -33,6 +33,7 @@ class GroupSettings:
     dead_letter_stream: str
     retry_delay: float
     host_timeout: float
+    max_batch_size: int
 
     def __post_init__(self) -> None:
         check_prefix(self.prefix)
@@ -44,6 +45,7 @@ class GroupSettings:
         if not callable(self.handler):
             raise TypeError(f"handler is {self.handler!r}; expected an async function")
         check_range("max_attempts", self.max_attempts, 1)
+        check_range("max_batch_size", self.max_batch_size, 1)
         check_timeout("retry_delay", self.retry_delay)
         if not 1 <= self.host_timeout <= 86_400:
             raise ValueError(f"host_timeout is {self.host_timeout}; expected 1 to 86400 seconds")

@@ -38,10 +38,12 @@ class Inbox:
         "_context",
         "_cursors",
         "_follow",
+        "_later_inputs",
         "_may_be_owner",
         "_skipped_end_offset",
         "_sleep",
         "_takeover_permit",
+        "_unbatched_end_offset",
         "is_stopped",
         "stream",
     )
@@ -55,6 +57,10 @@ class Inbox:
         self._cursors: _Cursors | None = None
         self._may_be_owner = False
         self._skipped_end_offset = 0
+        # The inputs below this offset join no batch, because one of them may have failed.
+        self._unbatched_end_offset = 0
+        # The inputs after the current one that were taken from the follow for a batch.
+        self._later_inputs: list[Record] = []
         self._sleep: asyncio.Future[None] | None = None
         self._takeover_permit: Permit | None = None
 
@@ -69,12 +75,14 @@ class Inbox:
         """Returns the end offset of a stream that has ended, or None after `stop`."""
         start = cursor_start = Position.cursor(self._context.settings.group)
         while not self.is_stopped:
-            self._cursors, self._skipped_end_offset = None, 0
+            self._cursors, self._skipped_end_offset, self._later_inputs = None, 0, []
             try:
                 with Follow(self._context.core.follows, self.stream, start, False) as self._follow:
                     start = cursor_start
                     async for record in self._follow:
                         await self._consume_input(record)
+                        while self._later_inputs:
+                            await self._consume_input(self._later_inputs.pop(0))
                     if not self.is_stopped:
                         end_offset = self._follow.next_offset
                         return -1 if end_offset is None else end_offset
@@ -101,7 +109,7 @@ class Inbox:
                         cursors = await self._claim_inbox(record, is_overdue)
                 if cursors and not self.is_stopped:
                     self._cursors = await self._run_attempt(record, cursors)
-                    self._skipped_end_offset = self._cursors.position
+                    self._skipped_end_offset = (self._cursors or cursors).position
                     first_round = self._context.round_count
             except TandemError as error:
                 await self._report_error(error)
@@ -133,6 +141,8 @@ class Inbox:
         self._skipped_end_offset = stored.position
         has_other_owner = stored.owner not in (0, context.host_id)
         is_takeover = has_other_owner and stored.owner not in context.members
+        if is_takeover or stored.failures:
+            self._unbatched_end_offset = record.offset + context.settings.max_batch_size
         if record.offset < stored.position or (has_other_owner and not (is_takeover or is_overdue)):
             return None
         claimed = stored._replace(owner=context.host_id, takeovers=stored.takeovers + is_takeover)
@@ -155,8 +165,8 @@ class Inbox:
             logger.warning(message, stored.position, record.offset - 1, self.stream)
         return claimed
 
-    async def _run_attempt(self, record: Record, cursors: _Cursors) -> _Cursors:
-        """Returns the cursors after a reply, a failure or a dead letter."""
+    async def _run_attempt(self, record: Record, cursors: _Cursors) -> _Cursors | None:
+        """Returns the cursors after a reply, a failure or a dead letter; None if a batch fails."""
         settings = self._context.settings
         advanced = _Cursors(record.offset + 1, cursors.owner, 0, 0)
         failure = None
@@ -165,9 +175,14 @@ class Inbox:
         elif cursors.failures >= settings.max_attempts:
             reason = f"{cursors.failures} attempts have failed"
         else:
-            failure = await self._try_reply(record, self._create_transaction(cursors, advanced))
+            batch = await self._create_batch(record)
+            answered = advanced._replace(position=record.offset + len(batch))
+            failure = await self._try_reply(batch, self._create_transaction(cursors, answered))
             if failure is None:
-                return advanced
+                return answered
+            self._unbatched_end_offset = max(self._unbatched_end_offset, answered.position)
+            if len(batch) > 1:
+                return None
             reason = "".join(traceback.format_exception_only(failure)).strip()
         subject = f"offset {record.offset} of {self.stream!r}"
         if failure is not None and cursors.failures + 1 < settings.max_attempts:
@@ -182,10 +197,20 @@ class Inbox:
         logger.error(message, subject, settings.dead_letter_stream, reason, exc_info=failure)
         return advanced
 
-    async def _try_reply(self, record: Record, reply: Transaction) -> BaseException | None:
-        """Returns why the attempt has failed. Raises an error that is not the input's fault."""
+    async def _create_batch(self, record: Record) -> list[Record]:
+        """Returns `record`, and the received inputs that may share its transaction."""
+        is_unbatched = record.offset < self._unbatched_end_offset
+        later_count = 0 if is_unbatched else self._context.settings.max_batch_size - 1
+        follow = self._follow
+        while len(self._later_inputs) < later_count and follow and follow._subscription.records:
+            self._later_inputs.append(await anext(follow))
+        return [record, *self._later_inputs[:later_count]]
+
+    async def _try_reply(self, batch: list[Record], reply: Transaction) -> BaseException | None:
+        """Returns why the attempt has failed. Raises an error that is not the inputs' fault."""
         try:
-            await self._context.settings.handler(record, reply)
+            for record in batch:
+                await self._context.settings.handler(record, reply)
         except Exception as error:
             return error
         except asyncio.CancelledError as error:

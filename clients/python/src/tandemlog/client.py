@@ -178,6 +178,7 @@ class Client:
         dead_letter_stream: str | None = None,
         retry_delay: float = 0.25,
         host_timeout: float = 3,
+        max_batch_size: int = 1,
     ) -> GroupMember:
         """Joins `group`, whose hosts share the streams with `prefix`, later ones included.
 
@@ -188,11 +189,19 @@ class Client:
             dead_letter_stream: The default is `consumer-groups/GROUP/dead-letters`.
             retry_delay: The seconds after the first failure. It doubles up to a minute.
             host_timeout: The seconds after which this host removes a silent one.
+            max_batch_size: How many waiting records of a stream may share one transaction.
         """
         if dead_letter_stream is None:
             dead_letter_stream = f"{GROUP_STREAM_PREFIX}{group}/dead-letters"
         settings = GroupSettings(
-            prefix, group, handler, max_attempts, dead_letter_stream, retry_delay, host_timeout
+            prefix,
+            group,
+            handler,
+            max_attempts,
+            dead_letter_stream,
+            retry_delay,
+            host_timeout,
+            max_batch_size,
         )
         return GroupMember(self._core, settings)
 

@@ -1,6 +1,9 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,7 +33,13 @@ final class GroupInbox {
   /** The inputs below this offset have been consumed. */
   long skippedEndOffset;
 
+  /** The inputs below this offset join no batch, because one of them may have failed. */
+  long unbatchedEndOffset;
+
   private final LongConsumer endListener;
+
+  /** The inputs after the current one that were taken from the follow for a batch. */
+  private final ArrayDeque<StreamRecord> laterInputs = new ArrayDeque<>(0);
 
   /** Null while the inbox waits to follow its stream again, and after its end. */
   private @Nullable InputFollow follow;
@@ -71,6 +80,20 @@ final class GroupInbox {
     }
     endWait();
     context.post(this::takeInputs);
+  }
+
+  /** Returns the current {@code input}, and the received ones that may share its transaction. */
+  List<StreamRecord> createBatch(StreamRecord input) {
+    int laterCount =
+        input.getOffset() < unbatchedEndOffset ? 0 : context.options.maxBatchSize() - 1;
+    while (laterInputs.size() < laterCount && follow != null && follow.hasRecords()) {
+      if (follow.take() instanceof StreamRecord later) {
+        laterInputs.add(later);
+      }
+    }
+    List<StreamRecord> batch = new ArrayList<>(List.of(input));
+    laterInputs.stream().limit(laterCount).forEach(batch::add);
+    return batch;
   }
 
   /** Called by the current input, once the position is past it or the inbox is stopped. */
@@ -153,12 +176,13 @@ final class GroupInbox {
     if (follow != null) {
       follow.close();
       follow = null;
+      laterInputs.clear();
     }
   }
 
   private void takeInputs() {
     while (follow != null && !isConsuming) {
-      Object item = follow.take();
+      Object item = laterInputs.isEmpty() ? follow.take() : laterInputs.remove();
       if (isStopped) {
         closeFollow();
         releaseInbox();

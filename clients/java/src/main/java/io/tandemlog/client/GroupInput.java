@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -73,6 +74,9 @@ final class GroupInput {
     inbox.skippedEndOffset = stored.position();
     boolean hasOtherOwner = stored.owner() != 0 && stored.owner() != context.hostId;
     boolean isTakeover = hasOtherOwner && !context.members.containsKey(stored.owner());
+    if (isTakeover || stored.failures() > 0) {
+      inbox.unbatchedEndOffset = offset + context.options.maxBatchSize();
+    }
     long takeovers = stored.takeovers() + (isTakeover ? 1 : 0);
     InboxCursors claimed =
         offset > stored.position()
@@ -130,55 +134,69 @@ final class GroupInput {
     } else if (cursors.failures() >= context.options.maxAttempts()) {
       commitDeadLetter(cursors, cursors.failures() + " attempts have failed", null);
     } else {
-      context.clientContext.dispatcher.execute(() -> callHandler(cursors));
+      List<StreamRecord> batch = inbox.createBatch(input);
+      context.clientContext.dispatcher.execute(() -> callHandler(cursors, batch));
     }
   }
 
   /** Runs on the handler executor. The reply is also encoded off the loop. */
-  private void callHandler(InboxCursors cursors) {
-    Transaction.Builder reply = cursors.createChange(context, inbox.stream, cursors.afterInput());
-    CompletionStage<?> stage;
-    try {
-      stage = requireNonNull(context.handler.handleInput(input, reply), "the handler's result");
-    } catch (Throwable e) {
-      stage = CompletableFuture.failedFuture(e);
+  private void callHandler(InboxCursors cursors, List<StreamRecord> batch) {
+    int inputCount = batch.size();
+    Transaction.Builder reply =
+        cursors.createChange(context, inbox.stream, cursors.afterInputs(inputCount));
+    CompletableFuture<?> stage = CompletableFuture.completedFuture(null);
+    for (StreamRecord each : batch) {
+      stage = stage.thenCompose(unused -> handleInput(each, reply));
     }
     var unused =
         stage
             .thenApply(result -> reply.build())
-            .thenAccept(transaction -> context.post(() -> commitReply(cursors, transaction)))
+            .thenAccept(built -> context.post(() -> commitReply(cursors, inputCount, built)))
             .exceptionally(
                 error -> {
                   Throwable cause = error instanceof CompletionException ? error.getCause() : null;
                   Throwable failure = cause != null ? cause : error;
                   String reason = failure.toString();
-                  context.post(() -> onAttemptFailed(cursors, reason, failure));
+                  context.post(() -> onAttemptFailed(cursors, inputCount, reason, failure));
                   return null;
                 });
   }
 
-  private void commitReply(InboxCursors cursors, Transaction reply) {
+  private CompletionStage<?> handleInput(StreamRecord record, Transaction.Builder reply) {
+    try {
+      return requireNonNull(context.handler.handleInput(record, reply), "the handler's result");
+    } catch (Exception e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void commitReply(InboxCursors cursors, int inputCount, Transaction reply) {
     inbox.commit(
         reply,
         result -> {
           if (result.isDuplicate()) {
-            onAttemptFailed(cursors, "the reply's idempotency key has been used", null);
+            onAttemptFailed(cursors, inputCount, "the reply's idempotency key has been used", null);
           } else {
-            continueAsOwner(cursors.afterInput());
+            continueAsOwner(cursors.afterInputs(inputCount));
           }
         },
         error -> {
           if (GroupContext.isTransient(error) || error.getCode() == ErrorCode.CLIENT_CLOSED) {
             retryAfterError(error);
           } else {
-            onAttemptFailed(cursors, error.toString(), error);
+            onAttemptFailed(cursors, inputCount, error.toString(), error);
           }
         });
   }
 
-  private void onAttemptFailed(InboxCursors cursors, String reason, @Nullable Throwable failure) {
+  private void onAttemptFailed(
+      InboxCursors cursors, int inputCount, String reason, @Nullable Throwable failure) {
     InboxCursors failed = cursors.afterFailure();
-    if (failed.failures() >= context.options.maxAttempts()) {
+    inbox.unbatchedEndOffset = Math.max(inbox.unbatchedEndOffset, input.getOffset() + inputCount);
+    if (inputCount > 1) {
+      advance();
+      return;
+    } else if (failed.failures() >= context.options.maxAttempts()) {
       commitDeadLetter(cursors, reason, failure);
       return;
     }
@@ -206,7 +224,7 @@ final class GroupInput {
     String deadLetterStream = context.options.deadLetterStream();
     commitThen(
         cursors
-            .createChange(context, inbox.stream, cursors.afterInput())
+            .createChange(context, inbox.stream, cursors.afterInputs(1))
             .appendWithoutCopy(deadLetterStream, input.getData(), createDeadLetterHeaders(reason)),
         () -> {
           GroupContext.LOG.error(
@@ -215,7 +233,7 @@ final class GroupInput {
               inbox.stream,
               deadLetterStream,
               failure);
-          continueAsOwner(cursors.afterInput());
+          continueAsOwner(cursors.afterInputs(1));
         });
   }
 

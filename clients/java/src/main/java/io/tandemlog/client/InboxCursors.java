@@ -12,8 +12,8 @@ record InboxCursors(long position, long owner, long failures, long takeovers) {
         cursors.getOrDefault(context.takeoversCursor, 0L));
   }
 
-  InboxCursors afterInput() {
-    return new InboxCursors(position + 1, owner, 0, 0);
+  InboxCursors afterInputs(int inputCount) {
+    return new InboxCursors(position + inputCount, owner, 0, 0);
   }
 
   InboxCursors afterFailure() {

@@ -10,8 +10,8 @@ public interface InputHandler {
    * has completed normally. A failed stage or an exception is a failed attempt.
    *
    * <p>The transaction commits exactly once per input, but this method can run more often. It is
-   * called for a stream's next input only after that commit. Calls for different streams are
-   * concurrent, and may block.
+   * called for a stream's next input only after that commit, unless both are in one batch. Calls
+   * for different streams are concurrent, and may block.
    */
   CompletionStage<?> handleInput(StreamRecord input, Transaction.Builder transaction)
       throws Exception;

@@ -138,7 +138,10 @@ public final class GroupWorkload {
     GroupMember member =
         client
             .client()
-            .consume(PREFIX, OPTIONS, (input, reply) -> handleInput(client, input, reply));
+            .consume(
+                PREFIX,
+                OPTIONS.withMaxBatchSize(1 << random.nextInt(3)),
+                (input, reply) -> handleInput(client, input, reply));
     var _ = member.whenEnded().whenComplete((_, error) -> recordFailure(error));
     hosts.add(new Host(client, member));
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -155,6 +156,27 @@ class ConsumerGroupTest {
     assertThat(cluster.waitFor(client.stat("inbox/a")).cursors())
         .containsEntry("hosts", 2L)
         .containsEntry("hosts/failures", 0L);
+  }
+
+  @Test
+  void waitingInputsShareATransactionUnlessOneOfThemFails() {
+    List<String> texts = List.of("a", "b", "c", "d", "throws", "e", "f", "g", "h");
+    texts.forEach(text -> sendInput(text, "inbox/a"));
+
+    client.consume("inbox/", OPTIONS.withMaxBatchSize(3), this::handleInput);
+    scenario.runFor(3 * SECOND);
+
+    List<StreamRecord> replies = readRecords("caller", "inbox/a");
+    assertThat(
+            replies.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        StreamRecord::getTransactionId,
+                        Collectors.mapping(StreamRecord::getText, Collectors.joining())))
+                .values())
+        .containsExactlyInAnyOrder("abc", "d", "e", "fgh");
+    assertThat(calls).filteredOn("throws"::equals).hasSize(4);
+    assertThat(scenario.readTexts("inbox/failed")).containsExactly("throws");
   }
 
   @Test
