@@ -24,7 +24,8 @@ async def answer_input(record: Record, reply: Transaction) -> None:
 async def run_host(servers: str, prefix: str) -> None:
     async with (
         connect(servers) as client,
-        client.consume(prefix, group="hosts", handler=answer_input) as member,
+        # The handler is quick and reads nothing, so waiting inputs can share a transaction.
+        client.consume(prefix, group="hosts", handler=answer_input, max_batch_size=100) as member,
     ):
         print("serving", prefix, flush=True)
         await member

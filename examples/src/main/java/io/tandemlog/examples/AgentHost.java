@@ -26,9 +26,10 @@ public final class AgentHost {
       System.err.println("usage: AgentHost HOST:PORT[,HOST:PORT...] PREFIX");
       System.exit(2);
     }
+    // The handler is quick and reads nothing, so waiting inputs can share a transaction.
+    GroupOptions options = GroupOptions.of("hosts").withMaxBatchSize(100);
     try (TandemClient client = TandemClient.connect(arguments[0]);
-        GroupMember member =
-            client.consume(arguments[1], GroupOptions.of("hosts"), AgentHost::answerInput)) {
+        GroupMember member = client.consume(arguments[1], options, AgentHost::answerInput)) {
       Runtime.getRuntime().addShutdownHook(new Thread(member::close));
       member.whenJoined().join();
       System.out.println("serving " + arguments[1]);
