@@ -5,7 +5,18 @@ import asyncio
 import pytest
 
 from assertions import assert_error
-from tandemlog import ErrorCode, Position, TandemError, Transaction, _watches
+from fake_gateway import FakeGateway
+from tandemlog import (
+    Ended,
+    ErrorCode,
+    Opened,
+    Position,
+    TandemError,
+    Transaction,
+    _subscription,
+    _watches,
+)
+from tandemlog._wire import WATCH_CLOSE, WATCH_NAMES, WATCH_OPEN, encode_string, encode_varints
 
 
 async def append_records(client, *streams):
@@ -63,6 +74,35 @@ async def test_forgets_deleted_streams(real_client, monkeypatch):
             await real_client.delete(f"short/{index}")
         assert len(follow._members) < 15
         assert len(follow._watch.entries) < 15
+
+
+async def test_expired_stream_ends_and_is_followed_again_after_an_early_announcement(
+    cluster, client, monkeypatch
+):
+    on_frame = FakeGateway._on_frame
+    monkeypatch.setattr(
+        FakeGateway,
+        "_on_frame",
+        lambda self, kind, body: kind in (WATCH_OPEN, WATCH_CLOSE) or on_frame(self, kind, body),
+    )
+
+    def announce_name(offset):
+        fields = encode_varints(1, 0, 1) + encode_string("a") + encode_varints(offset, offset + 1)
+        cluster.gateway.send_frame(WATCH_NAMES, fields)
+
+    cluster.append_records("a", 1)
+    follow = client.follow_prefix("")
+    announce_name(0)
+    assert await take_records(follow, 1) == ["a@0"]
+    first_follow = cluster.gateway.find_follow("a")
+    assert first_follow.flags & _subscription._ENDS_AT_EXPIRY_FLAG
+    announce_name(1)
+    cluster.gateway.end_follow(first_follow, ErrorCode.STREAM_DELETED)
+    events = follow.iterate_events()
+    async with asyncio.timeout(30):
+        while type(await anext(events)) is not Ended:
+            pass
+        assert type(await anext(events)) is Opened
 
 
 async def test_refuses_invalid_arguments(real_client):

@@ -78,6 +78,7 @@ class Inbox:
             self._cursors, self._skipped_end_offset, self._later_inputs = None, 0, []
             try:
                 with Follow(self._context.core.follows, self.stream, start, False) as self._follow:
+                    self._follow._consumer.ends_at_expiry = True
                     start = cursor_start
                     async for record in self._follow:
                         await self._consume_input(record)

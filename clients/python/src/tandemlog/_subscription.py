@@ -24,6 +24,7 @@ _SNAPSHOT_FLAG = 8
 _STARTING_FLAG = 16
 _PREFETCH_FLAG = 32
 _CONTINUED_READ_FLAG = 64
+_ENDS_AT_EXPIRY_FLAG = 128
 _HISTORY_TAG = 1
 # A consumer is slow if its records would take more than this many stall checks to drain.
 _MAX_BACKLOG_CHECKS = 8
@@ -147,6 +148,7 @@ class Subscription:
         is_resolved = self.receive_offset != UNRESOLVED_OFFSET
         start = self._get_receive_position()
         flags = _HEADERS_ONLY_FLAG if self.consumer.is_headers_only else 0
+        flags |= _ENDS_AT_EXPIRY_FLAG if self.consumer.ends_at_expiry else 0
         # Only a read has an end offset, and its start comes from a STAT.
         if self.end_offset != MAX_INT64:
             flags |= _RESUMED_FLAG | _SNAPSHOT_FLAG | (_PREFETCH_FLAG if self.is_prefetch else 0)
@@ -161,7 +163,8 @@ class Subscription:
         return (
             encode_varints(self.follow_id)
             + encode_bytes(self.stream.encode())
-            + encode_varints(flags, start.kind, start.value)
+            + bytes([flags, start.kind])
+            + encode_varints(start.value)
             + encode_string(start.cursor_name)
             + encode_varints(self.record_credit, self.byte_credit)
             + (encode_tagged_field(_HISTORY_TAG, start.history.encode()) if start.history else b"")
@@ -249,6 +252,8 @@ class Consumer:
     def __init__(self, table: SubscriptionTable, is_headers_only: bool) -> None:
         self.table = table
         self.is_headers_only = is_headers_only
+        # Whether a watch reports when a stream is used again, so that its follow need not wait.
+        self.ends_at_expiry = False
         self.subscriptions: dict[str, Subscription] = {}
         self.queued_count = 0
         self.taken_since_check = 0

@@ -31,6 +31,7 @@ class PrefixFollow(_RecordIterator):
     ) -> None:
         _check_arguments(prefix, start, positions)
         super().__init__(follows, is_headers_only)
+        self._consumer.ends_at_expiry = True
         self._watches = watches
         self._watch = NameWatch(prefix, self)
         self._start = start

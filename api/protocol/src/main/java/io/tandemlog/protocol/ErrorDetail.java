@@ -63,6 +63,11 @@ public record ErrorDetail(
         ErrorCode.STREAM_DELETED, "stream \"" + stream + "\" is deleted", stream, "", 0);
   }
 
+  public static ErrorDetail ofExpired(String stream) {
+    return new ErrorDetail(
+        ErrorCode.STREAM_DELETED, "stream \"" + stream + "\" has expired", stream, "", 0);
+  }
+
   public static ErrorDetail ofClosed(String stream) {
     return new ErrorDetail(
         ErrorCode.STREAM_CLOSED, "stream \"" + stream + "\" is closed", stream, "", 0);

@@ -33,6 +33,7 @@ abstract class BufferedFollow implements Follow {
   private static final int STARTING_FLAG = 16;
   private static final int PREFETCH_FLAG = 32;
   private static final int CONTINUED_READ_FLAG = 64;
+  private static final int ENDS_AT_EXPIRY_FLAG = 128;
 
   /** A follow is slow if its queue would take more than this many stall checks to drain. */
   private static final int MAX_BACKLOG_CHECKS = 8;
@@ -127,6 +128,11 @@ abstract class BufferedFollow implements Follow {
 
   /** Returns whether it continues a read, and so waits at its token's limit instead of failing. */
   boolean isContinuedRead() {
+    return false;
+  }
+
+  /** Returns whether a watch reports when its stream is used again, so that it need not wait. */
+  boolean endsAtExpiry() {
     return false;
   }
 
@@ -289,6 +295,7 @@ abstract class BufferedFollow implements Follow {
     int flags =
         (options.isHeadersOnly() ? HEADERS_ONLY_FLAG : 0)
             | (nextOffset >= 0 ? RESUMED_FLAG : 0)
+            | (endsAtExpiry() ? ENDS_AT_EXPIRY_FLAG : 0)
             | (isPrefetch() ? PREFETCH_FLAG : 0)
             | (isContinuedRead() ? CONTINUED_READ_FLAG : 0)
             | (nextOffset >= 0 && isStarting ? STARTING_FLAG : 0)

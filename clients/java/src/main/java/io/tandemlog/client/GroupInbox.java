@@ -53,6 +53,11 @@ final class GroupInbox {
     }
 
     @Override
+    boolean endsAtExpiry() {
+      return true;
+    }
+
+    @Override
     void wakeConsumer(Executor executor) {
       context.post(GroupInbox.this::takeInputs);
     }

@@ -59,6 +59,11 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     }
 
     @Override
+    boolean endsAtExpiry() {
+      return true;
+    }
+
+    @Override
     void afterOpened() {
       if (isAwaited) {
         isAwaited = false;

@@ -28,15 +28,22 @@ public final class FollowMessages {
    * The end of a stream.
    *
    * @param closeVersion odd while the stream is closed, and higher after each change of that
+   * @param isExpired whether the stream has expired, and has had no record since
    * @param epoch how often a recovery with data loss may have changed offsets that were delivered
    */
   public record Tail(
-      long nextOffset, boolean isDeleted, int closeVersion, int epoch, long timelineId) {
+      long nextOffset,
+      boolean isDeleted,
+      int closeVersion,
+      boolean isExpired,
+      int epoch,
+      long timelineId) {
     static Tail read(ByteBuf input) {
       return new Tail(
           Wire.readVarint(input),
           input.readBoolean(),
           Wire.readVarintAsInt(input),
+          input.readBoolean(),
           Wire.readVarintAsInt(input),
           Wire.readVarint(input));
     }
@@ -44,7 +51,7 @@ public final class FollowMessages {
     void write(ByteBuf output) {
       Wire.writeVarint(output, nextOffset);
       Wire.writeVarint(output.writeBoolean(isDeleted), closeVersion);
-      Wire.writeVarint(output, epoch);
+      Wire.writeVarint(output.writeBoolean(isExpired), epoch);
       Wire.writeVarint(output, timelineId);
     }
   }

@@ -197,7 +197,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   public void onRecord(
       Stream stream, long offset, long timestamp, long position, int length, int checksum) {
     publisher.publishRecord(stream, offset, timestamp, position, length);
-    if (announcer.hasRegistrations() && offset == stream.getFirstOffset()) {
+    if (announcer.hasRegistrations() && offset == stream.getStartOffset()) {
       announcer.announceName(stream.getBytes(), offset);
     }
   }

@@ -25,9 +25,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates, closes and deletes streams while prefix follows start, reconnect and resume. Each follow
- * must find every stream, and deliver each offset once and in order. One from the tail must deliver
- * every transaction that was submitted after it had opened.
+ * Creates, closes, deletes and expires streams while prefix follows start, reconnect and resume.
+ * Each follow must find every stream, and deliver each offset once and in order. One from the tail
+ * must deliver every transaction that was submitted after it had opened.
  */
 public final class PrefixWorkload {
   private static final String PREFIX = "found/";
@@ -53,6 +53,10 @@ public final class PrefixWorkload {
 
   public static PrefixWorkload startWorkload(SimulatedCluster cluster, Map<String, Long> counts) {
     PrefixWorkload workload = new PrefixWorkload(cluster, counts);
+    workload.changeRule(
+        "\"max_idle_s\":"
+            + (1 << workload.random.nextInt(6))
+            + ArchiveWorkload.formatRuleArguments(cluster));
     workload.followers.add(workload.new Follower(Position.earliest()));
     workload.issueCalls();
     return workload;
@@ -63,6 +67,7 @@ public final class PrefixWorkload {
   }
 
   public void finish() {
+    changeRule("\"remove\":true");
     cluster.waitUntil(
         "the prefix's writes", () -> pendingCalls.stream().allMatch(CompletableFuture::isDone));
     cluster.waitUntilQuiescent();
@@ -76,6 +81,10 @@ public final class PrefixWorkload {
     }
     counts.merge("workload.prefix_streams", (long) streams.size(), Long::sum);
     writer.close();
+  }
+
+  private void changeRule(String field) {
+    cluster.waitFor(writer.admin("retention", "{\"prefix\":\"%s\",%s}".formatted(PREFIX, field)));
   }
 
   private void issueCalls() {
@@ -136,6 +145,7 @@ public final class PrefixWorkload {
     final Map<String, Long> startOffsets = new TreeMap<>();
     final Map<String, Long> nextOffsets = new TreeMap<>();
     final Set<String> failedStreams = new HashSet<>();
+    final Set<String> endedStreams = new HashSet<>();
     final boolean isFromEarliest;
     PrefixFollow follow;
     boolean isOpened;
@@ -163,8 +173,11 @@ public final class PrefixWorkload {
       if (!stream.startsWith(PREFIX)) {
         violation = "it has opened " + stream;
       }
-      // A deleted stream opens at its end.
       nextOffsets.putIfAbsent(stream, offset);
+      if (endedStreams.remove(stream)) {
+        // The name may have been used and have expired again before the follow found it.
+        nextOffsets.merge(stream, offset, Math::max);
+      }
     }
 
     @Override
@@ -185,7 +198,12 @@ public final class PrefixWorkload {
     public void onError(String stream, TandemException error) {
       if (error.getCode() == ErrorCode.HISTORY_CHANGED && cluster.isHistoryChangeAllowed(stream)) {
         failedStreams.add(stream);
-      } else if (!isClosed && !error.isEndOfStream()) {
+      } else if (error.isEndOfStream()) {
+        endedStreams.add(stream);
+        if (error.getMessage().contains("has expired")) {
+          counts.merge("workload.prefix_stream_expired", 1L, Long::sum);
+        }
+      } else if (!isClosed) {
         violation = stream + " has ended with " + error.getLocalizedMessage();
       }
     }

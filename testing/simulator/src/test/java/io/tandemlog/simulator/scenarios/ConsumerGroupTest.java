@@ -254,6 +254,20 @@ class ConsumerGroupTest {
   }
 
   @Test
+  void expiredInboxIsDroppedAndConsumedAgainWhenItsNameIsUsed() {
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"inbox/\",\"max_idle_s\":5}"));
+    Host host = startHost();
+    sendInput("first", "inbox/a");
+    scenario.runFor(20 * SECOND);
+    assertThat(host.member.getInboxCount()).isZero();
+
+    sendInput("second", "inbox/a");
+    scenario.runFor(SECOND);
+
+    assertThat(scenario.readTexts("caller")).containsExactly("first", "second");
+  }
+
+  @Test
   void inputStaysIfItsDeadLetterIsRefusedAndAMissingRightEndsTheHost() {
     createToken("limited", "read,sender:inbox/\",\"read,sender:consumer-groups/hosts/");
     createToken("reader", "read:");

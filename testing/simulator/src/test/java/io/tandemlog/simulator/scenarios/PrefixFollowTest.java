@@ -96,6 +96,37 @@ class PrefixFollowTest {
   }
 
   @Test
+  void expiredStreamsEndAndAreFollowedAgainWhenTheirNamesAreUsed() {
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"job/\",\"max_idle_s\":5}"));
+    PrefixFollow follow = openFollow(EARLIEST);
+    scenario.commit(client, appendToAll("", "job/open", "job/closed").close("job/closed"));
+    cluster.waitUntilNoProblem(
+        () -> cluster.waitFor(client.listStreams("job/", "", 1)).isEmpty() ? null : "the expiry");
+    assertEvents(
+        "job/open@0", "job/closed@0", "job/closed STREAM_CLOSED", "job/open STREAM_DELETED");
+    assertThat(follow.size()).isZero();
+
+    append("job/open", "job/closed");
+
+    assertEvents("job/open@1", "job/closed@1");
+  }
+
+  @Test
+  void forgetsStreamsThatHaveExpired() {
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"job/\",\"max_idle_s\":1}"));
+    PrefixFollow follow = openFollow(EARLIEST);
+    for (int i = 0; i < 10; i++) {
+      append(createNames(1000 * i, 1000, ""));
+      scenario.runFor(4 * SECOND);
+    }
+
+    assertThat(events.stream().filter(event -> event.endsWith("@0")).toList())
+        .hasSize(10_000)
+        .doesNotHaveDuplicates();
+    assertThat(follow.getKnownStreamCount()).isLessThanOrEqualTo(5000);
+  }
+
+  @Test
   void refusesToResumeFromTheTail() {
     FollowOptions options = FollowOptions.from(Position.tail());
     client.followPrefix("job/", options, Map.of("job/a", Position.offset(0)), handler);

@@ -42,6 +42,7 @@ public final class ConnectionFollows {
   private static final int STARTING_FLAG = 16;
   private static final int PREFETCH_FLAG = 32;
   private static final int CONTINUED_READ_FLAG = 64;
+  private static final int ENDS_AT_EXPIRY_FLAG = 128;
 
   private static final Set<Integer> KNOWN_TAGS = Set.of(FieldTag.FOLLOW_OPEN_HISTORY);
 
@@ -91,6 +92,7 @@ public final class ConnectionFollows {
     StreamName name = StreamName.read(body);
     int flags = Wire.readByte(body);
     Follow follow = new Follow(this, followId, (flags & HEADERS_ONLY_FLAG) != 0);
+    follow.endsAtExpiry = (flags & ENDS_AT_EXPIRY_FLAG) != 0;
     int startKind = Wire.readUnsignedByte(body);
     long startValue = Wire.readVarint(body);
     byte[] cursorName = Wire.readBytes(body);
@@ -344,6 +346,8 @@ public final class ConnectionFollows {
       }
       if (subscription.isClosed()) {
         end(follow, ErrorDetail.ofClosed(subscription.toString()));
+      } else if (follow.endsAtExpiry && subscription.isExpired()) {
+        end(follow, ErrorDetail.ofExpired(subscription.toString()));
       }
     }
   }

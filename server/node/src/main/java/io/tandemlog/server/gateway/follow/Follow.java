@@ -30,6 +30,7 @@ final class Follow extends FollowId {
 
   final ConnectionFollows owner;
   final boolean isHeadersOnly;
+  boolean endsAtExpiry;
   @Nullable Subscription subscription;
   @Nullable Follow previous;
   @Nullable Follow next;

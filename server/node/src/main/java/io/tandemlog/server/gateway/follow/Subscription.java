@@ -26,12 +26,18 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
   private static final byte APPENDED = -2;
 
   private static final byte DELETED = -1;
-  private static final int CLOSE_VERSION_MASK = 0x7F;
+  private static final int EXPIRED_BIT = 1;
+  private static final int CLOSED_BIT = 2;
+  private static final int VERSION_MASK = 0x7F;
 
   final short partitionId;
   long tailOffset = UNKNOWN_TAIL;
 
-  /** One of the constants, or the low bits of the latest close version at {@code tailOffset}. */
+  /**
+   * {@link #APPENDED}, {@link #DELETED} or the latest version at {@code tailOffset}: the low bits
+   * of twice the close version, plus 1 after an expiry. That number only rises while no record is
+   * added.
+   */
   private byte tailState = APPENDED;
 
   @Nullable Follow firstFollow;
@@ -107,14 +113,18 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
   }
 
   boolean isClosed() {
-    return tailState > 0 && tailState % 2 == 1;
+    return tailState > 0 && (tailState & CLOSED_BIT) != 0;
+  }
+
+  boolean isExpired() {
+    return tailState > 0 && (tailState & EXPIRED_BIT) != 0;
   }
 
   /** Records what a leader reported. On a change it advances the follows, and returns true. */
   boolean updateTail(Tail tail) {
+    int version = 2 * tail.closeVersion() + (tail.isExpired() ? EXPIRED_BIT : 0);
     return updateTail(
-        tail.nextOffset(),
-        tail.isDeleted() ? DELETED : (byte) (tail.closeVersion() & CLOSE_VERSION_MASK));
+        tail.nextOffset(), tail.isDeleted() ? DELETED : (byte) (version & VERSION_MASK));
   }
 
   /** Records the tail that came with records. The leader reports a close separately. */

@@ -216,6 +216,7 @@ public final class LivePublisher {
         stream.getNextOffset(),
         stream.isDeleted(),
         stream.getCloseVersion(),
+        stream.isExpired(),
         stream.getHistoryVersion(),
         timelineId);
   }

@@ -147,6 +147,7 @@ public final class FollowStarter {
     private final StreamState streamState;
     private final HistoryBranch branch;
     private final int closeVersion;
+    private final boolean isExpired;
     private final long offset;
 
     Start(StartFollow request, Stream stream) {
@@ -154,6 +155,7 @@ public final class FollowStarter {
       this.stream = stream;
       streamState = stream.getStateWithoutCursors();
       closeVersion = stream.getCloseVersion();
+      isExpired = stream.isExpired();
       branch = state.getBranch(stream);
       offset =
           (request.startKind() == StartKind.CURSOR ? stream.getState() : streamState)
@@ -212,6 +214,7 @@ public final class FollowStarter {
               streamState.nextOffset(),
               streamState.isDeleted(),
               closeVersion,
+              isExpired,
               branch.historyVersion(),
               branch.timelineId());
       return new Result(offset, stamps.apply(offset), token, tail);

@@ -88,6 +88,11 @@ public final class Stream extends StreamName {
     return attributes.startOffset();
   }
 
+  /** Returns whether it has expired, and has had no record since. */
+  public boolean isExpired() {
+    return getStartOffset() > 0 && getStartOffset() == getNextOffset();
+  }
+
   /** See {@link StreamAttributes#closeVersion}. */
   public int getCloseVersion() {
     return getPublishedAttributes().closeVersion();
