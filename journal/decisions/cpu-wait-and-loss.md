@@ -12,7 +12,7 @@ This extends [the measure of a node's delay](node-delay.md), which had three gap
 
 | Option | Verdict |
 |---|---|
-| Timer lateness | It is part of the delay already. A host wakes a nearly idle guest promptly. A timer of 100 ms also locks onto a CPU quota with the same period, and is then never late. |
+| Timer lateness | It is part of the delay already. A host wakes a nearly idle guest promptly. |
 | A longer backoff alone | Kept for causes that nothing measures. Each return still costs a slow period. |
 | Spin on all cores before a return, and count the gaps | Not built. It covers every cause, but has no median to compare with unless all nodes spin. |
 | Waiting time divided by waiting and running time | Chosen. Under a fair scheduler this ratio depends on the competitors more than on the node's own demand. |
@@ -53,6 +53,11 @@ We replayed rules on each second's steal time of five runs. The replay is short,
 
 So 20 points for 2 s now suffice without a high delay, and the return takes 45 s. This replaced a lower limit on the delay of starved nodes. The last row fills the limit of 24 slow nodes, which would keep
 a worse node from shedding, so this rule stops at 40% of the nodes. It also needs a median utilization of at most 50%, because a busy node's own threads raise its wait.
+
+## A timer in phase with the quota
+
+A node that was stopped for 70 ms of every 100 measured a delay of 6 ms, and kept its work for up to 10 s. Its tick of 100 ms had locked onto that period, which is also the default period of a CPU quota in Linux.
+One peer whose probes arrive while the node runs then gives a normal minimum. Lateness now comes from a timer at a random offset in each tick.
 
 ## Packet loss
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose delay is far above the median sheds its work, whatever the cause. */
 class SlowNodeTest {
@@ -147,6 +148,22 @@ class SlowNodeTest {
     load.runFor(10 * SECOND);
 
     assertNothingMoved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25, 50, 75})
+  void cpuQuotaWithThePeriodOfTheHeartbeatsIsDetectedInAnyPhase(int phaseMillis) {
+    scenario = Scenario.startCluster(3, 3);
+    scenario.runFor(6 * SECOND + phaseMillis * MILLISECOND);
+
+    for (int period = 0; period < 30; period++) {
+      scenario.cluster.getNode(1).getProcess().pause();
+      scenario.runFor(70 * MILLISECOND);
+      scenario.cluster.getNode(1).getProcess().resume();
+      scenario.runFor(30 * MILLISECOND);
+    }
+
+    assertThat(countLeaderships(scenario.cluster.getNode(1))).isZero();
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class DelayMonitor {
   private final DoubleSupplier cpuWaitMeter;
   private double cpuWaitShare;
   private double utilization;
-  private long lastTickNanos;
+  private long timerLatenessNanos;
   private long tickCount;
 
   /**
@@ -113,15 +113,14 @@ public final class DelayMonitor {
     this.peers = peers;
     this.sessions = sessions;
     this.progress = progress;
-    lastTickNanos = context.getNanos();
     context.messenger().register(DelayProbe.TYPE, (source, _, probe) -> onProbe(source, probe));
   }
 
   /** Called along with the heartbeats. Takes one sample of each delay, and returns the result. */
   public NodeDelay measureDelay(boolean isAvailable) {
     long nowNanos = context.getNanos();
-    localDelays.addSample(nowNanos - lastTickNanos - INTERVAL_NANOS + progress.getWaitNanos());
-    lastTickNanos = nowNanos;
+    localDelays.addSample(timerLatenessNanos + progress.getWaitNanos());
+    scheduleLatenessSample(nowNanos);
     utilization += (progress.getUtilization() - utilization) / UTILIZATION_TICK_COUNT;
     if (tickCount % TICKS_PER_CPU_SAMPLE == 0) {
       cpuWaitShare += (cpuWaitMeter.getAsDouble() - cpuWaitShare) / CPU_SAMPLE_COUNT;
@@ -164,6 +163,18 @@ public final class DelayMonitor {
   /** Returns the loss rate of the best link, in either direction. */
   public int getLossPerMille() {
     return linksByNode.values().stream().mapToInt(Link::getLossPerMille).min().orElse(0);
+  }
+
+  /**
+   * The tick itself would lock onto a CPU quota with the same period, which is Linux's default, and
+   * never be late.
+   */
+  private void scheduleLatenessSample(long nowNanos) {
+    long delayNanos = context.loop().getRandom().nextLong(INTERVAL_NANOS);
+    context
+        .loop()
+        .schedule(
+            delayNanos, () -> timerLatenessNanos = context.getNanos() - nowNanos - delayNanos);
   }
 
   private void onProbe(int sourceId, DelayProbe probe) {
