@@ -54,6 +54,10 @@ We replayed rules on each second's steal time of five runs. The replay is short,
 So 20 points for 2 s now suffice without a high delay, and the return takes 45 s. This replaced a lower limit on the delay of starved nodes. The last row fills the limit of 24 slow nodes, which would keep
 a worse node from shedding, so this rule stops at 40% of the nodes. It also needs a median utilization of at most 50%, because a busy node's own threads raise its wait.
 
+At 300,000 exchanges a second, a third problem appeared. Nodes that had inherited from two neighbors used 1.5 to 1.9 cores instead of 0.55, and became slow without much steal time. They shed everything, and about nine
+neighbors in the ring passed that work around for two minutes. A node that inherited work has made busy now keeps it unless it is starved, a slow node prefers a successor that is not busy, and the median utilization omits idle slow nodes.
+Refusing a busy successor altogether was rejected on paper, because the starved leader has even less capacity. Balancing leaderships by their load is not built.
+
 ## A timer in phase with the quota
 
 A node that was stopped for 70 ms of every 100 measured a delay of 6 ms, and kept its work for up to 10 s. Its tick of 100 ms had locked onto that period, which is also the default period of a CPU quota in Linux.

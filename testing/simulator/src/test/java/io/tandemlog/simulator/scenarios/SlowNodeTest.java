@@ -260,6 +260,35 @@ class SlowNodeTest {
   }
 
   @Test
+  void slowNodeShedsItsWorkPastABusyNode() {
+    startCluster(6, 0);
+    nodes.get(2).getHost().setLoopUtilization(0.7);
+    load.runFor(3 * SECOND);
+
+    setSlow(nodes.get(1), Cause.LINK, true);
+
+    load.runUntil(() -> countLeaderships(nodes.get(1)) == 0, 4 * SECOND);
+    assertThat(countLeaderships(nodes.get(2))).isEqualTo(PARTITIONS_PER_NODE);
+  }
+
+  @Test
+  void nodeThatInheritedWorkHasMadeBusyDoesNotPassItAllOn() {
+    startCluster(6, 0);
+    setSlow(nodes.get(1), Cause.LINK, true);
+    load.runUntil(() -> countLeaderships(nodes.get(1)) == 0, 4 * SECOND);
+    SimulatedNode successor = nodes.get(2);
+    successor.getHost().setLoopUtilization(0.7);
+    load.runFor(2 * SECOND);
+
+    setSlow(successor, Cause.CPU, true);
+    load.runFor(4 * SECOND);
+    assertThat(countLeaderships(successor)).isGreaterThan(PARTITIONS_PER_NODE);
+
+    successor.getHost().setCpuWaitShare(0.6);
+    load.runUntil(() -> countLeaderships(successor) == 0, 3 * SECOND);
+  }
+
+  @Test
   void starvedNodeOfABusyClusterShedsItsWorkToNodesWithProcessors() {
     startCluster(6, 0);
     nodes.forEach(node -> node.getHost().setLoopUtilization(0.9));

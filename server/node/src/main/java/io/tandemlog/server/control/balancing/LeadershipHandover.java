@@ -112,9 +112,14 @@ final class LeadershipHandover {
     if (voterIds.isEmpty() || remainingTransferCount == 0) {
       return ChangeResult.UNCHANGED;
     }
+    // A stop ignores isBusy, which its own first transfers would set.
     Comparator<Integer> nodeOrder =
         Comparator.comparing(this::getRank)
-            .thenComparing(id -> view.getCondition(id).readiness().isStarved());
+            .thenComparing(id -> view.getCondition(id).readiness().isStarved())
+            .thenComparing(
+                id ->
+                    getRank(view.getLocalNodeId()) == Rank.SLOW
+                        && view.getCondition(id).readiness().isBusy());
     int plannedId = SuccessorPlan.planSuccessors(view, nodeOrder).get(status.groupId());
     int successorId =
         voterIds.stream()

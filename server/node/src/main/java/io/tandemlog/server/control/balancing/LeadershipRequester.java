@@ -80,6 +80,7 @@ public final class LeadershipRequester {
     ReplicaSummary total = new ReplicaSummary();
     summariesByLoop.values().forEach(total::addSummary);
     boolean isComplete = summariesByLoop.size() == loopCount;
+    detector.setHasInheritedWork(total.leaderCount > total.preferredCount);
     IntList requestedIds = IntList.of();
     canTakeWork =
         isComplete && detector.isFast() && !total.isCatchingUp && !view.isRecoveringFromFault();
@@ -105,6 +106,7 @@ public final class LeadershipRequester {
             detector.isSlow(),
             detector.isDelayed(),
             detector.isStarved(),
+            detector.isBusy(),
             new IntImmutableList(total.laggingGroupIds),
             requestedIds);
 

@@ -21,6 +21,7 @@ final class ReplicaSummary {
   final IntList missingGroupIds = new IntArrayList();
 
   int preferredCount;
+  int leaderCount;
 
   /** Whether a voter lags behind a leader that it knows. */
   boolean isCatchingUp;
@@ -50,6 +51,7 @@ final class ReplicaSummary {
                 && status.leaderId() != ClusterView.NO_NODE
                 && status.rebuildState() != RebuildState.HALTED;
       }
+      summary.leaderCount += isLeader ? 1 : 0;
       summary.isVoterMissing |=
           placement.target().contains(nodeId) && !(isVoter && status.isCaughtUp());
       if (placement.target().getInt(0) == nodeId && metadata.hasState(nodeId, NodeState.ACTIVE)) {
@@ -66,6 +68,7 @@ final class ReplicaSummary {
   void addSummary(ReplicaSummary other) {
     laggingGroupIds.addAll(other.laggingGroupIds);
     missingGroupIds.addAll(other.missingGroupIds);
+    leaderCount += other.leaderCount;
     preferredCount += other.preferredCount;
     isCatchingUp |= other.isCatchingUp;
     isVoterMissing |= other.isVoterMissing;

@@ -47,6 +47,11 @@ public final class SlowNodeDetector {
   /** Above this median utilization, only a starved node limits the rate more than its absence. */
   private static final int MAX_UTILIZATION_PERCENT = 75;
 
+  /** A node is busy from this utilization on, if it is also this far above the median. */
+  private static final int BUSY_UTILIZATION_PERCENT = 60;
+
+  private static final int BUSY_MARGIN_PERCENT = 15;
+
   /** Above this baseline all nodes are congested, and their delays differ by chance. */
   private static final int MAX_BASELINE_MICROS = 200_000;
 
@@ -78,6 +83,7 @@ public final class SlowNodeDetector {
   private int baselineMicros;
   private int medianUtilizationPercent;
   private int medianCpuWaitPercent;
+  private boolean hasInheritedWork;
   private int starvedTickCount;
   private boolean isStarved;
   private @Nullable Long lastStarvedNanos;
@@ -120,6 +126,17 @@ public final class SlowNodeDetector {
   /** Returns whether this node waits for processors far more than the median node. */
   public boolean isStarved() {
     return isStarved;
+  }
+
+  /** Returns whether this node is nearly full, and other working nodes are not. */
+  public boolean isBusy() {
+    return getOwnDelay().utilizationPercent()
+        >= Math.max(BUSY_UTILIZATION_PERCENT, medianUtilizationPercent + BUSY_MARGIN_PERCENT);
+  }
+
+  /** Records whether this node leads more partitions than prefer it. */
+  public void setHasInheritedWork(boolean hasInheritedWork) {
+    this.hasInheritedWork = hasInheritedWork;
   }
 
   /** Returns whether this node is likely to be slow again once it has work. */
@@ -167,7 +184,11 @@ public final class SlowNodeDetector {
     if (zoneDelays.size() >= MIN_ZONE_REPORT_COUNT) {
       baselineMicros = Math.max(baselineMicros, computeMedian(zoneDelays, NodeDelay::delayMicros));
     }
-    medianUtilizationPercent = computeMedian(clusterDelays, NodeDelay::utilizationPercent);
+    // Slow nodes are nearly idle, but offer no capacity.
+    List<NodeDelay> workingDelays = clusterDelays.stream().filter(NodeDelay::isAvailable).toList();
+    medianUtilizationPercent =
+        computeMedian(
+            workingDelays.isEmpty() ? clusterDelays : workingDelays, NodeDelay::utilizationPercent);
     medianCpuWaitPercent = computeMedian(clusterDelays, NodeDelay::cpuWaitPercent);
     updateStarvation(ownDelay.cpuWaitPercent() - medianCpuWaitPercent, nowNanos);
     boolean isNearBaseline =
@@ -230,8 +251,10 @@ public final class SlowNodeDetector {
     if (baselineMicros > MAX_BASELINE_MICROS) {
       return false;
     } else if (hasHighDelay) {
-      return (isStarved || medianUtilizationPercent <= MAX_UTILIZATION_PERCENT)
-          && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
+      // The work that a busy node has inherited would fill its successor too.
+      boolean isLoadTheCause =
+          medianUtilizationPercent > MAX_UTILIZATION_PERCENT || (isBusy() && hasInheritedWork);
+      return (isStarved || !isLoadTheCause) && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
     }
     return starvedTickCount == STARVED_TICK_COUNT
         && medianUtilizationPercent <= SPARE_MAX_UTILIZATION_PERCENT

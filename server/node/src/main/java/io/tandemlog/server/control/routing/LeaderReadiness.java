@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
  *
  * @param isDelayed whether its delay is above the limit now, so that it may soon be slow
  * @param isStarved whether it waits for processors far more than the median node
+ * @param isBusy whether it is nearly full, unlike the median node
  * @param laggingGroupIds its replicas that have a backlog of entries to fetch or to apply
  * @param requestedGroupIds the groups that prefer this node, and whose leaders should hand over now
  */
@@ -16,13 +17,15 @@ public record LeaderReadiness(
     boolean isSlow,
     boolean isDelayed,
     boolean isStarved,
+    boolean isBusy,
     IntList laggingGroupIds,
     IntList requestedGroupIds) {
   public static final LeaderReadiness INITIAL =
-      new LeaderReadiness(false, false, false, IntList.of(), IntList.of());
+      new LeaderReadiness(false, false, false, false, IntList.of(), IntList.of());
 
   static LeaderReadiness read(ByteBuf input) {
     return new LeaderReadiness(
+        input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
@@ -32,7 +35,11 @@ public record LeaderReadiness(
 
   void write(ByteBuf output) {
     NodeIds.write(
-        output.writeBoolean(isSlow).writeBoolean(isDelayed).writeBoolean(isStarved),
+        output
+            .writeBoolean(isSlow)
+            .writeBoolean(isDelayed)
+            .writeBoolean(isStarved)
+            .writeBoolean(isBusy),
         laggingGroupIds);
     NodeIds.write(output, requestedGroupIds);
   }
