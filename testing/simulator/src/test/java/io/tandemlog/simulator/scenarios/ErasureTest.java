@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deleted records leave every file of the log within the deadline, and all others stay. */
 class ErasureTest {
@@ -140,6 +142,20 @@ class ErasureTest {
       scenario.runFor(DEADLINE_NANOS / 6);
       scenario.restartNode(cluster.getNode(0));
     }
+
+    assertErased();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void jumpOfTheWallClockMakesNoErasureLate(int direction) {
+    startCluster(1, 1, 1);
+    appendMixedRecords(1);
+    cluster.waitFor(client.delete("secret"));
+    scenario.runFor(DEADLINE_NANOS / 10);
+
+    cluster.getNode(0).getHost().setClockOffsetMicros(direction * DEADLINE_NANOS / 1000);
+    scenario.runFor(direction > 0 ? DEADLINE_NANOS / 6 : DEADLINE_NANOS / 2);
 
     assertErased();
   }

@@ -33,16 +33,12 @@ record DeletionTimes(long erasingMicros, long waitingMicros) {
         ByteBuffer.allocate(2 * Long.BYTES).putLong(erasingMicros).putLong(waitingMicros).array());
   }
 
-  long getOldestMicros() {
-    return Math.min(erasingMicros, waitingMicros);
-  }
-
   DeletionTimes withDeletion(long wallMicros) {
     return new DeletionTimes(erasingMicros, Math.min(waitingMicros, wallMicros));
   }
 
   DeletionTimes withStartedRound() {
-    return new DeletionTimes(getOldestMicros(), NONE);
+    return new DeletionTimes(Math.min(erasingMicros, waitingMicros), NONE);
   }
 
   DeletionTimes withFinishedRound() {

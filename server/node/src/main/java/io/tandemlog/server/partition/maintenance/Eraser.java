@@ -58,7 +58,10 @@ final class Eraser {
     void requestRun(SegmentCensus census, Consumer<CleanerRun.Result> onFinished);
   }
 
-  /** The time since a deletion. A wall clock that is set back does not stop it. */
+  /**
+   * The time since a deletion. It counts a suspension, and a wall clock that is set back does not
+   * lower it.
+   */
   private final class Age {
     private long deletionMicros = DeletionTimes.NONE;
     private long deletionNanos;
@@ -70,11 +73,12 @@ final class Eraser {
       }
       long ageNanos =
           TimeUnit.MICROSECONDS.toNanos(Math.max(0, loop.getWallMicros() - newDeletionMicros));
-      if (deletionMicros != newDeletionMicros) {
-        deletionMicros = newDeletionMicros;
-        deletionNanos = loop.getNanos() - ageNanos;
+      if (deletionMicros == newDeletionMicros) {
+        ageNanos = Math.max(ageNanos, loop.getNanos() - deletionNanos);
       }
-      return loop.getNanos() - deletionNanos;
+      deletionMicros = newDeletionMicros;
+      deletionNanos = loop.getNanos() - ageNanos;
+      return ageNanos;
     }
   }
 
@@ -97,7 +101,9 @@ final class Eraser {
 
   /** Returns how long ago the oldest record that may still be on the disk was deleted, or -1. */
   long getPendingNanos() {
-    return erasingAge.getNanos(store.getDeletionTimes().getOldestMicros());
+    DeletionTimes times = store.getDeletionTimes();
+    return Math.max(
+        erasingAge.getNanos(times.erasingMicros()), waitingAge.getNanos(times.waitingMicros()));
   }
 
   /** Schedules a round, unless the store already has the times of its deletions. */
@@ -111,7 +117,7 @@ final class Eraser {
   void startAttemptIfDue() {
     DeletionTimes times = store.getDeletionTimes();
     boolean isRoundDue = waitingAge.getNanos(times.waitingMicros()) >= startDelayNanos;
-    boolean isRoundRunning = getPendingNanos() >= 0 && times.erasingMicros() != DeletionTimes.NONE;
+    boolean isRoundRunning = erasingAge.getNanos(times.erasingMicros()) >= 0;
     if (isAttemptRunning) {
       return;
     }
