@@ -197,6 +197,24 @@ async def test_unknown_outcomes_give_one_reply(group, monkeypatch, code, has_com
         assert await group.take_replies(3) == ["first", "second", "third"]
 
 
+@pytest.mark.parametrize("read_count", [0, 1], ids=["before the read", "before the claim"])
+async def test_input_from_before_an_expiry_is_skipped(group, monkeypatch, read_count):
+    stat_stream = GroupContext.stat_stream
+    earlier_reads = iter([True] * read_count)
+
+    async def report_expiry(self, stream):
+        state = await stat_stream(self, stream)
+        if stream.startswith(group.prefix) and not next(earlier_reads, False):
+            return state._replace(first_offset=1, start_offset=1)
+        return state
+
+    monkeypatch.setattr(GroupContext, "stat_stream", report_expiry)
+    await group.send_input("answered before", "a")
+    await group.send_input("later", "a")
+    async with group.join():
+        assert await group.take_replies(1) == ["later"]
+
+
 async def test_input_stays_if_its_dead_letter_is_refused(group, caplog):
     await group.send_input("input", "a", "failed")
     await group.client.delete(group.dead_letters)

@@ -139,12 +139,15 @@ class Inbox:
         self._may_be_owner |= stored.owner == context.host_id
         if state.is_deleted or record.offset > max(stored.position, state.first_offset):
             raise _StaleFollowError
-        self._skipped_end_offset = stored.position
+        # An expiry has removed the position that was past the earlier inputs.
+        self._skipped_end_offset = max(stored.position, state.start_offset)
+        if record.offset < self._skipped_end_offset:
+            return None
         has_other_owner = stored.owner not in (0, context.host_id)
         is_takeover = has_other_owner and stored.owner not in context.members
         if is_takeover or stored.failures:
             self._unbatched_end_offset = record.offset + context.settings.max_batch_size
-        if record.offset < stored.position or (has_other_owner and not (is_takeover or is_overdue)):
+        if has_other_owner and not (is_takeover or is_overdue):
             return None
         claimed = stored._replace(owner=context.host_id, takeovers=stored.takeovers + is_takeover)
         if record.offset > stored.position:
@@ -164,6 +167,9 @@ class Inbox:
         if 0 < stored.position < record.offset:
             message = "offsets %d to %d of %r were trimmed before they were consumed"
             logger.warning(message, stored.position, record.offset - 1, self.stream)
+        # An expiry also leaves these cursors at 0, so only another read shows if one came first.
+        if stored.position == stored.owner == 0:
+            return await self._claim_inbox(record, is_overdue)
         return claimed
 
     async def _run_attempt(self, record: Record, cursors: _Cursors) -> _Cursors | None:

@@ -71,7 +71,8 @@ final class GroupInput {
       inbox.onFollowStale();
       return;
     }
-    inbox.skippedEndOffset = stored.position();
+    // An expiry has removed the position that was past the earlier inputs.
+    inbox.skippedEndOffset = Math.max(stored.position(), state.startOffset());
     boolean hasOtherOwner = stored.owner() != 0 && stored.owner() != context.hostId;
     boolean isTakeover = hasOtherOwner && !context.members.containsKey(stored.owner());
     if (isTakeover || stored.failures() > 0) {
@@ -82,7 +83,7 @@ final class GroupInput {
         offset > stored.position()
             ? new InboxCursors(offset, context.hostId, 0, 0)
             : new InboxCursors(offset, context.hostId, stored.failures(), takeovers);
-    if (offset < stored.position()) {
+    if (offset < inbox.skippedEndOffset) {
       advance();
     } else if (hasOtherOwner && !isTakeover && context.roundCount - firstRound < HANDOVER_ROUNDS) {
       retryAfter(0);
@@ -123,7 +124,12 @@ final class GroupInput {
                 claimed.position() - 1,
                 inbox.stream);
           }
-          continueAsOwner(claimed);
+          // An expiry also leaves these cursors at 0, so only another read shows if one came first.
+          if (stored.position() == 0 && stored.owner() == 0) {
+            advance();
+          } else {
+            continueAsOwner(claimed);
+          }
         });
   }
 

@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class PrefixWorkload {
   private static final String PREFIX = "found/";
   private static final int MAX_PENDING_CALLS = 20;
-  private static final int MAX_STREAM_COUNT = 300;
+
+  /** All followers fit into the follow memory of one node that cannot borrow from its pool. */
+  private static final int MAX_STREAM_COUNT = 100;
+
   private static final int MAX_FOLLOWER_COUNT = 3;
 
   private final SimulatedCluster cluster;

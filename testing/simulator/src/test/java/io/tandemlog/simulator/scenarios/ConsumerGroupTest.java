@@ -27,6 +27,8 @@ import java.util.concurrent.CompletionStage;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumerGroupTest {
   private static final GroupOptions OPTIONS =
@@ -265,6 +267,33 @@ class ConsumerGroupTest {
     scenario.runFor(SECOND);
 
     assertThat(scenario.readTexts("caller")).containsExactly("first", "second");
+  }
+
+  /** The host pauses before its first read, between that and its claim, or in its handler. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400, 500, 700, 1000, 1500, 100_000})
+  void hostThatWasPausedUntilItsInboxExpiredRepeatsNoReply(int pauseDelayMicros) {
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"inbox/\",\"max_idle_s\":5}"));
+    Host paused = startHost();
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    gates.put("input", gate);
+    sendInput("input", "inbox/a");
+    cluster.getScheduler().runUntil(() -> paused.member.getInboxCount() > 0, SECOND);
+    scenario.runFor(pauseDelayMicros * 1000L);
+    paused.client.process().pause();
+    gates.clear();
+    Host successor = startHost();
+    cluster.waitUntilNoProblem(
+        () -> cluster.waitFor(client.stat("inbox/a")).startOffset() > 0 ? null : "the expiry");
+    cluster.waitFor(successor.member.leave());
+
+    paused.client.process().resume();
+    gate.complete(null);
+    scenario.runFor(5 * SECOND);
+    sendInput("later", "inbox/a");
+    scenario.runFor(2 * SECOND);
+
+    assertThat(scenario.readTexts("caller")).containsExactly("input", "later");
   }
 
   @Test
