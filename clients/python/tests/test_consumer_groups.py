@@ -205,7 +205,8 @@ async def test_input_from_before_an_expiry_is_skipped(group, monkeypatch, read_c
     async def report_expiry(self, stream):
         state = await stat_stream(self, stream)
         if stream.startswith(group.prefix) and not next(earlier_reads, False):
-            return state._replace(first_offset=1, start_offset=1)
+            state = state._replace(first_offset=1)
+            state.start_offset = 1
         return state
 
     monkeypatch.setattr(GroupContext, "stat_stream", report_expiry)
