@@ -18,6 +18,10 @@ Only the last was built. On the wire the changes are one tagged field of `COMMIT
 In memory, one immutable `StreamAttributes` replaced two fields of `Stream`, and every plain stream shares one instance. A transaction that
 sets a cursor now allocates one more object, for the time of the change.
 
+Short alternating runs of 3 nodes at 50,000 exchanges/s took 73, 81 and 67 µs of server CPU for each exchange before the change, and 66, 75 and 73 µs
+with it. The median delivery times were 12.4, 16.0 and 12.5 ms, and 12.3, 12.4 and 13.2 ms. The runs are too noisy to show a cost below about 10%,
+and they precede idle expiry.
+
 ## Rules, and their reasons
 
 - **A close clashes with open appends, like an expected offset.** Otherwise an append that was prepared earlier could get a later timestamp,
