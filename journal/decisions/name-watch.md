@@ -28,6 +28,8 @@ So an `EventSource`, whose only state is one id, is refused at its reconnect, an
 
 - The leader first announced a record whose offset was the stream's first offset. A writer that trims to its own record in each transaction would have announced every record. It now compares the start offset.
 - A plain follow waits for an expired name, so a prefix follow kept one follow for every stream that had ever existed. The flag `ends at expiry` ends it. A check by `stat` at each new listing would have needed the same race-prone code in every language.
+- A new stream first opened at `earliest`, which silently skipped records that were trimmed before its follow opened. It now opens at an offset. After an election, a reused name that the client has forgotten gets a needless `OFFSET_TRIMMED`.
+- `follow --prefix` first exited at a trim, so an export that retention had overtaken could never resume.
 - The simulator's workload had 900 follows, more than a node gets that cannot borrow from its memory pool. Its refusals looked like a lost name.
 
 ## Result

@@ -6,6 +6,7 @@ import pytest
 
 from assertions import assert_error
 from fake_gateway import FakeGateway
+from local_cluster import run_tandem
 from tandemlog import (
     Ended,
     ErrorCode,
@@ -62,6 +63,16 @@ async def test_resumes_reports_a_trim_and_continues(real_client):
         await assert_error(anext(resumed), ErrorCode.OFFSET_TRIMMED)
         await append_records(real_client, "resumed/b", "resumed/c")
         assert await take_records(resumed, 3) == ["resumed/a@2", "resumed/b@1", "resumed/c@0"]
+
+
+async def test_reports_a_trim_of_a_new_stream_that_precedes_its_follow(real_client, real_node):
+    with real_client.follow_prefix("draft/", Position.tail()) as follow:
+        await follow.wait_opened()
+        # These block the event loop, so the follow cannot open between them.
+        run_tandem("append", "draft/a", "0", "draft/a", "1", "--servers", real_node.addresses[0])
+        run_tandem("trim", "draft/a", 1, "--servers", real_node.addresses[0])
+        await assert_error(anext(follow), ErrorCode.OFFSET_TRIMMED)
+        assert await take_records(follow, 1) == ["draft/a@1"]
 
 
 async def test_forgets_deleted_streams(real_client, monkeypatch):

@@ -76,6 +76,9 @@ class NameWatch:
                 self._report_if_reused(stream.name, entry)
             else:
                 self.entries[stream.name] = _Entry(self.watch_id, stream.next_offset)
+                # A later listing does not show how much of a new stream is trimmed already.
+                if flags & _LISTED_FLAG and not is_initial:
+                    stream = stream._replace(first_offset=0)
                 self.listener.on_stream_found(stream, is_initial)
         if flags & _CAUGHT_UP_FLAG:
             self._on_caught_up()

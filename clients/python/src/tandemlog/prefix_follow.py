@@ -82,10 +82,11 @@ class PrefixFollow(_RecordIterator):
             self._watch.mark_ended(stream.name, _get_end_offset(member))
             return
         start = self._start
-        # Resolved by each follow, it would skip what a new stream gets until that follow opens.
-        if start.kind in _TAIL_KINDS:
-            offset = max(stream.first_offset, stream.next_offset - start.value)
-            start = Position.offset(offset) if is_initial else EARLIEST
+        # Resolved by each follow, these would skip what a new stream gets until that follow opens.
+        if not is_initial and start.kind in (StartKind.EARLIEST, *_TAIL_KINDS):
+            start = Position.offset(stream.first_offset)
+        elif start.kind in _TAIL_KINDS:
+            start = Position.offset(max(stream.first_offset, stream.next_offset - start.value))
         self._add_member(stream.name, start, is_initial)
 
     def on_stream_forgotten(self, stream: str) -> None:

@@ -178,12 +178,11 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
   @Override
   public void onStreamFound(StreamSummary stream, boolean isInitial) {
     Position start = options.start();
-    if (isRelativeToTail(start)) {
-      // Resolved by each follow, it would skip what a new stream gets until that follow opens.
-      start =
-          isInitial
-              ? Position.offset(Math.max(stream.firstOffset(), stream.nextOffset() - start.value))
-              : Position.earliest();
+    // Resolved by each follow, these would skip what a new stream gets until that follow opens.
+    if (!isInitial && (isRelativeToTail(start) || start.kind == StartKind.EARLIEST)) {
+      start = Position.offset(stream.firstOffset());
+    } else if (isRelativeToTail(start)) {
+      start = Position.offset(Math.max(stream.firstOffset(), stream.nextOffset() - start.value));
     }
     Position memberStart = start;
     submitEvent(() -> addFoundMember(stream, memberStart, isInitial));

@@ -38,7 +38,9 @@ final class NameWatch {
     /**
      * Reports a new name, or one that is used again after {@link #markEnded}.
      *
-     * @param isInitial whether the stream is from the watch's first listing
+     * @param isInitial whether the stream is from the watch's first listing. Otherwise its first
+     *     offset is that of the first record that the listener has not had, even if that is
+     *     trimmed.
      */
     void onStreamFound(StreamSummary stream, boolean isInitial);
 
@@ -97,7 +99,13 @@ final class NameWatch {
       entry.nextOffset = Math.max(entry.nextOffset, stream.nextOffset());
       if (known == null) {
         entries.put(stream.name(), entry);
-        listener.onStreamFound(stream, !hasCaughtUp && (flags & LISTED_FLAG) != 0);
+        boolean isListed = (flags & LISTED_FLAG) != 0;
+        // A later listing does not show how much of a new stream is trimmed already.
+        listener.onStreamFound(
+            isListed && hasCaughtUp
+                ? new StreamSummary(stream.name(), 0, stream.nextOffset())
+                : stream,
+            isListed && !hasCaughtUp);
       } else {
         reportIfReused(stream.name(), entry);
       }

@@ -260,6 +260,13 @@ class StreamCommandsTest {
                 .runSuccessfully("follow", "--prefix=job/", "--max-records=2", "--resume=" + file)
                 .getLines())
         .containsExactlyInAnyOrder("job/a\t1\tsecond", "job/b\t0\tthird");
+    cluster.runSuccessfully("trim", "job/a", "2");
+    cluster.runSuccessfully("append", "job/a", "fourth");
+    assertThat(
+            cluster
+                .runSuccessfully("follow", "--prefix=job/", "--max-records=2", "--resume=" + file)
+                .error())
+        .contains("skipping records", "job/a");
     Files.writeString(file, "{\"stream\":\"job/a\"}");
     assertThat(
             cluster

@@ -145,6 +145,19 @@ class PrefixFollowTest {
   }
 
   @Test
+  void reportsATrimOfANewStreamThatPrecedesItsFollow() {
+    openFollow(FollowOptions.from(Position.tail()));
+    client.setReading(false);
+    TandemClient writer = scenario.connectClient();
+    scenario.commit(writer, appendToAll("draft", "job/a"));
+    scenario.commit(writer, appendToAll("summary", "job/a").trim("job/a", 1));
+
+    client.setReading(true);
+
+    assertEvents("job/a OFFSET_TRIMMED", "job/a@1");
+  }
+
+  @Test
   void eachStreamHasItsOwnDemand() {
     PrefixFollow follow = openFollow(EARLIEST.withManualDemand(1));
     append("job/a", "job/a", "job/b", "job/b");

@@ -12,9 +12,11 @@ import java.util.Map;
 
 /** Feeds a printer from a prefix follow. A stream that ends normally does not end the command. */
 final class PrefixPrinter implements FollowHandler {
+  private final Console console;
   private final RecordPrinter printer;
 
-  private PrefixPrinter(RecordPrinter printer) {
+  private PrefixPrinter(Console console, RecordPrinter printer) {
+    this.console = console;
     this.printer = printer;
   }
 
@@ -28,7 +30,7 @@ final class PrefixPrinter implements FollowHandler {
             query.prefix,
             FollowOptions.from(query.start),
             query.positions,
-            new PrefixPrinter(printer));
+            new PrefixPrinter(console, printer));
     // A script that follows from the tail can wait for this line before it writes.
     var _ =
         follow
@@ -44,6 +46,11 @@ final class PrefixPrinter implements FollowHandler {
   @Override
   public void onRecord(StreamRecord record) {
     printer.printRecord(record);
+  }
+
+  @Override
+  public void onTrimmed(String stream, long firstOffset, TandemException error) {
+    console.printNotice("skipping records: " + error.getMessage());
   }
 
   @Override

@@ -34,7 +34,7 @@ final class ResumeFile {
       String cause =
           e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
       throw new BadInputException(
-          "%s, record %d: %s; expected the output of follow --json"
+          "%s, record %d: %s; expected the output of follow --json, so remove an incomplete last line"
               .formatted(file, recordNumber, cause));
     }
     return positions;
