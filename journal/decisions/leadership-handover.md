@@ -24,6 +24,24 @@ Under load a transfer takes 11 to 29 ms from its start until the successor serve
 The wait was 150 ms at first, and only after a transfer. On 48 machines 7,157 of 47,271 waiting queries still ended in a fence, probably because a client with a placement key leaves the starved node at the same moment. It is now 500 ms.
 A longer wait costs only if the client is gone, and a last voter frees its stream by itself after 200 ms.
 
+## Successors, subscriptions and clients
+
+The first run on 48 machines had 499 handovers, 50,000 aborts and 273,000 resends. **The wrong guess** was that a handover as such caused them. A simulated handover between healthy nodes had 3 aborts at most and about 20 resends, and never read a record from disk.
+In traces of real nodes, the aborts came from last voters that gave up on a slow coordinator, before any handover. So [keeping work off starved nodes](cpu-wait-and-loss.md) mattered most. Three smaller costs were real.
+
+| Cost | Change | Gain, one run each |
+|---|---|---|
+| A new transaction overtakes the resend of its predecessor, and the new leader aborts it | That leader holds it for its first 500 ms | It held 43 in a run on 48 machines. |
+| A gateway loop renews 384 subscriptions of a partition per round trip | One partition may use 32 batches of the loop | In the simulator, the worst delivery fell from 161 to 97 ms with 4,000 subscriptions per gateway. |
+| A partition and all its keyed clients leave a stopping node at once | Clients wait half a step, and take turns | The worst deliveries of three stops fell from 432, 246 and 384 ms to 178, 96 and 168. Loops also stayed on their own threads in the second run. |
+
+A client's window of 32 instead of 1 after a leader change gained nothing in the simulator at a sender's realistic rate. Keeping the old route during a transfer would turn refusals into resends, which take as long, and was not built.
+
+## Even counts
+
+Each loop chose successors by its own routes, which lag behind the other loops' transfers, so 24 partitions could divide into 11 and 13. Each loop now plans all partitions of its node, those that have left included, and subtracts them from the
+successors' counts. The input of that plan does not change while it runs.
+
 ## Who can take over
 
 An offer and an acceptance for each group would add a round trip on the very link that is slow. Heartbeats instead list the replicas that lag, and the groups that the node wants back. Both lists are normally empty.
@@ -81,6 +99,17 @@ On 5 shared cores, one rolling restart at this rate did not recover from that pe
 
 A process loads about 210 classes on its loop for its first leadership, and about 100 in its first failover. An ahead-of-time cache of the server (62 MB), trained on a run with a kill and a stop, gave these worst deliveries in one
 run each: 445 ms instead of 486 after a kill, 501 instead of 1,049 at the return, and 1,785 instead of 1,951 after a pause. It is not shipped, because the build would need a loaded cluster to train it.
+
+With 9 partitions on 9 shared cores at 50,000 exchanges a second, every peak above 240 ms of a node's return was its first leadership. That transfer took 57 to 83 ms instead of 15, and was followed by three to five iterations of 40 to 130 ms.
+Samples of the stack showed class loading, the linking of lambdas and interpreted code. A background thread now loads and verifies about 350 classes at the start, in 180 ms.
+
+| Worst delivery at the first leadership, ms | Restarts, from runs on a busy host |
+|---|---|
+| Without preloading | 246, 362, 384, 269, 195, 246, 501, 331 |
+| With it | 183, 254, 232, 294, 246, 246 |
+
+The loops often shared one thread at that moment, so they now separate before a node asks for leaderships. That was not measured apart. A rehearsal of the leader's code on a private partition was not built: it needs second implementations of the
+messenger and the replica, which would make the hot path's calls polymorphic.
 
 ## The probe
 
