@@ -313,7 +313,7 @@ public final class LoopView implements ClusterView {
     return movePacer.tryStartMove(followCount, handoverStepNanos, loop.getNanos());
   }
 
-  /** Announces that leaderships or clients are about to arrive. */
+  /** Announces that leaderships, clients or catch-up reads are about to arrive. */
   public void expectLoad() {
     loop.getCycle().expectLoad(loop.getNanos());
   }
@@ -364,7 +364,8 @@ public final class LoopView implements ClusterView {
   public void setPeerState(int nodeId, NodeCondition condition) {
     boolean isAlive = condition.isWorking();
     conditions.put(nodeId, condition);
-    if (condition.isStopping()) {
+    // A peer that returns first has to catch up.
+    if (condition.isStopping() || alivePeers.get(nodeId) != isAlive) {
       expectLoad();
     }
     if (alivePeers.get(nodeId) != isAlive) {
