@@ -70,6 +70,22 @@ class LogCleanerTest {
   }
 
   @Test
+  void denseSegmentsAreCompactedByThePredictedPressure() {
+    startCluster(1, 1, 1);
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"\",\"max_age_s\":86400}"));
+    MemoryStorage storage = cluster.getNode(0).getDisk().getStorage();
+    storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + 2 * RESERVE_BYTES);
+
+    // About two thirds of the log are live, which is worth copying at a pressure of two thirds.
+    while (scenario.getCount("cleaner.moved_records") == 0) {
+      scenario.commit(client, appendToAll(".".repeat(720), "stream"));
+      scenario.runFor(SECOND / 60);
+    }
+
+    assertThat(storage.getLog().getSpacePressure()).isLessThan(0.45);
+  }
+
+  @Test
   void logOfTinyRecordsIsCompactedBeforeRetentionFirstTrims() {
     startCluster(1, 1, 1);
     cluster.waitFor(client.admin("retention", "{\"prefix\":\"\",\"max_age_s\":86400}"));

@@ -47,6 +47,7 @@ public final class Cleaner {
   private final long intervalNanos;
   private final Settings settings;
   private final LogReleaser releaser;
+  private final SpaceForecast forecast;
   private final Eraser eraser;
   private @Nullable ErasureRequest erasureRequest;
 
@@ -62,12 +63,6 @@ public final class Cleaner {
   private long pauseStartNanos;
   private long pauseChunkCount;
   private long pauseEndPosition;
-
-  /** What the log will take during the lookahead, at the rate of the last sample. */
-  private long expectedBytes;
-
-  private long samplePosition;
-  private long sampleNanos;
 
   /**
    * The damaged records that the last run has met. Runs repeat until they are repaired or trimmed.
@@ -127,6 +122,9 @@ public final class Cleaner {
     this.settings = settings;
     intervalNanos = settings.intervalNanos;
     releaser = new LogReleaser(context, logOwner, intervalNanos);
+    forecast =
+        new SpaceForecast(
+            context.log(), LOOKAHEAD_INTERVAL_COUNT * intervalNanos, context.loop().getNanos());
     eraser =
         new Eraser(
             context,
@@ -145,8 +143,6 @@ public final class Cleaner {
 
   /** Starts on loop 0. */
   public void start() {
-    samplePosition = context.log().getEndPosition();
-    sampleNanos = context.loop().getNanos();
     context.messenger().register(GARBAGE_NOTICE, (_, _, _) -> noteGarbage());
     // The process may have stopped between a trim and its cleaning. Without a trim, a run would
     // release the entries from which a replica can be rebuilt after damage to the store.
@@ -204,19 +200,8 @@ public final class Cleaner {
     context.loop().schedule(intervalNanos, this::runIfDue);
   }
 
-  private void sampleWriteRate() {
-    long elapsedNanos = context.loop().getNanos() - sampleNanos;
-    long lookaheadNanos = LOOKAHEAD_INTERVAL_COUNT * intervalNanos;
-    if (elapsedNanos >= lookaheadNanos) {
-      long byteCount = context.log().getEndPosition() - samplePosition;
-      expectedBytes = (long) ((double) byteCount * lookaheadNanos / elapsedNanos);
-      samplePosition += byteCount;
-      sampleNanos += elapsedNanos;
-    }
-  }
-
   private boolean willBeShortOfSpace() {
-    return context.log().predictSpacePressure(expectedBytes) > 0;
+    return forecast.predictPressure() > 0;
   }
 
   private boolean isPausing() {
@@ -227,7 +212,7 @@ public final class Cleaner {
   }
 
   private void runIfDue() {
-    sampleWriteRate();
+    forecast.sampleIfDue(context.loop().getNanos());
     eraser.startAttemptIfDue();
     SharedLog log = context.log();
     // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
@@ -238,7 +223,7 @@ public final class Cleaner {
             && !log.hasReleasedRecords()
             && context.cluster().getRetentionPolicy().rules().stream()
                 .noneMatch(RetentionRule::hasLimit);
-    boolean isShortOfSpace = log.getSpacePressure() > 0 && !keepsWholeLog;
+    boolean isShortOfSpace = willBeShortOfSpace() && !keepsWholeLog;
     long uncheckpointedBytes = log.getEndPosition() - logOwner.getLowestNeededPosition();
     boolean needsCheckpoint =
         uncheckpointedBytes > log.getHeadroomBytes() / HEADROOM_BYTES_PER_UNCHECKPOINTED_BYTE;
@@ -273,7 +258,7 @@ public final class Cleaner {
             request == null ? null : request.census);
     Consumer<CleanerRun.Result> listener =
         request == null ? this::finishRun : request.onFinished.andThen(this::finishRun);
-    new CleanerRun(context, logOwner, recentTrims, releaser, options, listener).start();
+    new CleanerRun(context, logOwner, recentTrims, releaser, forecast, options, listener).start();
   }
 
   private void finishRun(CleanerRun.Result result) {
@@ -286,7 +271,7 @@ public final class Cleaner {
       pauseChunkCount = result.hasMoreToFree() ? 0 : result.scannedChunkCount();
       pauseEndPosition = log.getEndPosition() + getPauseBytes(log);
     }
-    if (result.hasMoreToFree() && log.getSpacePressure() > 0) {
+    if (result.hasMoreToFree() && willBeShortOfSpace()) {
       runIfDue();
     } else {
       scheduleCheck();

@@ -44,6 +44,7 @@ final class CleanerRun {
   private final SharedLog log;
   private final Cleaner.LogOwner logOwner;
   private final LogReleaser releaser;
+  private final SpaceForecast forecast;
   private final long maxBatchBytes;
   private final int pageBytes;
   private final Consumer<Result> listener;
@@ -108,12 +109,14 @@ final class CleanerRun {
       Cleaner.LogOwner logOwner,
       RecentTrims recentTrims,
       LogReleaser releaser,
+      SpaceForecast forecast,
       Options options,
       Consumer<Result> listener) {
     this.context = context;
     this.log = context.log();
     this.logOwner = logOwner;
     this.releaser = releaser;
+    this.forecast = forecast;
     this.options = options;
     tableCopyCount = logOwner.getTableCopyCount();
     this.listener = listener;
@@ -155,7 +158,7 @@ final class CleanerRun {
   }
 
   private void finishSelection(LogRanges unindexedRanges, SegmentBytes liveBytes) {
-    startPressure = log.getSpacePressure();
+    startPressure = forecast.predictPressure();
     List<LogRange> referencedRanges = releaser.listReferencedRanges(options.endPosition);
     context
         .loop()
@@ -254,7 +257,10 @@ final class CleanerRun {
             plan.getMoves(stepIndex),
             reader,
             maxBatchBytes,
-            ranges -> finishStep(ranges, () -> runStep(steps, plan, stepIndex + 1)))
+            ranges -> {
+              forecast.recordCopies(steps.get(stepIndex).liveBytes());
+              finishStep(ranges, () -> runStep(steps, plan, stepIndex + 1));
+            })
         .moveNextBatch();
   }
 
@@ -265,7 +271,7 @@ final class CleanerRun {
       hasMoreToFree = true;
       return false;
     }
-    double pressure = log.getSpacePressure();
+    double pressure = forecast.predictPressure();
     if (pressure < startPressure
         && options.census == null
         && step.liveFraction() > LogUsage.getMaxLiveFraction(pressure) + LIVE_FRACTION_MARGIN) {
