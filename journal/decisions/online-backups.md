@@ -85,6 +85,27 @@ The whole script through S3, with the cursor and at 10,000 exchanges/s, gave 32 
 
 With `--kill-node` at 5,000 exchanges/s, all 340,404 records through a directory and all 334,702 through S3 equaled the originals, and no transaction was in part.
 
+## Eight connections, and plans
+
+Each figure is one run of 1.6 GB from 3 idle nodes with 48 partitions to a directory, on a busy machine. The nodes had 9 cores and the command 5.
+
+| Change | Time | Leaderships afterwards |
+|---|---|---|
+| One connection, with one copy of each object in the command instead of three | 7.2 s | 24, 0, 24 |
+| The same with objects of 0.5 to 2 MB and 16 to 32 at once | 6.0 to 6.7 s | One node had none in 2 of 4 runs |
+| The same with a young generation of 256 MB; with G1 and 16 at once | 7.5 s; 5.7 s | One node had none |
+| Eight connections, two objects on each (chosen) | 5.1 s, twice | 16, 16, 16 |
+| The same with G1, or with the parallel collector | 4.6 s | 16, 16, 16 |
+
+- We first blamed the command's collector, which paused for 2.3 s of 7.5. Removing the pauses gained little. The limit was the gateway's loop, which spent 2.1 s on copies and page faults for 870 MB.
+  Its delay also made its node shed all leaderships, so two nodes did the work of three.
+- A connection to each partition's leader would save a hop, but needs addresses, and its own handling of a dead node. Ordinary clients already spread over the gateways and fail over.
+- The other collectors were not kept, because the command must fit a small container.
+
+With two partitions for each node, a cluster of three has 9, and one object at a time for each is too few. A *plan* walks the index without reading records, and returns the start of the next object.
+That walks the index once more, and the objects that overtake a failed one are stored again. Its gain was not timed by itself. With it, 9 partitions exported 390 MB/s once the nodes were warm, and a restore took 280 MB/s.
+Both figures are from the progress bar of a run of 6 s, whose first 2 s went to the start and the compiler. [The whole runs](../../docs/reference/performance.md#backups) on a quiet machine still miss 100 MB/s per node. We did not separate the causes under load: the pacing of reads by commit latency, the one disk for three logs and the target, and cold code.
+
 ## Limits
 
 - The manifest is one block, with about 150 bytes for each object of 4 or 8 MB, and the command holds it in memory. Tens of terabytes need one manifest for each partition.
