@@ -23,6 +23,7 @@ Cached streams and unstored changes are counted by each replica, and sampled eve
 
 - Guarantees of 1/32 alone were 170 bytes for the simulator's smallest budgets, and listings were refused for ever beside a full pool. They are now at least 64 KiB.
 - Unstored changes first could take the pool's last eighth without an earlier checkpoint. In the test they kept follows and commits out until the periodic checkpoint, 15 s later.
+- A shortage first began and ended at the same level, where the caches settle. Each borrowed unit then woke every loop, and two idle clusters in 600 seeds never stopped counting shortages.
 
 ## Limits
 

@@ -77,7 +77,18 @@ A broken link is attributed to the end that has more of them.
 | Probes after an election | Unchanged. Close elections already share them, and each is a route that a gateway waits for. Forming 400 nodes took 2.9 probes per ordered pair. Each new route did visit every partition, which it no longer does. |
 | The cleaner and log repair | Both visit only the partitions that the store has. |
 | Listings | They already asked all partitions at once. A test now pins that. |
-| Two partitions per node instead of four | Written and dropped. With one key per client only one partition of a node has streams, and no count of packets depends on the others. |
+| Two partitions per node instead of four, for fewer packets | Written and dropped here. With one key per client only one partition of a node has streams, and no count of packets depends on the others. |
+
+## Growth
+
+`bin/bench-growth` ran twice, with 48 processes on one machine. Neither run had a violation, an unfinished exchange or an ended follow. Both reached 192 partitions and 4 replica peers per node.
+
+| Cores | Rate | Grown after; shrunk after | Kills | Delivery p50; p99; worst |
+|---|---|---|---|---|
+| 18, shared with other work | 600/s | 50 s; 175 s | 3 | 32 ms; 3.6 s; 10 s |
+| 32 | 3,000/s | 53 s; 127 s | 2 | 48 ms; 1.7 s; 5.8 s |
+
+The worst windows were those in which 45 JVMs started. Windows of the removal also reached 2.4 s on the quiet machine, and no cause was isolated.
 
 ## The benchmark
 

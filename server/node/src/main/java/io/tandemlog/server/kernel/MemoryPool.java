@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -20,6 +21,7 @@ public final class MemoryPool {
 
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicBoolean isShort = new AtomicBoolean();
   private final Queue<Runnable> shortageListeners = new ConcurrentLinkedQueue<>();
 
   /** How much of the pool a use must leave free for more important ones. */
@@ -54,9 +56,12 @@ public final class MemoryPool {
     return usedBytes.get();
   }
 
-  /** Returns whether caches must shrink. */
+  /**
+   * Returns whether caches may have to shrink. They settle at their level, so a shortage ends only
+   * a sixteenth of the pool below it.
+   */
   public boolean isShort() {
-    return getFreeBytes(Level.CACHE) < 0;
+    return isShort.get();
   }
 
   /** Runs {@code listener}, on any thread, whenever {@link #isShort} becomes true. */
@@ -83,10 +88,12 @@ public final class MemoryPool {
   }
 
   private void chargeBytes(long bytes) {
-    long shortageBytes = capacityBytes - capacityBytes / 8 * Level.CACHE.freeEighths;
-    long previousBytes = usedBytes.getAndAdd(bytes);
-    if (previousBytes <= shortageBytes && previousBytes + bytes > shortageBytes) {
+    usedBytes.addAndGet(bytes);
+    long freeBytes = getFreeBytes(Level.CACHE);
+    if (freeBytes < 0 && isShort.compareAndSet(false, true)) {
       shortageListeners.forEach(Runnable::run);
+    } else if (freeBytes > capacityBytes / 16 && isShort.get()) {
+      isShort.set(false);
     }
   }
 

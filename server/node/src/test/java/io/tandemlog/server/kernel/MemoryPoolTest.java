@@ -44,6 +44,10 @@ class MemoryPoolTest {
 
     for (int round = 1; round <= 2; round++) {
       fillBudget(budget);
+      while (pool.getUsedBytes() > CAPACITY_BYTES / 4 * 3 - (1 << 20)) {
+        budget.releaseBytes(ITEM_BYTES);
+      }
+      fillBudget(budget);
       assertThat(callCount[0]).isEqualTo(round);
       budget.releaseBytes(budget.getUsedBytes());
       assertThat(pool.isShort()).isFalse();
