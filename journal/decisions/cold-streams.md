@@ -40,3 +40,18 @@ A follower's own lookup is also the only check that the replicas' stores agree: 
 
 Checking the value in the next checkpoint would keep the guard, but puts the same lookups on the one store thread. That was not built. Cheaper lookups would help every replica and cost no check, so they come first:
 fewer sorted runs, or a separate column family for the streams' values.
+
+## Cheaper lookups, measured later
+
+A probe wrote 4 million streams and their chunks with the store's settings, at 40% of the memory of a node of 2 GB, and then looked up random streams. The machine was loaded, so the figures are CPU time. Each row is one store.
+
+| µs per lookup | `get` | `multiGet` of 16 | The same without filling the cache |
+|---|---|---|---|
+| The present settings | 22 | 20 | 17 |
+| All files open | 21 | 18 | 16 |
+| Also blocks of 4 KiB, and filter partitions of 32 KiB | 21 | 17 | 14 |
+| All files open, blocks of 4 KiB, no compression | 23 | 16 | 16 |
+| All files open, blocks of 2 KiB, partitions of 32 KiB, a compaction at 4 runs | 19 | 15 | 13 |
+
+Lookups are half of the CPU, so the best row would give about 1.25 times the rate, and twice is out of reach of the settings. None was adopted: a read that fills no cache does not keep the filters either, and a `multiGet` cannot stop at a limit of bytes.
+Twice needs the leader's value as well. That first needs a replica that notices a gap in its index when it reads, and asks for a snapshot.

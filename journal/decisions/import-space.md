@@ -20,3 +20,5 @@ So it added waits and did not remove the refusals, and the next commit reverts i
 It gives up copies of permanent records that a second failure might need, and was not built.
 
 With the [faster cleaner](cleaner-throughput.md) alone, the case passed four times of four, at a load of 50 to 100 on the machine's 32 cores. The rebuild took 19 s in one run, and 34 to 38 s in two others. One ended inside the reserve, so the case stays open.
+
+With the [counts of live bytes](cleaner-counts.md) and earlier checkpoints it passed once more, with no abandoned import, and ended at 880 of 1,024 MiB. Nothing keeps an import out of the reserve yet.
