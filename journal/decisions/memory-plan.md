@@ -24,6 +24,9 @@ Cached streams and unstored changes are counted by each replica, and sampled eve
 - Guarantees of 1/32 alone were 170 bytes for the simulator's smallest budgets, and listings were refused for ever beside a full pool. They are now at least 64 KiB.
 - Unstored changes first could take the pool's last eighth without an earlier checkpoint. In the test they kept follows and commits out until the periodic checkpoint, 15 s later.
 - A shortage first began and ended at the same level, where the caches settle. Each borrowed unit then woke every loop, and two idle clusters in 600 seeds never stopped counting shortages.
+- One seed in 300 still did, because each idle pass of the archiver reserves 4 MB, which was its whole pool. A counter of shortages therefore does not show a fault, and only the gauge remains.
+
+Afterwards `mixed_overload.py 3 200 300` had no exit and a peak of 180 MiB, in one run of the first version of the pool.
 
 ## Limits
 

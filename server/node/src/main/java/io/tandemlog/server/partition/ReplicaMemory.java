@@ -61,7 +61,11 @@ final class ReplicaMemory {
     unstored = new SampledBudget(settings.maxUnstoredBytes());
     sampleUse();
     shortageTimer = new Timer(context.loop(), this::releaseMemory);
-    context.memory().addShortageListener(() -> context.loop().execute(this::onShortage));
+    context
+        .memory()
+        .addShortageListener(
+            () ->
+                context.loop().execute(() -> shortageTimer.scheduleWithin(SAMPLE_INTERVAL_NANOS)));
   }
 
   /** Returns one replica's limit for cached streams. */
@@ -86,11 +90,6 @@ final class ReplicaMemory {
         shortageTimer.scheduleWithin(SHORTAGE_INTERVAL_NANOS);
       }
     }
-  }
-
-  private void onShortage() {
-    context.counters().increment("partition.memory_short");
-    shortageTimer.scheduleWithin(SAMPLE_INTERVAL_NANOS);
   }
 
   private void sampleUse() {

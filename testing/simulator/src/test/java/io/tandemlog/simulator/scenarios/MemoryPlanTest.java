@@ -63,7 +63,7 @@ class MemoryPlanTest {
 
     // The follows alone are within their own limit of 10 MiB.
     assertThat(scenario.getCount("follow.refused")).isPositive();
-    assertThat(scenario.getCount("partition.memory_short")).isPositive();
+    assertThat(pool.isShort()).isTrue();
     assertThat(openedCount[0]).as("follows in the memory that the cache had").isGreaterThan(3500);
     writeStreams(scenario, writer, "later", 1000);
     assertThat(pool.getUsedBytes()).isBetween(poolBytes / 4 * 3, poolBytes);
