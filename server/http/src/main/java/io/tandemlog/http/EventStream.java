@@ -29,6 +29,11 @@ final class EventStream extends FollowEvents {
 
   private static final String PREFIX_EVENT_ID = "prefix";
 
+  /** How soon an EventSource reconnects after a lost connection, and after a refusal. */
+  private static final String RETRY_FIELD = "retry: 100\n";
+
+  private static final String REFUSAL_RETRY_FIELD = "retry: 1000\n";
+
   private final BatchedOutput output;
   private @Nullable PrefixEvents prefixFollow;
   private @Nullable Follow follow;
@@ -65,13 +70,17 @@ final class EventStream extends FollowEvents {
   static void sendClosedEvent(HttpCall call, HttpError error) {
     String id = call.request.headers().get("last-event-id", "");
     ByteBuf event = call.channel.alloc().buffer();
-    formatEvent(event, "closed", id, error::writeFields);
+    formatEvent(event, "closed", id, REFUSAL_RETRY_FIELD, error::writeFields);
     call.sendBody(HttpResponseStatus.OK, CONTENT_TYPE, event);
   }
 
   private static void formatEvent(
-      ByteBuf buffer, String type, String id, Consumer<JsonGenerator> fieldWriter) {
-    ByteBufUtil.writeAscii(buffer, "event: " + type + "\nid: " + id + "\ndata: ");
+      ByteBuf buffer,
+      String type,
+      String id,
+      String retryField,
+      Consumer<JsonGenerator> fieldWriter) {
+    ByteBufUtil.writeAscii(buffer, "event: " + type + "\nid: " + id + "\n" + retryField + "data: ");
     JsonOutput.writeLine(buffer, fieldWriter);
     buffer.writeByte('\n');
   }
@@ -141,10 +150,12 @@ final class EventStream extends FollowEvents {
   @Override
   void writeEvent(String type, Consumer<JsonGenerator> fieldWriter) {
     if (!isStopped()) {
+      String retryField = call.isResponseStarted() ? "" : RETRY_FIELD;
       if (!call.isResponseStarted()) {
         call.beginChunkedResponse(CONTENT_TYPE);
       }
-      output.writeItem(buffer -> formatEvent(buffer, type, formatEventId(), fieldWriter));
+      output.writeItem(
+          buffer -> formatEvent(buffer, type, formatEventId(), retryField, fieldWriter));
     }
   }
 

@@ -5,24 +5,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
-import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
-import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.handler.ssl.SslHandler;
 import io.tandemlog.client.Follow;
 import io.tandemlog.client.FollowOptions;
@@ -50,9 +43,7 @@ import tools.jackson.core.JsonGenerator;
 /** Many follows over one WebSocket. Each message to the caller is a JSON array of events. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class FollowSocket extends FollowEvents {
-  private static final String SUBPROTOCOL = "tandem.v1";
   private static final int MIN_MESSAGE_LIMIT_BYTES = 2 << 20;
-  private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   private final Channel channel;
   private final TandemClient client;
@@ -74,30 +65,9 @@ final class FollowSocket extends FollowEvents {
   }
 
   static void start(HttpCall call) {
-    call.getQuery().checkNames();
     FollowSocket socket = new FollowSocket(call);
-    HttpRequest request = call.request;
-    if (!request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
-      throw HttpError.ofInvalidRequest("expected a WebSocket handshake of version 13");
-    }
-    DefaultFullHttpRequest handshake =
-        new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
-    handshake.headers().set(request.headers());
     int maxMessageBytes = socket.getMaxMessageBytes();
-    WebSocketDecoderConfig limits =
-        WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(maxMessageBytes)
-            .closeOnProtocolViolation(false)
-            .build();
-    try {
-      new WebSocketServerHandshaker13("", SUBPROTOCOL, limits)
-          .handshake(call.channel, handshake)
-          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    } catch (WebSocketHandshakeException e) {
-      throw HttpError.ofInvalidRequest(String.valueOf(e.getMessage()));
-    } finally {
-      handshake.release();
-    }
+    WebSockets.acceptHandshake(call, maxMessageBytes);
     call.preventPreemption();
     SocketInputMeter.install(call, socket::endResponse);
     call.channel
@@ -194,7 +164,9 @@ final class FollowSocket extends FollowEvents {
     (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
         .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
     channel.config().setAutoRead(true);
-    channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    channel
+        .eventLoop()
+        .schedule(() -> channel.close(), WebSockets.CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private void handleMessage(Parameters message) {

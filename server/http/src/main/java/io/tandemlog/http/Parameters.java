@@ -42,9 +42,11 @@ final class Parameters {
           .build();
 
   private final JsonNode values;
+  private final boolean isQuery;
 
-  private Parameters(JsonNode values) {
+  private Parameters(JsonNode values, boolean isQuery) {
     this.values = values;
+    this.isQuery = isQuery;
   }
 
   /**
@@ -70,7 +72,7 @@ final class Parameters {
             values.put(name, texts.getFirst());
           }
         });
-    return new Parameters(values);
+    return new Parameters(values, true);
   }
 
   static Parameters fromJson(ByteBuf text) {
@@ -87,7 +89,7 @@ final class Parameters {
     if (!values.isObject()) {
       throw HttpError.ofInvalidRequest("invalid JSON: expected an object");
     }
-    return new Parameters(values);
+    return new Parameters(values, false);
   }
 
   /** Refuses other names, because an ignored misspelling would return the wrong records. */
@@ -97,12 +99,19 @@ final class Parameters {
       if (!known.contains(name)) {
         throw HttpError.ofInvalidRequest(
             "parameter "
-                + name
+                + formatName(name)
                 + " is unknown; expected "
-                + (known.isEmpty() ? "none" : String.join(", ", known)));
+                + (known.isEmpty()
+                    ? "none"
+                    : String.join(", ", known.stream().map(this::formatName).toList())));
       }
     }
     return this;
+  }
+
+  /** Returns {@code name} as the caller writes it. */
+  private String formatName(String name) {
+    return isQuery && name.equals("streams") ? "stream" : name;
   }
 
   boolean hasValue(String name) {

@@ -47,6 +47,7 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           Map.entry(
               EventStream.PATH, new Route(GET_OR_POST, ClientUse.EXCLUSIVE, EventStream::start)),
           Map.entry("/v1/websocket", new Route(GET, ClientUse.EXCLUSIVE, FollowSocket::start)),
+          Map.entry("/v1/tunnel", new Route(GET, ClientUse.NONE, TunnelSocket::start)),
           Map.entry("/v1/status", new Route(GET, ClientUse.SHARED, MonitorEndpoints::sendStatus)),
           Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),
           Map.entry("/metrics", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendMetrics)),

@@ -205,6 +205,15 @@ paths:
       responses:
         "101": { description: The connection is a WebSocket. }
         default: *error
+  /v1/tunnel:
+    get:
+      operationId: openTunnel
+      summary: Carry the binary client protocol over a WebSocket
+      description: The TypeScript client uses it. The credential is in the protocol's first frame.
+      security: []
+      responses:
+        "101": { description: The connection is a WebSocket. }
+        default: *error
   /v1/status:
     get:
       operationId: getClusterStatus

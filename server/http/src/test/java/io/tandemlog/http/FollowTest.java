@@ -308,7 +308,26 @@ class FollowTest {
         cluster.send("/v1/commit", HttpCluster.formatAppend("other", "x")).statusCode();
     sockets.forEach(JsonSocket::close);
     assertThat(List.of(commitStatus, refusal.statusCode())).containsExactly(200, 200);
-    assertThat(refusal.body()).startsWith("event: closed\nid: 7\n").contains("OVERLOADED");
+    assertThat(refusal.body())
+        .startsWith("event: closed\nid: 7\nretry: 1000\n")
+        .contains("OVERLOADED");
+  }
+
+  @Test
+  void eventStreamSetsAShortRetryDelayOnce() throws Exception {
+    var request = cluster.createRequest("/v1/follow?stream=retry", null);
+    try (Stream<String> lines =
+        cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+      assertThat(lines.limit(8).filter(line -> line.startsWith("retry")))
+          .containsExactly("retry: 100");
+    }
+  }
+
+  @Test
+  void unknownQueryParameterNamesTheParameterStream() throws Exception {
+    assertThat(cluster.send("/v1/follow?name=a", null).body()).contains("expected stream, prefix");
+    assertThat(cluster.send("/v1/follow", "{\"name\":1}").body())
+        .contains("expected streams, prefix");
   }
 
   @Test

@@ -1,0 +1,290 @@
+import type { CommitResult } from "./chain.js";
+import { CommitPipeline } from "./commits.js";
+import { GatewayConnection } from "./connection.js";
+import type { ConsumerContext } from "./consumer.js";
+import { createTimeoutError, TandemError } from "./errors.js";
+import { Follow } from "./follow.js";
+import { checkName, checkRange, checkStreamName, checkTimeout } from "./limits.js";
+import { type Position, parsePosition, StartKind } from "./position.js";
+import { PrefixFollow } from "./prefix-follow.js";
+import { RequestTable, readState, type StreamState } from "./requests.js";
+import { SubscriptionTable } from "./subscriptions.js";
+import { type AppendOptions, Transaction, type TransactionOptions } from "./transaction.js";
+import { isConfidential, isWebSocketAddress, type TransportOpener } from "./transport.js";
+import { WatchTable } from "./watches.js";
+import { FrameType, Writer } from "./wire.js";
+
+export interface ClientSettings {
+  /** A token, or the cluster's secret. */
+  credential?: string;
+  /** Allows `credential` on a connection without TLS to a host other than loopback. */
+  allowPlaintextCredential?: boolean;
+  /** The default timeout of `connect` and of each call; 30,000. */
+  timeoutMs?: number;
+  /** The time without an answer after which the client moves to another node; 2,000. */
+  silenceTimeoutMs?: number;
+  /** The limit of unfinished transactions; 64 MiB. */
+  submissionBufferBytes?: number;
+  /** The limit of received records that one follow or prefix follow holds; 16 MiB. */
+  followBufferBytes?: number;
+}
+
+export interface CallOptions {
+  timeoutMs?: number;
+}
+
+export interface FollowOptions {
+  /** The default is "earliest". */
+  from?: Position;
+  headersOnly?: boolean;
+}
+
+export interface PrefixFollowOptions extends FollowOptions {
+  /** Resumes these streams at their positions, and starts all others at "earliest". */
+  positions?: Iterable<[stream: string, position: Position]>;
+}
+
+/** All commits, follows and requests of a client share one connection. */
+export class Client {
+  readonly #gateway: GatewayConnection;
+  readonly #commits: CommitPipeline;
+  readonly #requests: RequestTable;
+  readonly #watches: WatchTable;
+  readonly #consumerContext: ConsumerContext;
+  readonly #timeoutMs: number;
+  readonly #runningCalls = new Set<Promise<unknown>>();
+
+  private constructor(
+    addresses: string[],
+    settings: ClientSettings,
+    openTransport: TransportOpener,
+    hasTls: boolean,
+  ) {
+    const {
+      credential = "",
+      timeoutMs = 30_000,
+      silenceTimeoutMs = 2000,
+      submissionBufferBytes = 64 << 20,
+      followBufferBytes = 16 << 20,
+    } = settings;
+    this.#timeoutMs = checkTimeout("timeoutMs", timeoutMs);
+    checkTimeout("silenceTimeoutMs", silenceTimeoutMs);
+    checkRange("submissionBufferBytes", submissionBufferBytes, 1);
+    checkRange("followBufferBytes", followBufferBytes, 1);
+    const isAddressSafe = (address: string) =>
+      !credential || settings.allowPlaintextCredential === true || isConfidential(address, hasTls);
+    const unsafeAddress = addresses.find((address) => !isAddressSafe(address));
+    if (unsafeAddress) {
+      throw new RangeError(
+        `the credential would reach "${unsafeAddress}" unencrypted; use TLS, or set allowPlaintextCredential`,
+      );
+    }
+    const gateway = new GatewayConnection({
+      isAddressSafe,
+      addresses,
+      credential: credential.trim(),
+      silenceTimeoutMs,
+      openTransport,
+    });
+    const subscriptions = new SubscriptionTable(gateway);
+    this.#gateway = gateway;
+    this.#commits = new CommitPipeline(gateway, submissionBufferBytes);
+    this.#requests = new RequestTable(gateway);
+    this.#watches = new WatchTable(gateway);
+    this.#consumerContext = {
+      subscriptions,
+      consumers: new Set(),
+      bufferLimitBytes: followBufferBytes,
+    };
+    gateway.listeners.add(this.#commits).add(this.#requests).add(subscriptions).add(this.#watches);
+  }
+
+  /** @internal Returns a client once a node has accepted it. */
+  static async connect(
+    addresses: string | string[],
+    settings: ClientSettings,
+    openTransport: TransportOpener,
+    hasTls: boolean,
+  ): Promise<Client> {
+    const client = new Client(parseAddresses(addresses), settings, openTransport, hasTls);
+    const gateway = client.#gateway;
+    const timer = setTimeout(
+      () =>
+        gateway.close(createTimeoutError("connect", client.#timeoutMs, gateway.lastError, true)),
+      client.#timeoutMs,
+    );
+    await new Promise<void>((resolve, reject) => {
+      gateway.listeners.add({
+        onConnected: () => resolve(),
+        onDisconnected() {},
+        onFrame() {},
+        onClosed(reason) {
+          reject(reason);
+          for (const consumer of client.#consumerContext.consumers) {
+            consumer.close(reason.code === "CLIENT_CLOSED" ? undefined : reason);
+          }
+        },
+      });
+    }).finally(() => clearTimeout(timer));
+    return client;
+  }
+
+  /** The address of the node that the client is connected to, if any. */
+  get gatewayAddress(): string | undefined {
+    return this.#gateway.isReady ? this.#gateway.address : undefined;
+  }
+
+  /**
+   * Commits `transaction` exactly once, after the earlier calls of its sender. After TIMEOUT the
+   * client goes on trying, and a call with the same object waits for the same outcome.
+   */
+  commit(transaction: Transaction, options: CallOptions = {}): Promise<CommitResult> {
+    return this.#runCall(options, (timeoutMs) =>
+      this.#commits.commitTransaction(transaction.encodeContent(), timeoutMs),
+    );
+  }
+
+  /** Commits one record. */
+  async append(
+    stream: string,
+    data: string | Uint8Array,
+    options: AppendOptions & TransactionOptions & CallOptions = {},
+  ): Promise<CommitResult> {
+    return this.commit(new Transaction(options).append(stream, data, options), options);
+  }
+
+  /** Waits until the submission buffer has room for a transaction. */
+  waitWritable(): Promise<void> {
+    return this.#commits.waitWritable();
+  }
+
+  follow(stream: string, { from = "earliest", headersOnly = false }: FollowOptions = {}): Follow {
+    this.#checkOpen();
+    return new Follow(
+      this.#consumerContext,
+      checkStreamName(stream),
+      parsePosition(from),
+      headersOnly,
+    );
+  }
+
+  /** Follows every stream whose name starts with `prefix`, including those created later. */
+  followPrefix(
+    prefix: string,
+    { from, positions, headersOnly = false }: PrefixFollowOptions = {},
+  ): PrefixFollow {
+    this.#checkOpen();
+    if (prefix !== "") checkName("prefix", prefix);
+    const start = parsePosition(from ?? "earliest");
+    if (start.kind === StartKind.OFFSET || (positions && start.kind !== StartKind.EARLIEST)) {
+      throw new RangeError(
+        `from is "${from}"; a prefix follow takes no offset, and with positions only "earliest"`,
+      );
+    }
+    const starts = new Map(
+      Array.from(positions ?? [], ([stream, position]) => {
+        if (!checkStreamName(stream).startsWith(prefix)) {
+          throw new RangeError(
+            `positions has the stream "${stream}", which lacks the prefix "${prefix}"`,
+          );
+        }
+        return [stream, parsePosition(position)];
+      }),
+    );
+    return new PrefixFollow(
+      this.#consumerContext,
+      this.#watches,
+      prefix,
+      start,
+      starts,
+      headersOnly,
+    );
+  }
+
+  /** Returns the stream's current offsets, cursors and metadata. */
+  stat(stream: string, options: CallOptions = {}): Promise<StreamState> {
+    return this.#runCall(options, (timeoutMs) => {
+      const body = new Writer().writeByte(0).writeVarints(1).writeString(checkStreamName(stream));
+      return this.#requests.sendRequest(FrameType.STAT, body, timeoutMs, (reader) => {
+        const [_timestamp, _stateCount] = [reader.readTimestamp(), reader.readVarint()];
+        return readState(reader);
+      });
+    });
+  }
+
+  /** Drops the stream's records below `offset`. */
+  trim(stream: string, offset: number, options: CallOptions = {}): Promise<StreamState> {
+    return this.#changeStream(FrameType.TRIM, stream, [offset], options);
+  }
+
+  delete(stream: string, options: CallOptions = {}): Promise<StreamState> {
+    return this.#changeStream(FrameType.DELETE, stream, [], options);
+  }
+
+  /** Waits for the results or timeouts of the running calls, and then ends the follows. */
+  async close(): Promise<void> {
+    await Promise.allSettled(this.#runningCalls);
+    this.#gateway.close(new TandemError("CLIENT_CLOSED", "the client is closed"));
+  }
+
+  #changeStream(
+    type: number,
+    stream: string,
+    offsets: number[],
+    options: CallOptions,
+  ): Promise<StreamState> {
+    return this.#runCall(options, (timeoutMs) => {
+      const body = new Writer().writeString(checkStreamName(stream));
+      for (const offset of offsets) body.writeVarints(checkRange("offset", offset, 0));
+      return this.#requests.sendRequest(
+        type,
+        body.writeInt64(this.#gateway.seenTimestamp),
+        timeoutMs,
+        readState,
+      );
+    });
+  }
+
+  /** Calls `startCall` synchronously, so that the order of calls is the order of submissions. */
+  async #runCall<T>(
+    { timeoutMs = this.#timeoutMs }: CallOptions,
+    startCall: (timeoutMs: number) => Promise<T>,
+  ): Promise<T> {
+    const call = startCall(checkTimeout("timeoutMs", timeoutMs));
+    this.#runningCalls.add(call);
+    try {
+      return await call;
+    } finally {
+      this.#runningCalls.delete(call);
+    }
+  }
+
+  #checkOpen(): void {
+    if (this.#gateway.closeReason) throw this.#gateway.closeReason;
+  }
+}
+
+function parseAddresses(addresses: string | string[]): string[] {
+  const list = [addresses]
+    .flat()
+    .join(",")
+    .split(",")
+    .map((address) => address.trim());
+  for (const address of list) {
+    if (!isWebSocketAddress(address)) {
+      const port = /^[^/]+:(\d+)$/.exec(address)?.[1];
+      if (port === undefined)
+        throw new RangeError(
+          `address is "${address}"; expected HOST:PORT, ws://HOST:PORT or wss://HOST:PORT`,
+        );
+      checkRange(`the port of "${address}"`, Number(port), 1, 65_535);
+    } else if (typeof WebSocket === "undefined") {
+      throw new RangeError(
+        `address is "${address}", but this runtime has no WebSocket; use HOST:PORT`,
+      );
+    } else if (!URL.canParse(address)) {
+      throw new RangeError(`address is "${address}", which is not a valid URL`);
+    }
+  }
+  return list;
+}

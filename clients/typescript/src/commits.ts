@@ -1,0 +1,387 @@
+import { type CommitOutcome, type CommitResult, PendingCommit, SenderChain } from "./chain.js";
+import { getBackoffMs } from "./clock.js";
+import type { ConnectionListener, GatewayConnection } from "./connection.js";
+import { copyError, createTimeoutError, type ErrorCode, TandemError } from "./errors.js";
+import { SequenceTable } from "./sequences.js";
+import type { EncodedTransaction } from "./transaction.js";
+import { FrameType, type Reader, Writer } from "./wire.js";
+
+const [COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED] = [
+  0, 1, 2, 3, 4, 5, 6,
+];
+const COMMIT_OVERHEAD_BYTES = 512;
+const COMMITS_PER_TURN = 32;
+/** The actual value of a refusal that concerns no particular partition. */
+const WHOLE_GATEWAY = -1n;
+/** The final errors that precede the check of a key, which an earlier copy may have committed. */
+const KEY_UNCHECKED_CODES: ErrorCode[] = ["EXPIRED", "PERMISSION_DENIED"];
+
+/** The latest submission of each transaction, through any client. */
+const submissions = new WeakMap<EncodedTransaction, PendingCommit>();
+
+/** Sends transactions until they have a final result. A timeout ends only the call. */
+export class CommitPipeline implements ConnectionListener {
+  readonly #gateway: GatewayConnection;
+  readonly #sequences: SequenceTable;
+  readonly #chains = new Map<string | symbol, SenderChain>();
+  /** The chains that may have something to send, in the order of their turns. */
+  readonly #sendQueue = new Set<SenderChain>();
+  /** Others can wait for these and fill the window meanwhile, so these do not wait for it. */
+  readonly #retransmittingChains = new Set<SenderChain>();
+  readonly #bufferLimitBytes: number;
+  #bufferBytes = 0;
+  #writableWaiters: (() => void)[] = [];
+  #chargedBytes = 0;
+  #isSendScheduled = false;
+  /** Set from a refusal by the whole gateway until it has answered every transmission. */
+  #cutOffError: TandemError | undefined;
+
+  constructor(gateway: GatewayConnection, bufferLimitBytes: number) {
+    this.#gateway = gateway;
+    this.#sequences = new SequenceTable(gateway);
+    this.#bufferLimitBytes = bufferLimitBytes;
+  }
+
+  commitTransaction(content: EncodedTransaction, timeoutMs: number): Promise<CommitResult> {
+    const commit = this.#getSubmission(content);
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        commit.waiters.delete(onOutcome);
+        reject(
+          createTimeoutError(
+            "the commit",
+            timeoutMs,
+            this.#gateway.lastError ?? commit.chain.lastError,
+            false,
+          ),
+        );
+      }, timeoutMs);
+      const onOutcome = (outcome: CommitOutcome) => {
+        clearTimeout(timer);
+        commit.isReported = true;
+        if (outcome instanceof TandemError) reject(outcome);
+        else resolve(outcome);
+      };
+      if (commit.outcome) onOutcome(commit.outcome);
+      else commit.waiters.add(onOutcome);
+    });
+  }
+
+  async waitWritable(): Promise<void> {
+    while (this.#bufferBytes >= this.#bufferLimitBytes) {
+      await new Promise<void>((resolve) => this.#writableWaiters.push(resolve));
+    }
+  }
+
+  onConnected(isNewClientId: boolean): void {
+    if (
+      isNewClientId &&
+      [...this.#sequences.unfinished.values()].some((commit) => commit.mayCommit())
+    ) {
+      // Under another client id, a retransmission would be stored again.
+      this.#gateway.close(
+        new TandemError(
+          "UNAUTHENTICATED",
+          "the client id changed while commits were unanswered; create a new client",
+        ),
+      );
+    } else {
+      this.#sequences.scheduleReport();
+      this.#scheduleSend();
+    }
+  }
+
+  onDisconnected(): void {
+    this.#chargedBytes = 0;
+    this.#cutOffError = undefined;
+    for (const commit of this.#sequences.unfinished.values()) {
+      if (commit.state === "inFlight") {
+        commit.chain.markUnresolved(commit);
+        this.#enqueueChain(commit.chain);
+      }
+    }
+  }
+
+  onFrame(type: number, reader: Reader): void {
+    if (type === FrameType.COMMIT_RESULT) this.#onResult(reader);
+    else if (type === FrameType.COMMIT_WINDOW)
+      this.#gateway.commitWindowBytes = reader.readVarint();
+    else if (type !== FrameType.PONG) return;
+    this.#scheduleSend();
+  }
+
+  onClosed(reason: TandemError): void {
+    for (const chain of this.#chains.values()) {
+      for (let commit = chain.head; commit; commit = chain.head) {
+        this.#finishCommit(
+          commit,
+          copyError(reason, !commit.mayCommit() && !commit.content.isKeyed),
+        );
+      }
+    }
+    this.#sequences.sendReport();
+  }
+
+  /** Returns the earlier submission that this call retries, or else starts a new one. */
+  #getSubmission(content: EncodedTransaction): PendingCommit {
+    const earlier = submissions.get(content);
+    if (earlier && !canStartAgain(earlier)) {
+      if (earlier.owner === this || (earlier.outcome && !content.isKeyed)) return earlier;
+      if (!content.isKeyed) {
+        throw new TandemError(
+          "INVALID_REQUEST",
+          "the transaction is pending in another client, and has no idempotency key",
+          { isOutcomeKnown: false },
+        );
+      }
+    }
+    if (this.#gateway.closeReason) throw copyError(this.#gateway.closeReason, !content.isKeyed);
+    if (this.#bufferBytes >= this.#bufferLimitBytes) {
+      throw new TandemError(
+        "OVERLOADED",
+        `submissionBufferBytes (${this.#bufferLimitBytes}) are in use; call waitWritable`,
+        { isOutcomeKnown: !content.isKeyed },
+      );
+    }
+    this.#bufferBytes += getBufferBytes(content);
+    const key = content.isOrdered ? content.sender : Symbol();
+    const chain = this.#chains.get(key) ?? new SenderChain(key, this.#sequences);
+    this.#chains.set(key, chain);
+    const commit = new PendingCommit(content, chain, this);
+    if (earlier && !(earlier.outcome instanceof TandemError && earlier.outcome.isOutcomeKnown)) {
+      commit.firstCallTime = earlier.firstCallTime;
+    }
+    submissions.set(content, commit);
+    chain.appendCommit(commit);
+    this.#enqueueChain(chain);
+    return commit;
+  }
+
+  #onResult(reader: Reader): void {
+    const [sequence, status] = [reader.readVarint(), reader.readByte()];
+    const commit = this.#sequences.unfinished.get(sequence);
+    if (commit?.state !== "inFlight") {
+      throw new TandemError(
+        "MALFORMED_FRAME",
+        `sequence ${sequence} has no unanswered transmission`,
+      );
+    }
+    if (status === COMMITTED || status === DUPLICATE || status === KEY_MISMATCH) {
+      this.#onOffsets(
+        commit,
+        status,
+        reader.readTimestamp(),
+        reader.readList(() => reader.readVarint()),
+      );
+    } else if (status === ABORTED) {
+      this.#onAborted(commit, reader.readError());
+    } else if (status === REFUSED) {
+      this.#onRefused(commit, reader.readError());
+    } else if (status === RESEND) {
+      this.#scheduleResend(commit);
+    } else if (status === EXPIRED) {
+      this.#onExpired(commit);
+    } else {
+      throw new TandemError("MALFORMED_FRAME", `COMMIT_RESULT has the unknown status ${status}`);
+    }
+    this.#chargedBytes -= commit.chargedBytes;
+    this.#enqueueChain(commit.chain);
+    // Leaving earlier would turn the other refusals into unknown outcomes.
+    if (this.#cutOffError && this.#chargedBytes === 0)
+      this.#gateway.leaveGateway(this.#cutOffError);
+  }
+
+  #onOffsets(
+    commit: PendingCommit,
+    status: number,
+    timestamp: number,
+    streamOffsets: number[],
+  ): void {
+    const { sender, appendLocations } = commit.content;
+    this.#gateway.raiseSeenTimestamp(timestamp);
+    if (status === KEY_MISMATCH) {
+      this.#finishCommit(
+        commit,
+        new TandemError(
+          "KEY_MISMATCH",
+          `sender "${sender}" has used this idempotency key for other content`,
+          { stream: sender },
+        ),
+      );
+      return;
+    }
+    const offsets = appendLocations.map(([streamIndex, recordIndex]) => {
+      const offset = streamOffsets[streamIndex];
+      if (offset === undefined)
+        throw new TandemError(
+          "MALFORMED_FRAME",
+          `COMMIT_RESULT has no offset for stream ${streamIndex}`,
+        );
+      return offset + recordIndex;
+    });
+    this.#finishCommit(commit, { timestamp, offsets, isDuplicate: status === DUPLICATE });
+  }
+
+  #onAborted(commit: PendingCommit, error: TandemError): void {
+    const chain = commit.chain;
+    if (!error.isRetryable) {
+      const isKeyUnchecked = commit.content.isKeyed && KEY_UNCHECKED_CODES.includes(error.code);
+      this.#finishCommit(
+        commit,
+        copyError(error, error.code !== "HISTORY_CHANGED" && !isKeyUnchecked),
+      );
+      return;
+    }
+    if (chain.counts.aborted > 0) {
+      // An abort that follows from an earlier one is progress towards renumbering.
+      chain.window++;
+    } else {
+      chain.lastError = error;
+      this.#suspendChain(chain);
+    }
+    chain.markAborted(commit);
+  }
+
+  #onRefused(commit: PendingCommit, error: TandemError): void {
+    if (error.code === "UNAVAILABLE" && error.actualValue === WHOLE_GATEWAY)
+      this.#cutOffError = error;
+    if (error.code === "EXPIRED" || (commit.isRetransmitted && !error.isRetryable)) {
+      this.#finishCommit(commit, copyError(error, false));
+    } else if (commit.isRetransmitted) {
+      // A successor's refusal must not hide its cause.
+      if (error.code !== "ABORTED") commit.chain.lastError = error;
+      commit.chain.window = 1;
+      this.#scheduleResend(commit);
+    } else {
+      this.#onAborted(commit, error);
+    }
+  }
+
+  #onExpired(commit: PendingCommit): void {
+    this.#sequences.resetSubmitTimeIfFarAhead();
+    const message = "the transaction is older than the retry window or a recovery";
+    if (commit.isRetransmitted) {
+      this.#finishCommit(commit, new TandemError("EXPIRED", message, { isOutcomeKnown: false }));
+      return;
+    }
+    // The only copy was rejected, so this client's cluster time is stale.
+    if (commit.chain.counts.aborted === 0) this.#gateway.sendPing();
+    this.#onAborted(commit, new TandemError("UNAVAILABLE", message));
+  }
+
+  #scheduleResend(commit: PendingCommit): void {
+    commit.chain.markUnresolved(commit);
+    this.#suspendChain(commit.chain);
+    if (commit.chain.failureCount > 1) commit.chain.window = 1;
+  }
+
+  #suspendChain(chain: SenderChain): void {
+    chain.backoffTimer ??= setTimeout(
+      () => {
+        chain.backoffTimer = undefined;
+        this.#enqueueChain(chain);
+      },
+      getBackoffMs(chain.failureCount++),
+    );
+  }
+
+  #finishCommit(commit: PendingCommit, outcome: CommitOutcome): void {
+    const chain = commit.chain;
+    commit.outcome = outcome;
+    chain.window++;
+    chain.failureCount = 0;
+    chain.removeCommit(commit);
+    if (!chain.head) {
+      clearTimeout(chain.backoffTimer);
+      this.#chains.delete(chain.key);
+    }
+    this.#bufferBytes -= getBufferBytes(commit.content);
+    if (this.#bufferBytes < this.#bufferLimitBytes)
+      this.#writableWaiters.splice(0).forEach((resolve) => {
+        resolve();
+      });
+    for (const waiter of commit.waiters) waiter(outcome);
+    commit.waiters.clear();
+  }
+
+  #enqueueChain(chain: SenderChain): void {
+    if (chain.head && !chain.backoffTimer) {
+      if (chain.counts.unresolved > 0) this.#retransmittingChains.add(chain);
+      this.#sendQueue.add(chain);
+      this.#scheduleSend();
+    }
+  }
+
+  #scheduleSend(): void {
+    if (!this.#isSendScheduled) {
+      this.#isSendScheduled = true;
+      queueMicrotask(() => this.#sendQueued());
+    }
+  }
+
+  /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
+  #sendQueued(): void {
+    const gateway = this.#gateway;
+    this.#isSendScheduled = false;
+    const isEmpty = this.#sendQueue.size === 0 && this.#retransmittingChains.size === 0;
+    if (isEmpty || !gateway.isReady || this.#cutOffError || !gateway.confirmTime()) return;
+    for (const chain of this.#retransmittingChains) {
+      while (chain.counts.unresolved > 0 && this.#sendNext(chain));
+    }
+    this.#retransmittingChains.clear();
+    const hasWindow = () => this.#chargedBytes < gateway.commitWindowBytes;
+    for (const chain of this.#sendQueue) {
+      if (!hasWindow()) return;
+      this.#sendQueue.delete(chain);
+      let hasMore = true;
+      for (let count = 0; hasMore && count < COMMITS_PER_TURN && hasWindow(); count++) {
+        hasMore = this.#sendNext(chain);
+      }
+      if (hasMore) this.#sendQueue.add(chain);
+    }
+  }
+
+  /** Returns false if `chain` has nothing to send now. */
+  #sendNext(chain: SenderChain): boolean {
+    const commit = chain.pollSendable();
+    if (!commit) return false;
+    const { sequence, content, previous } = commit;
+    const body = new Writer()
+      .writeVarints(
+        sequence,
+        previous ? sequence - previous.sequence : 0,
+        sequence - this.#sequences.watermark,
+      )
+      .writeInt64(commit.submitMicros)
+      .writeInt64(this.#gateway.seenTimestamp)
+      .writeRaw(content.body);
+    if (content.isKeyed) {
+      body.writeVarints(
+        commit.pendingMillis,
+        commit.callTime.getMillisSince(commit.firstCallTime),
+        content.appendLocations.length,
+      );
+      for (const [streamIndex] of content.appendLocations) body.writeVarints(streamIndex);
+    }
+    this.#gateway.sendFrame(FrameType.COMMIT, body.writeRaw(content.taggedFields));
+    commit.chargedBytes = body.length + COMMIT_OVERHEAD_BYTES;
+    this.#chargedBytes += commit.chargedBytes;
+    return true;
+  }
+}
+
+function getBufferBytes(content: EncodedTransaction): number {
+  return content.body.length + content.taggedFields.length + COMMIT_OVERHEAD_BYTES;
+}
+
+/**
+ * Returns whether a new submission cannot write a second copy. A caller must first learn of the
+ * failure, because the sender's later transactions may have committed meanwhile.
+ */
+function canStartAgain({ outcome, isReported, content }: PendingCommit): boolean {
+  return (
+    outcome instanceof TandemError &&
+    isReported &&
+    (outcome.isOutcomeKnown || (content.isKeyed && KEY_UNCHECKED_CODES.includes(outcome.code)))
+  );
+}

@@ -1,0 +1,297 @@
+import { ClockReading, ClusterClock, getBackoffMs } from "./clock.js";
+import { TandemError } from "./errors.js";
+import { isWebSocketAddress, type Transport, type TransportOpener } from "./transport.js";
+import { FrameSplitter, FrameType, Reader, Writer } from "./wire.js";
+
+const MAGIC = 0x544e444d;
+const PROTOCOL_VERSION = 2;
+const INCARNATION_TAG = 1;
+const MAX_IDLE_MS = 1000;
+/** Silence is counted in checks, so that a pause of this process does not end the connection. */
+const CHECKS_PER_SILENCE_TIMEOUT = 4;
+/** The node closes a connection that has sent nothing for 60 s. */
+const KEEPALIVE_MS = 15_000;
+
+/** A part of the client that uses the connection. */
+export interface ConnectionListener {
+  /** `isNewClientId` also holds for the first connection. */
+  onConnected(isNewClientId: boolean): void;
+  onDisconnected(): void;
+  /** Receives every frame after WELCOME, and reads only those of its own types. */
+  onFrame(type: number, reader: Reader): void;
+  onClosed(reason: TandemError): void;
+}
+
+export interface ConnectionSettings {
+  addresses: string[];
+  credential: string;
+  silenceTimeoutMs: number;
+  /** Returns false if a connection to `address` would expose the credential. */
+  isAddressSafe(address: string): boolean;
+  openTransport: TransportOpener;
+}
+
+export function encodeHello(clusterId: bigint, credential: string, identity: Uint8Array): Writer {
+  const [features, role] = [0, 0];
+  return new Writer()
+    .writeUint32(MAGIC)
+    .writeVarints(PROTOCOL_VERSION, PROTOCOL_VERSION, features)
+    .writeByte(role)
+    .writeInt64(clusterId)
+    .writeString(credential)
+    .writeBytes(identity);
+}
+
+/** The client's one connection, which moves to another node after a failure. */
+export class GatewayConnection {
+  readonly listeners = new Set<ConnectionListener>();
+  readonly clock = new ClusterClock();
+  isReady = false;
+  seenTimestamp = 0;
+  commitWindowBytes = 0;
+  /** Why the latest connection or attempt ended, until another one is ready. */
+  lastError: TandemError | undefined;
+  closeReason: TandemError | undefined;
+  address = "";
+
+  readonly #settings: ConnectionSettings;
+  readonly #identity = crypto.getRandomValues(new Uint8Array(16));
+  readonly #checkTimer: ReturnType<typeof setInterval>;
+  #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
+  #discoveredAddresses: string[] = [];
+  #transport: Transport | undefined;
+  #output: Writer | undefined;
+  #clusterId = 0n;
+  #incarnationId = 0n;
+  #clientId: bigint | undefined;
+  #failureCount = 0;
+  #silentCheckCount = 0;
+  /** The send times of the unanswered HELLO and PINGs. */
+  #requestTimes: ClockReading[] = [];
+  #lastRequestTime = new ClockReading();
+  #lastCommitTime = new ClockReading();
+  #awaitedReportCount = 0;
+
+  constructor(settings: ConnectionSettings) {
+    this.#settings = settings;
+    this.#openNextAddress();
+    this.#checkTimer = setInterval(
+      () => this.#checkSilence(),
+      settings.silenceTimeoutMs / CHECKS_PER_SILENCE_TIMEOUT,
+    );
+  }
+
+  /** Does nothing without a ready connection. The frames of one task leave in one write. */
+  sendFrame(type: number, body: Writer): void {
+    if (!this.isReady) return;
+    if (!this.#output) {
+      this.#output = new Writer();
+      queueMicrotask(() => this.#flushOutput());
+    }
+    this.#output.writeFrame(type, body);
+  }
+
+  sendPing(): void {
+    this.#recordRequest();
+    this.sendFrame(FrameType.PING, new Writer());
+  }
+
+  /**
+   * Returns whether commits may be sent now. After an idle period they wait for a PONG, because the
+   * machine may have been suspended, and a stale submit time on a dead connection ends as EXPIRED.
+   */
+  confirmTime(): boolean {
+    const now = new ClockReading();
+    if (this.#awaitedReportCount === 0 && now.getMillisSince(this.#lastCommitTime) > MAX_IDLE_MS) {
+      this.sendPing();
+      this.#awaitedReportCount = this.#requestTimes.length;
+    }
+    this.#lastCommitTime = now;
+    return this.#awaitedReportCount === 0;
+  }
+
+  /** Ends the current connection or attempt, and tries the next address. */
+  leaveGateway(cause: TandemError): void {
+    const wasReady = this.isReady;
+    this.lastError = new TandemError(cause.code, `${this.address}: ${cause.message}`);
+    this.#closeTransport(true);
+    this.#reconnectTimer = setTimeout(
+      () => this.#openNextAddress(),
+      getBackoffMs(this.#failureCount++),
+    );
+    if (wasReady) for (const listener of this.listeners) listener.onDisconnected();
+  }
+
+  close(reason: TandemError): void {
+    if (this.closeReason) return;
+    this.closeReason = reason;
+    clearInterval(this.#checkTimer);
+    clearTimeout(this.#reconnectTimer);
+    for (const listener of this.listeners) listener.onClosed(reason);
+    this.#flushOutput();
+    this.#closeTransport(!this.isReady);
+  }
+
+  #closeTransport(isAborted: boolean): void {
+    const transport = this.#transport;
+    this.#transport = this.#output = undefined;
+    this.isReady = false;
+    transport?.close(isAborted);
+  }
+
+  #flushOutput(): void {
+    if (this.#output) this.#transport?.send(this.#output.getBytes());
+    this.#output = undefined;
+  }
+
+  #openNextAddress(): void {
+    const addresses = [...new Set([...this.#settings.addresses, ...this.#discoveredAddresses])];
+    const index = this.address
+      ? addresses.indexOf(this.address) + 1
+      : Math.floor(Math.random() * addresses.length);
+    this.address = addresses[index % addresses.length] ?? "";
+    this.#silentCheckCount = 0;
+    const splitter = new FrameSplitter();
+    const transport: Transport = this.#settings.openTransport(this.address, {
+      onOpen: () => {
+        if (this.#transport === transport) this.#sendHello(transport);
+      },
+      onData: (chunk) => {
+        if (this.#transport === transport) this.#onData(splitter.splitFrames(chunk));
+      },
+      onClosed: (reason) => {
+        if (this.#transport === transport)
+          this.leaveGateway(new TandemError("UNAVAILABLE", reason));
+      },
+    });
+    this.#transport = transport;
+  }
+
+  #sendHello(transport: Transport): void {
+    const hello = encodeHello(this.#clusterId, this.#settings.credential, this.#identity);
+    if (this.#incarnationId !== 0n) {
+      hello.writeTaggedField(
+        INCARNATION_TAG,
+        new Writer().writeInt64(this.#incarnationId).getBytes(),
+      );
+    }
+    this.#silentCheckCount = 0;
+    this.#requestTimes = [];
+    this.#recordRequest();
+    this.#awaitedReportCount = 1;
+    transport.send(new Writer().writeFrame(FrameType.HELLO, hello).getBytes());
+  }
+
+  #onData(frames: Iterable<Uint8Array>): void {
+    this.#silentCheckCount = 0;
+    try {
+      for (const frame of frames) {
+        const reader = new Reader(frame);
+        this.#onFrame(reader.readByte(), reader);
+        if (!this.#transport) return;
+      }
+    } catch (error) {
+      if (!(error instanceof TandemError)) throw error;
+      this.leaveGateway(error);
+    }
+  }
+
+  #onFrame(type: number, reader: Reader): void {
+    if (type === FrameType.CONNECTION_ERROR) {
+      const error = reader.readError();
+      // Once a node has accepted the client, the refusal of another says nothing about the rest.
+      const isFinal =
+        error.condition === "revoked" || (this.#clientId === undefined && !error.isRetryable);
+      if (!isFinal) throw error;
+      this.close(error);
+    } else if (type === FrameType.GOAWAY) {
+      const reason = reader.readString();
+      this.#readAddresses(reader);
+      throw new TandemError("UNAVAILABLE", reason);
+    } else if (!this.isReady) {
+      if (type === FrameType.WELCOME) this.#onWelcome(reader);
+    } else {
+      if (type === FrameType.PONG) {
+        this.#failureCount = 0;
+        this.#recordReport(reader.readTimestamp());
+      } else if (type === FrameType.TIMESTAMP) {
+        this.raiseSeenTimestamp(reader.readTimestamp());
+      }
+      for (const listener of this.listeners) listener.onFrame(type, reader);
+    }
+  }
+
+  raiseSeenTimestamp(timestamp: number): void {
+    this.seenTimestamp = Math.max(this.seenTimestamp, timestamp);
+  }
+
+  #onWelcome(reader: Reader): void {
+    const [_version, _features, clusterId, _nodeId, clusterMicros, windowBytes] = [
+      reader.readVarint(),
+      reader.readVarint(),
+      reader.readInt64(),
+      reader.readVarint(),
+      reader.readTimestamp(),
+      reader.readVarint(),
+    ];
+    if (clusterId === 0n) {
+      throw new TandemError("NOT_INITIALIZED", "the node is starting, or belongs to no cluster");
+    }
+    this.#readAddresses(reader);
+    const [clientId, incarnationId] = [reader.readInt64(), reader.readInt64()];
+    if (
+      this.#clusterId !== 0n &&
+      (clusterId !== this.#clusterId || incarnationId !== this.#incarnationId)
+    ) {
+      throw new TandemError("WRONG_CLUSTER", "the node belongs to another cluster, or to a copy");
+    }
+    const isNewClientId = clientId !== this.#clientId;
+    [this.#clusterId, this.#incarnationId, this.#clientId] = [clusterId, incarnationId, clientId];
+    this.commitWindowBytes = windowBytes;
+    this.lastError = undefined;
+    this.isReady = true;
+    this.#recordReport(clusterMicros);
+    for (const listener of this.listeners) listener.onConnected(isNewClientId);
+  }
+
+  /** A node names native addresses, which a client behind a WebSocket may be unable to reach. */
+  #readAddresses(reader: Reader): void {
+    const addresses = reader
+      .readList(() => reader.readString())
+      .filter(this.#settings.isAddressSafe);
+    if (addresses.length > 0 && !isWebSocketAddress(this.address)) {
+      this.#discoveredAddresses = [...new Set([...addresses, ...this.#discoveredAddresses])]
+        .slice(0, 64)
+        .sort();
+    }
+  }
+
+  #recordRequest(): void {
+    this.#lastRequestTime = new ClockReading();
+    this.#requestTimes.push(this.#lastRequestTime);
+  }
+
+  #recordReport(clusterMicros: number): void {
+    this.clock.recordReport(clusterMicros, this.#requestTimes.shift() ?? this.#lastRequestTime);
+    if (this.#awaitedReportCount > 0) {
+      this.#awaitedReportCount--;
+      this.#lastCommitTime = new ClockReading();
+    }
+  }
+
+  #checkSilence(): void {
+    if (!this.#transport) return;
+    this.#silentCheckCount++;
+    if (this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT) {
+      this.leaveGateway(
+        new TandemError("UNAVAILABLE", `no answer in ${this.#settings.silenceTimeoutMs} ms`),
+      );
+    } else if (
+      this.isReady &&
+      (this.#silentCheckCount === 2 ||
+        new ClockReading().getMillisSince(this.#lastRequestTime) > KEEPALIVE_MS)
+    ) {
+      this.sendPing();
+    }
+  }
+}

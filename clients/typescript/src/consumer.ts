@@ -1,0 +1,134 @@
+import type { TandemError } from "./errors.js";
+import type {
+  FollowEvent,
+  Subscription,
+  SubscriptionOwner,
+  SubscriptionTable,
+} from "./subscriptions.js";
+
+/** The estimated memory of a queued event, beside its frame. */
+const EVENT_OVERHEAD_BYTES = 512;
+
+export interface ConsumerContext {
+  subscriptions: SubscriptionTable;
+  /** The client's open consumers. */
+  consumers: Set<Consumer>;
+  bufferLimitBytes: number;
+}
+
+interface QueueNode {
+  event: FollowEvent;
+  byteCount: number;
+  onTaken: (() => void) | undefined;
+  next?: QueueNode;
+}
+
+/**
+ * The queue between some subscriptions and the loop that iterates over them. While it is full, a
+ * subscription that receives a record is closed, so its backlog stays in the log.
+ */
+export abstract class Consumer implements SubscriptionOwner {
+  /** @internal */
+  abstract readonly endsAtExpiry: boolean;
+  /** @internal */
+  readonly isHeadersOnly: boolean;
+  protected readonly context: ConsumerContext;
+  readonly #pausedSubscriptions = new Set<Subscription>();
+  #head: QueueNode | undefined;
+  #tail: QueueNode | undefined;
+  #queuedBytes = 0;
+  readonly #waiters: (() => void)[] = [];
+  #isOpened = false;
+  #isClosed = false;
+  #error: TandemError | undefined;
+
+  constructor(context: ConsumerContext, isHeadersOnly: boolean) {
+    this.context = context;
+    this.isHeadersOnly = isHeadersOnly;
+    context.consumers.add(this);
+  }
+
+  /** Waits until the start is fixed. From the tail, every later commit is then delivered. */
+  async waitOpened(): Promise<void> {
+    while (!this.#isOpened && !this.#isClosed) await this.#waitForChange();
+    if (!this.#isOpened && this.#error) throw this.#error;
+  }
+
+  /** Ends the iteration, with `error` if it is given. Leaving a `for await` loop also closes. */
+  close(error?: TandemError): void {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    this.#error = error;
+    this.#head = this.#tail = undefined;
+    this.#pausedSubscriptions.clear();
+    this.context.consumers.delete(this);
+    this.closeSubscriptions();
+    this.#wakeWaiters();
+  }
+
+  /** @internal */
+  admitRecord(subscription: Subscription): boolean {
+    const hasRoom = this.#queuedBytes < this.context.bufferLimitBytes;
+    if (!hasRoom) this.#pausedSubscriptions.add(subscription);
+    return hasRoom;
+  }
+
+  /** @internal */
+  addEvent(event: FollowEvent, frameBytes = 0, onTaken?: () => void): void {
+    const node = { event, byteCount: frameBytes && frameBytes + EVENT_OVERHEAD_BYTES, onTaken };
+    if (this.#tail) this.#tail.next = node;
+    this.#head ??= node;
+    this.#tail = node;
+    this.#queuedBytes += node.byteCount;
+    this.#wakeWaiters();
+  }
+
+  /** @internal */
+  abstract onEnded(subscription: Subscription, error: TandemError): void;
+
+  protected abstract closeSubscriptions(): void;
+
+  protected markOpened(): void {
+    this.#isOpened = true;
+    this.#wakeWaiters();
+  }
+
+  protected async *iterateEvents(): AsyncGenerator<FollowEvent, void> {
+    try {
+      while (!this.#isClosed) {
+        const node = this.#head;
+        if (node) {
+          this.#head = node.next;
+          if (!node.next) this.#tail = undefined;
+          this.#queuedBytes -= node.byteCount;
+          node.onTaken?.();
+          if (2 * this.#queuedBytes <= this.context.bufferLimitBytes) this.#resumeSubscriptions(1);
+          yield node.event;
+        } else {
+          this.#resumeSubscriptions(this.#pausedSubscriptions.size);
+          await this.#waitForChange();
+        }
+      }
+      if (this.#error) throw this.#error;
+    } finally {
+      this.close();
+    }
+  }
+
+  #resumeSubscriptions(maxCount: number): void {
+    let count = 0;
+    for (const subscription of this.#pausedSubscriptions) {
+      if (count++ === maxCount) return;
+      this.#pausedSubscriptions.delete(subscription);
+      this.context.subscriptions.openSubscription(subscription);
+    }
+  }
+
+  #waitForChange(): Promise<void> {
+    return new Promise((resolve) => this.#waiters.push(resolve));
+  }
+
+  #wakeWaiters(): void {
+    for (const resolve of this.#waiters.splice(0)) resolve();
+  }
+}

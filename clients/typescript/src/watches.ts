@@ -1,0 +1,104 @@
+import type { ConnectionListener, GatewayConnection } from "./connection.js";
+import type { TandemError } from "./errors.js";
+import { REFUSAL_DELAY_MS } from "./subscriptions.js";
+import { FrameType, type Reader, Writer } from "./wire.js";
+
+const [LISTED_FLAG, CAUGHT_UP_FLAG] = [1, 2];
+
+export interface Announcement {
+  stream: string;
+  firstOffset: number;
+  nextOffset: number;
+  isListed: boolean;
+}
+
+/** Receives each name with `prefix` at least once for each `watchId`. */
+export interface NameWatch {
+  readonly prefix: string;
+  onName(announcement: Announcement, watchId: number): void;
+  onCaughtUp(watchId: number): void;
+  close(error: TandemError): void;
+}
+
+/** Keeps the name watches open on the current connection. */
+export class WatchTable implements ConnectionListener {
+  readonly #gateway: GatewayConnection;
+  /** The id of each watch on the current connection, or 0. */
+  readonly #idsByWatch = new Map<NameWatch, number>();
+  readonly #watchesById = new Map<number, NameWatch>();
+  #lastId = 0;
+
+  constructor(gateway: GatewayConnection) {
+    this.#gateway = gateway;
+  }
+
+  /** Opens `watch`, or replaces it if it is open. */
+  openWatch(watch: NameWatch): void {
+    this.closeWatch(watch);
+    const id = this.#gateway.isReady ? ++this.#lastId : 0;
+    this.#idsByWatch.set(watch, id);
+    if (id !== 0) {
+      this.#watchesById.set(id, watch);
+      this.#gateway.sendFrame(
+        FrameType.WATCH_OPEN,
+        new Writer().writeVarints(id).writeString(watch.prefix),
+      );
+    }
+  }
+
+  closeWatch(watch: NameWatch): void {
+    const id = this.#idsByWatch.get(watch) ?? 0;
+    this.#idsByWatch.delete(watch);
+    if (this.#watchesById.delete(id))
+      this.#gateway.sendFrame(FrameType.WATCH_CLOSE, new Writer().writeVarints(id));
+  }
+
+  onConnected(): void {
+    for (const watch of [...this.#idsByWatch.keys()]) this.openWatch(watch);
+  }
+
+  onDisconnected(): void {
+    this.#watchesById.clear();
+  }
+
+  onClosed(): void {
+    this.#idsByWatch.clear();
+    this.#watchesById.clear();
+  }
+
+  onFrame(type: number, reader: Reader): void {
+    if (type !== FrameType.WATCH_NAMES && type !== FrameType.WATCH_ENDED) return;
+    const id = reader.readVarint();
+    const watch = this.#watchesById.get(id);
+    if (!watch) return;
+    if (type === FrameType.WATCH_ENDED) {
+      this.#onEnded(watch, id, reader.readError());
+      return;
+    }
+    const flags = reader.readByte();
+    const isListed = (flags & LISTED_FLAG) !== 0;
+    for (let count = reader.readVarint(); count > 0; count--) {
+      watch.onName(
+        {
+          stream: reader.readString(),
+          firstOffset: reader.readVarint(),
+          nextOffset: reader.readVarint(),
+          isListed,
+        },
+        id,
+      );
+    }
+    if (flags & CAUGHT_UP_FLAG) watch.onCaughtUp(id);
+  }
+
+  #onEnded(watch: NameWatch, id: number, error: TandemError): void {
+    this.#watchesById.delete(id);
+    if (!error.isRetryable) {
+      watch.close(error);
+      return;
+    }
+    setTimeout(() => {
+      if (this.#idsByWatch.get(watch) === id) this.openWatch(watch);
+    }, REFUSAL_DELAY_MS);
+  }
+}

@@ -1,0 +1,245 @@
+/** The encoding of docs/reference/protocol.md. */
+import { ERROR_CODES, TandemError } from "./errors.js";
+
+export const FrameType = {
+  HELLO: 1,
+  WELCOME: 2,
+  CONNECTION_ERROR: 3,
+  PING: 4,
+  PONG: 5,
+  GOAWAY: 6,
+  TIMESTAMP: 8,
+  COMMIT: 16,
+  COMMIT_RESULT: 17,
+  COMMIT_WINDOW: 18,
+  FINISHED: 19,
+  FOLLOW_OPEN: 32,
+  FOLLOW_CREDIT: 33,
+  FOLLOW_CLOSE: 34,
+  DELIVERY_CREDIT: 35,
+  FOLLOW_OPENED: 36,
+  RECORD: 37,
+  FOLLOW_CAUGHT_UP: 38,
+  FOLLOW_ENDED: 39,
+  FOLLOW_CLOSED: 40,
+  WATCH_OPEN: 41,
+  WATCH_CLOSE: 42,
+  WATCH_NAMES: 43,
+  WATCH_ENDED: 44,
+  STAT: 48,
+  TRIM: 50,
+  DELETE: 51,
+  RESPONSE: 54,
+} as const;
+
+const MAX_FRAME_BYTES = 32 << 20;
+const LENGTH_BYTES = 4;
+const encoder = new TextEncoder();
+const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+
+export function encodeUtf8(text: string): Uint8Array {
+  return encoder.encode(text);
+}
+
+export function decodeUtf8(bytes: Uint8Array): string {
+  return decoder.decode(bytes);
+}
+
+/** Orders strings by their UTF-8 bytes, which differs from the order of their UTF-16 code units. */
+export function compareUtf8(left: string, right: string): number {
+  const [leftBytes, rightBytes] = [encodeUtf8(left), encodeUtf8(right)];
+  const index = leftBytes.findIndex((byte, index) => byte !== rightBytes[index]);
+  return index < 0
+    ? leftBytes.length - rightBytes.length
+    : (leftBytes[index] ?? 0) - (rightBytes[index] ?? -1);
+}
+
+export class Writer {
+  length = 0;
+  #bytes = new Uint8Array(64);
+
+  writeByte(value: number): this {
+    this.#reserveBytes(1);
+    this.#bytes[this.length++] = value;
+    return this;
+  }
+
+  writeVarints(...values: number[]): this {
+    for (let value of values) {
+      for (; value >= 128; value = Math.floor(value / 128)) {
+        this.writeByte((value % 128) | 128);
+      }
+      this.writeByte(value);
+    }
+    return this;
+  }
+
+  writeUint32(value: number): this {
+    return this.writeByte(value >>> 24)
+      .writeByte(value >>> 16)
+      .writeByte(value >>> 8)
+      .writeByte(value);
+  }
+
+  writeInt64(value: number | bigint): this {
+    const bits = BigInt.asUintN(64, BigInt(value));
+    return this.writeUint32(Number(bits >> 32n)).writeUint32(Number(bits & 0xffffffffn));
+  }
+
+  /** Writes `bytes` without their length. */
+  writeRaw(bytes: Uint8Array): this {
+    this.#reserveBytes(bytes.length);
+    this.#bytes.set(bytes, this.length);
+    this.length += bytes.length;
+    return this;
+  }
+
+  writeBytes(bytes: Uint8Array): this {
+    return this.writeVarints(bytes.length).writeRaw(bytes);
+  }
+
+  writeString(text: string): this {
+    return this.writeBytes(encodeUtf8(text));
+  }
+
+  writeTaggedField(tag: number, value: Uint8Array): this {
+    return this.writeByte(tag).writeBytes(value);
+  }
+
+  writeFrame(type: number, body: Writer): this {
+    return this.writeUint32(body.length + 1)
+      .writeByte(type)
+      .writeRaw(body.getBytes());
+  }
+
+  getBytes(): Uint8Array<ArrayBuffer> {
+    return this.#bytes.subarray(0, this.length);
+  }
+
+  #reserveBytes(count: number): void {
+    if (this.length + count > this.#bytes.length) {
+      const bytes = new Uint8Array(Math.max(2 * this.#bytes.length, this.length + count + 32));
+      bytes.set(this.#bytes);
+      this.#bytes = bytes;
+    }
+  }
+}
+
+/** Throws a TandemError with the code MALFORMED_FRAME for a read past the end. */
+export class Reader {
+  readonly bytes: Uint8Array;
+  #index = 0;
+
+  constructor(bytes: Uint8Array) {
+    this.bytes = bytes;
+  }
+
+  hasRemaining(): boolean {
+    return this.#index < this.bytes.length;
+  }
+
+  readByte(): number {
+    return this.bytes[this.#advanceIndex(1)] ?? 0;
+  }
+
+  readVarint(): number {
+    let value = 0;
+    for (let factor = 1; factor < 2 ** 63; factor *= 128) {
+      const byte = this.readByte();
+      value += (byte & 127) * factor;
+      if (byte < 128) return value;
+    }
+    throw new TandemError("MALFORMED_FRAME", "a varint has over 63 bits");
+  }
+
+  readUint32(): number {
+    return (
+      this.readByte() * 2 ** 24 + (this.readByte() << 16) + (this.readByte() << 8) + this.readByte()
+    );
+  }
+
+  readInt64(): bigint {
+    return (BigInt(this.readUint32() | 0) << 32n) | BigInt(this.readUint32());
+  }
+
+  /** Reads an i64 of microseconds, which a number holds exactly until the year 2255. */
+  readTimestamp(): number {
+    return (this.readUint32() | 0) * 2 ** 32 + this.readUint32();
+  }
+
+  /** Returns a view of the frame, and not a copy. */
+  readRaw(length: number): Uint8Array {
+    return this.bytes.subarray(this.#advanceIndex(length), this.#index);
+  }
+
+  readBytes(): Uint8Array {
+    return this.readRaw(this.readVarint());
+  }
+
+  readString(): string {
+    return decodeUtf8(this.readBytes());
+  }
+
+  readList<T>(readElement: () => T): T[] {
+    const elements: T[] = [];
+    for (let count = this.readVarint(); count > 0; count--) elements.push(readElement());
+    return elements;
+  }
+
+  /** Reads headers or metadata. */
+  readStringPairs(): Record<string, string> {
+    const reader = new Reader(this.readBytes());
+    const pairs: [string, string][] = [];
+    while (reader.hasRemaining()) pairs.push([reader.readString(), reader.readString()]);
+    return Object.fromEntries(pairs);
+  }
+
+  readError(): TandemError {
+    return new TandemError(ERROR_CODES[this.readVarint()] ?? "UNKNOWN", this.readString(), {
+      stream: this.readString(),
+      condition: this.readString(),
+      actualValue: this.readInt64(),
+    });
+  }
+
+  #advanceIndex(count: number): number {
+    const remainingCount = this.bytes.length - this.#index;
+    if (count > remainingCount) {
+      throw new TandemError(
+        "MALFORMED_FRAME",
+        `length ${count} exceeds the ${remainingCount} remaining bytes`,
+      );
+    }
+    this.#index += count;
+    return this.#index - count;
+  }
+}
+
+/** Splits a connection's bytes into frames, each of which starts with its type. */
+export class FrameSplitter {
+  #buffer = new Uint8Array(LENGTH_BYTES);
+  #filledCount = 0;
+  #hasLength = false;
+
+  *splitFrames(chunk: Uint8Array): Generator<Uint8Array> {
+    for (let index = 0; index < chunk.length;) {
+      const part = chunk.subarray(index, index + this.#buffer.length - this.#filledCount);
+      const buffer = this.#buffer;
+      buffer.set(part, this.#filledCount);
+      index += part.length;
+      this.#filledCount += part.length;
+      if (this.#filledCount < buffer.length) return;
+      const length = this.#hasLength ? LENGTH_BYTES : new Reader(buffer).readUint32();
+      if (length < 1 || length > MAX_FRAME_BYTES) {
+        throw new TandemError(
+          "MALFORMED_FRAME",
+          `frame length is ${length}; check the port and the setting tls`,
+        );
+      }
+      this.#buffer = new Uint8Array(length);
+      this.#filledCount = 0;
+      this.#hasLength = !this.#hasLength;
+      if (!this.#hasLength) yield buffer;
+    }
+  }
+}

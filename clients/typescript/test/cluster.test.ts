@@ -1,0 +1,311 @@
+import assert from "node:assert/strict";
+import { after, before, describe, type TestContext, test } from "node:test";
+import {
+  type Client,
+  type ClientSettings,
+  connect,
+  type FollowEvent,
+  type StreamRecord,
+  Transaction,
+} from "../src/node.js";
+import { LocalCluster, runTandem } from "./local-cluster.js";
+import { TcpProxy } from "./proxy.js";
+
+let cluster: LocalCluster;
+before(async () => {
+  cluster = await LocalCluster.start(3, 18_000);
+});
+after(() => cluster.stop());
+
+const createRange = (count: number) => Array.from({ length: count }, (_, index) => index);
+
+async function createClient(
+  context: TestContext,
+  addresses: string | string[],
+  settings: ClientSettings = {},
+): Promise<Client> {
+  const client = await connect(addresses, { timeoutMs: 60_000, ...settings });
+  context.after(() => client.close());
+  return client;
+}
+
+/** Returns a client whose only address is a proxy in front of a node's WebSocket. */
+async function createProxiedClient(context: TestContext): Promise<[Client, TcpProxy]> {
+  const proxy = await TcpProxy.start(Number(new URL(cluster.webSocketAddresses[0] ?? "").port));
+  const client = await createClient(context, `ws://127.0.0.1:${proxy.port}`, {
+    silenceTimeoutMs: 60_000,
+  });
+  context.after(() => proxy.close());
+  return [client, proxy];
+}
+
+async function takeRecords(
+  events: AsyncIterable<FollowEvent>,
+  count: number,
+): Promise<StreamRecord[]> {
+  const records: StreamRecord[] = [];
+  for await (const event of events) {
+    if (event.type === "record" && records.push(event) === count) break;
+  }
+  return records;
+}
+
+async function takeTexts(
+  events: AsyncIterable<FollowEvent>,
+  count = Number.POSITIVE_INFINITY,
+): Promise<string[]> {
+  return (await takeRecords(events, count)).map((record) => record.text);
+}
+
+for (const transport of ["addresses", "webSocketAddresses"] as const) {
+  describe(transport, () => {
+    test("commits, follows, trims and deletes", async (context) => {
+      const client = await createClient(context, cluster[transport]);
+      const [a, b] = [`${transport}/basic/a`, `${transport}/basic/b`];
+      const large = new Uint8Array(4 << 20).map((_, index) => index % 251);
+      const transaction = new Transaction()
+        .append(a, "é", { headers: { kind: "text" } })
+        .append(b, large)
+        .append(a, "two")
+        .setCursor(a, "position", 2n ** 62n)
+        .setMetadata(a, { owner: "x" });
+      const result = await client.commit(transaction);
+      assert.deepEqual(result.offsets, [0, 0, 1]);
+      assert.equal(await client.commit(transaction), result);
+      const [record] = await takeRecords(client.follow(a), 1);
+      assert.deepEqual(
+        [record?.text, record?.headers, record?.sender, record?.timestamp],
+        ["é", { kind: "text" }, a, result.timestamp],
+      );
+      assert.deepEqual((await takeRecords(client.follow(b), 1))[0]?.data, large);
+      const [header] = await takeRecords(client.follow(b, { headersOnly: true }), 1);
+      assert.deepEqual([header?.data.length, header?.dataLength], [0, large.length]);
+      const state = await client.stat(a);
+      assert.deepEqual(
+        [state.nextOffset, state.cursors.get("position"), state.metadata],
+        [2, 2n ** 62n, { owner: "x" }],
+      );
+      await assert.rejects(client.append(a, "x", { expectedOffset: 0 }), {
+        code: "CONDITION_FAILED",
+        actualValue: 2n,
+        isOutcomeKnown: true,
+      });
+      assert.equal((await client.trim(a, 1)).firstOffset, 1);
+      await assert.rejects(client.follow(a, { from: 0 }).waitOpened(), { code: "OFFSET_TRIMMED" });
+      await client.commit(new Transaction().close(a));
+      assert.deepEqual(await takeTexts(client.follow(a)), ["two"]);
+      assert.equal((await client.delete(b)).isDeleted, true);
+      await assert.rejects(client.append(b, "x"), { code: "STREAM_DELETED" });
+    });
+
+    test("keeps each sender's order, and each follow complete, when its node is killed", async (context) => {
+      const client = await createClient(context, cluster[transport]);
+      const prefix = `${transport}/kill/`;
+      const [senderCount, roundCount] = [20, 100];
+      const follow = client.followPrefix(`${prefix}sender-`);
+      const expected = createRange(roundCount).map(String);
+      const inbox = takeRecords(client.follow(`${prefix}inbox`), senderCount * roundCount);
+      const records = takeRecords(follow, senderCount * roundCount);
+      const commitRound = (round: number) =>
+        Promise.all(
+          createRange(senderCount).map((sender) =>
+            client.commit(
+              new Transaction()
+                .append(`${prefix}sender-${sender}`, `${round}`)
+                .append(`${prefix}inbox`, `${round}`),
+            ),
+          ),
+        );
+      const rounds = createRange(roundCount / 2).map(commitRound);
+      await rounds[0];
+      const killedAddress = client.gatewayAddress ?? "";
+      cluster.sendSignal(killedAddress, "SIGKILL");
+      rounds.push(
+        ...createRange(roundCount)
+          .slice(roundCount / 2)
+          .map(commitRound),
+      );
+      for (const [round, results] of (await Promise.all(rounds)).entries()) {
+        assert.deepEqual(new Set(results.map((result) => result.offsets[0])), new Set([round]));
+      }
+      for (const received of [await inbox, await records]) {
+        for (const sender of createRange(senderCount)) {
+          assert.deepEqual(
+            received
+              .filter((record) => record.sender === `${prefix}sender-${sender}`)
+              .map((record) => record.text),
+            expected,
+          );
+        }
+      }
+      assert.equal((await client.stat(`${prefix}inbox`)).nextOffset, senderCount * roundCount);
+      assert.notEqual(client.gatewayAddress, killedAddress);
+      await cluster.startNodes();
+    });
+  });
+}
+
+test("leaves a paused node for one that it has learned from the cluster", async (context) => {
+  const address = cluster.addresses[0] ?? "";
+  const client = await createClient(context, address, { silenceTimeoutMs: 1000 });
+  const pausedAddress = client.gatewayAddress ?? "";
+  cluster.sendSignal(pausedAddress, "SIGSTOP");
+  try {
+    assert.deepEqual((await client.append("paused", "x")).offsets, [0]);
+  } finally {
+    cluster.sendSignal(pausedAddress, "SIGCONT");
+  }
+  await cluster.startNodes();
+});
+
+test("commits once when the answer is lost and the call times out", async (context) => {
+  const [client, proxy] = await createProxiedClient(context);
+  const observer = await createClient(context, cluster.addresses);
+  const follow = client.follow("lost");
+  await client.append("lost", "0");
+  const transaction = new Transaction().append("lost", "1");
+  proxy.isDroppingAnswers = true;
+  await assert.rejects(client.commit(transaction, { timeoutMs: 1 }), {
+    code: "TIMEOUT",
+    isOutcomeKnown: false,
+  });
+  await takeRecords(observer.follow("lost"), 2);
+  const successor = client.commit(new Transaction().append("lost", "2").close("lost"));
+  assert.equal(proxy.connectionCount, 1);
+  proxy.resetConnections();
+  assert.deepEqual(
+    [(await successor).offsets, (await client.commit(transaction)).offsets],
+    [[2], [1]],
+  );
+  assert.deepEqual(await takeTexts(follow), ["0", "1", "2"]);
+});
+
+test("orders a condition on another stream, and goes on after a failed one", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  const commitStep = (step: number) =>
+    client.commit(
+      new Transaction()
+        .append("steps/log", `${step}`)
+        .expectCursor("steps/state", "step", step)
+        .setCursor("steps/state", "step", step + 1),
+    );
+  const results = await Promise.allSettled([0, 1, 7, 2, 3].map(commitStep));
+  assert.deepEqual(
+    results.map((result) =>
+      result.status === "fulfilled" ? result.value.offsets[0] : result.reason.code,
+    ),
+    [0, 1, "CONDITION_FAILED", 2, 3],
+  );
+});
+
+test("shares idempotency keys and positions with the command line", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  const server = ["--servers", cluster.addresses.join(",")];
+  await runTandem(["append", ...server, "--idempotency-key", "call-1", "shared", "0"]);
+  const result = await client.append("shared", "0", { idempotencyKey: "call-1" });
+  assert.deepEqual([result.isDuplicate, result.offsets], [true, [0]]);
+  await assert.rejects(client.append("shared", "other", { idempotencyKey: "call-1" }), {
+    code: "KEY_MISMATCH",
+  });
+  await client.commit(
+    new Transaction().append("shared", "1").append("shared", "2").close("shared"),
+  );
+  const lines = (await runTandem(["follow", ...server, "--json", "shared"])).trim().split("\n");
+  const positions = (await takeRecords(client.follow("shared"), 3)).map(
+    (record) => record.nextPosition,
+  );
+  assert.deepEqual(
+    positions,
+    lines.map((line) => JSON.parse(line).next_position),
+  );
+  assert.deepEqual(await takeTexts(client.follow("shared", { from: positions[1] })), ["2"]);
+  const otherCluster = positions[1]?.replace(/@.{16}/, "@0000000000000001");
+  await assert.rejects(takeTexts(client.follow("shared", { from: otherCluster })), {
+    code: "HISTORY_CHANGED",
+  });
+});
+
+test("delivers every record to a slow consumer, and delays no other follow", async (context) => {
+  const client = await createClient(context, cluster.addresses, { followBufferBytes: 100_000 });
+  const texts = createRange(2500).map((index) => `${index}`.padEnd(1000));
+  const streams = createRange(4).map((index) => `slow/${index}`);
+  const slow = client.followPrefix("slow/");
+  for (const stream of streams) {
+    await client.commit(
+      texts.reduce((transaction, text) => transaction.append(stream, text), new Transaction()),
+    );
+  }
+  assert.deepEqual(await takeTexts(client.follow("slow/0"), texts.length), texts);
+  const records = await takeRecords(slow, streams.length * texts.length);
+  for (const stream of streams) {
+    assert.deepEqual(
+      records.filter((record) => record.stream === stream).map((record) => record.text),
+      texts,
+    );
+  }
+});
+
+test("returns credit beyond its first window", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  const texts = createRange(3000).map((index) => `${index}`.padEnd(2000));
+  await client.commit(
+    texts.reduce((transaction, text) => transaction.append("credit", text), new Transaction()),
+  );
+  assert.deepEqual(await takeTexts(client.follow("credit"), texts.length), texts);
+});
+
+test("follows a prefix from the tail, resumes it, and reports a trim", async (context) => {
+  const [client, proxy] = await createProxiedClient(context);
+  await client.append("job/a", "old");
+  const follow = client.followPrefix("job/", { from: "tail" });
+  await follow.waitOpened();
+  await client.commit(
+    new Transaction().append("job/a", "a1").append("job/b", "b0").append("jobs", "other"),
+  );
+  proxy.resetConnections();
+  const records = await takeRecords(follow, 2);
+  assert.deepEqual(records.map((record) => record.text).sort(), ["a1", "b0"]);
+
+  await client.commit(
+    new Transaction()
+      .append("job/a", "a2")
+      .append("job/b", "b1")
+      .append("job/b", "b2")
+      .append("job/c", "c0"),
+  );
+  await client.trim("job/b", 2);
+  const received: string[] = [];
+  const positions = records.map((record): [string, string] => [record.stream, record.nextPosition]);
+  for await (const event of client.followPrefix("job/", { positions })) {
+    if (event.type === "record") received.push(event.text);
+    if (event.type === "ended") received.push(`${event.stream} ${event.error.code}`);
+    if (received.length === 4) break;
+  }
+  assert.deepEqual(received.sort(), ["a2", "b2", "c0", "job/b OFFSET_TRIMMED"]);
+});
+
+test("refuses commits while its buffer is full, and after a close", async (context) => {
+  const client = await createClient(context, cluster.addresses, { submissionBufferBytes: 1 });
+  const texts = takeTexts(client.follow("buffer/idle"));
+  const first = client.append("buffer/a", "0");
+  await assert.rejects(client.append("buffer/a", "refused"), {
+    code: "OVERLOADED",
+    isOutcomeKnown: true,
+  });
+  await client.waitWritable();
+  const second = client.append("buffer/a", "1");
+  await client.close();
+  assert.deepEqual([(await first).offsets, (await second).offsets, await texts], [[0], [1], []]);
+  await assert.rejects(client.append("buffer/a", "2"), { code: "CLIENT_CLOSED" });
+});
+
+test("names the cause of a bad argument or an unreachable node", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  await assert.rejects(client.append("a", { k: 1 } as never), /data has the type object/);
+  await assert.rejects(client.stat("$a"), { code: "INVALID_REQUEST" });
+  await assert.rejects(connect("localhost"), /expected HOST:PORT/);
+  const proxy = await TcpProxy.start(cluster.ports[0] ?? 0);
+  context.after(() => proxy.close());
+  proxy.isDroppingAnswers = true;
+  await assert.rejects(connect(`127.0.0.1:${proxy.port}`, { timeoutMs: 100 }), { code: "TIMEOUT" });
+});

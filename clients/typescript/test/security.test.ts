@@ -1,0 +1,68 @@
+/** TLS and tokens against a real node. */
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { connect } from "../src/node.js";
+import { isConfidential } from "../src/transport.js";
+import { LocalCluster, runTandem } from "./local-cluster.js";
+
+test("a token works within its scope until it is revoked", async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "tandem-"));
+  const secretFile = join(directory, "secret");
+  writeFileSync(secretFile, randomBytes(32).toString("hex"), { mode: 0o600 });
+  const cluster = await LocalCluster.start(1, 18_500, ["--tls", "--secret-file", secretFile]);
+  context.after(() => cluster.stop().then(() => rmSync(directory, { recursive: true })));
+  const caFile = join(cluster.directory, "tls/ca.pem");
+  const options = [
+    "--servers",
+    `${cluster.addresses}`,
+    "--secret-file",
+    secretFile,
+    "--tls-ca",
+    caFile,
+  ];
+  // The command's output ends with a newline.
+  const credential = await runTandem([
+    "token",
+    "create",
+    "a",
+    "--allow",
+    "append,read,sender:team/",
+    ...options,
+  ]);
+  const tls = { ca: readFileSync(caFile) };
+
+  await assert.rejects(connect(cluster.addresses, { tls, credential: "wrong" }), {
+    code: "UNAUTHENTICATED",
+  });
+  await assert.rejects(connect(cluster.addresses, { tls: {}, credential, timeoutMs: 500 }), {
+    code: "TIMEOUT",
+  });
+  const client = await connect(cluster.addresses, { tls, credential });
+  context.after(() => client.close());
+  assert.deepEqual((await client.append("team/1", "x")).offsets, [0]);
+  await assert.rejects(client.append("other/1", "x"), { code: "PERMISSION_DENIED" });
+  await assert.rejects(client.followPrefix("other/").waitOpened(), { code: "PERMISSION_DENIED" });
+  const follow = client.follow("team/1", { from: "tail" });
+  await follow.waitOpened();
+  await runTandem(["token", "revoke", "a", ...options]);
+  await assert.rejects(follow[Symbol.asyncIterator]().next(), { code: "UNAUTHENTICATED" });
+});
+
+test("only TLS and loopback may carry a credential", () => {
+  const addresses = [
+    "127.0.0.1:1",
+    "[::1]:1",
+    "ws://localhost:1",
+    "wss://node.invalid",
+    "ws://node.invalid",
+    "127.0.0.1.invalid:1",
+  ];
+  const listConfidential = (hasTls: boolean) =>
+    addresses.map((address) => isConfidential(address, hasTls));
+  assert.deepEqual(listConfidential(false), [true, true, true, true, false, false]);
+  assert.deepEqual(listConfidential(true), [true, true, true, true, false, true]);
+});

@@ -1,0 +1,185 @@
+package io.tandemlog.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
+import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.transport.Connection;
+import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.EventLoop;
+import io.tandemlog.protocol.transport.FrameSplitter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's end of a {@link TunnelSocket}. Output counts against the gateway's budget until the
+ * kernel has taken it.
+ */
+final class TunnelConnection implements Connection {
+  private static final int MAX_OUTPUT_BYTES = 512 << 10;
+
+  private final EventLoop loop;
+  private final TunnelSocket socket;
+  private final String remoteAddress;
+  private final Queue<ByteBuf> input = new ArrayDeque<>();
+  private @Nullable FrameSplitter splitter;
+  private boolean isReading = true;
+  private boolean isClosed;
+
+  // The socket's thread updates these two.
+  private final AtomicLong outputBytes = new AtomicLong();
+  private final AtomicBoolean isAwaitingWritable = new AtomicBoolean();
+
+  TunnelConnection(EventLoop loop, TunnelSocket socket, String remoteAddress) {
+    this.loop = loop;
+    this.socket = socket;
+    this.remoteAddress = remoteAddress;
+  }
+
+  void open(ConnectionHandler handler) {
+    splitter = new FrameSplitter(loop.getAllocator(), new RoleFilter(handler));
+    handler.onOpen(this);
+  }
+
+  /** Called on the socket's thread. */
+  void addInput(ByteBuf bytes) {
+    loop.execute(
+        () -> {
+          input.add(bytes);
+          drainInput();
+        });
+  }
+
+  /** Called on the socket's thread. */
+  void onSocketClosed() {
+    loop.execute(this::close);
+  }
+
+  @Override
+  public void write(ByteBuf bytes) {
+    if (isClosed) {
+      bytes.release();
+      return;
+    }
+    int capacity = bytes.capacity();
+    outputBytes.addAndGet(capacity);
+    socket.sendBytes(bytes, () -> onOutputSent(capacity));
+  }
+
+  @Override
+  public boolean isWritable() {
+    if (outputBytes.get() >= MAX_OUTPUT_BYTES) {
+      // The flag is set before the second read, so that a concurrent drain is not missed.
+      isAwaitingWritable.set(true);
+    }
+    return !isClosed && outputBytes.get() < MAX_OUTPUT_BYTES;
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return outputBytes.get();
+  }
+
+  @Override
+  public void setMaxFrameBytes(int maxFrameBytes) {
+    requireNonNull(splitter).setMaxFrameBytes(maxFrameBytes);
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    this.isReading = isReading;
+    if (isReading && !input.isEmpty()) {
+      loop.execute(this::drainInput);
+    }
+  }
+
+  @Override
+  public void setHandler(ConnectionHandler handler) {
+    requireNonNull(splitter).setHandler(handler);
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      FrameSplitter frames = requireNonNull(splitter);
+      frames.close();
+      socket.closeAfterOutput();
+      loop.execute(
+          () -> {
+            drainInput();
+            frames.getHandler().onClosed("the WebSocket is closed");
+          });
+    }
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  /** A closed splitter only releases its input. */
+  private void drainInput() {
+    while ((isReading || isClosed) && !input.isEmpty()) {
+      ByteBuf bytes = input.remove();
+      socket.onInputTaken(bytes.readableBytes());
+      if (!requireNonNull(splitter).feed(bytes)) {
+        close();
+      }
+    }
+  }
+
+  private void onOutputSent(int byteCount) {
+    if (outputBytes.addAndGet(-byteCount) <= MAX_OUTPUT_BYTES / 2
+        && isAwaitingWritable.getAndSet(false)) {
+      loop.execute(
+          () -> {
+            if (!isClosed) {
+              requireNonNull(splitter).getHandler().onWritable();
+            }
+          });
+    }
+  }
+
+  /** Keeps nodes' own protocols off the HTTP port, which pages and proxies can reach. */
+  private record RoleFilter(ConnectionHandler delegate) implements ConnectionHandler {
+    @Override
+    public void onOpen(Connection connection) {
+      delegate.onOpen(connection);
+    }
+
+    @Override
+    public void onFrame(int frameType, ByteBuf body) {
+      if (frameType == FrameType.HELLO
+          && Hello.read(body.duplicate()).role() != Hello.ROLE_CLIENT) {
+        throw new MalformedFrameException("a WebSocket accepts only the role of a client");
+      }
+      delegate.onFrame(frameType, body);
+    }
+
+    @Override
+    public void onPartialFrame(int length, ByteBuf received) {
+      delegate.onPartialFrame(length, received);
+    }
+
+    @Override
+    public void onMalformedFrame(String description) {
+      delegate.onMalformedFrame(description);
+    }
+
+    @Override
+    public void onWritable() {
+      delegate.onWritable();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      delegate.onClosed(reason);
+    }
+  }
+}
