@@ -141,6 +141,36 @@ class LastVoterTest {
   }
 
   @Test
+  void chainOfASilentSenderDoesNotBlockAnInbox() {
+    TandemClient client = scenario.connectClient(gateway);
+    coordinator.getProcess().pause();
+    for (int index = 0; index < 3; index++) {
+      var _ = client.commit(appendToAll("early", sender).build());
+    }
+    scenario.runFor(2 * STEP_NANOS);
+    var _ = client.commit(appendToAll("late", sender, inbox).build());
+    scenario.runFor(10 * MILLISECOND);
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    scenario.runFor(4 * STEP_NANOS);
+
+    assertThat(other).isCompleted();
+  }
+
+  @Test
+  void senderIsFreedFromAReceiverThatHasBeenSilent() {
+    TandemClient client = scenario.connectClient(gateway);
+    participant.getProcess().pause();
+    var _ = client.commit(appendToAll("early", inbox).build());
+    scenario.runFor(2 * STEP_NANOS);
+    var _ = client.commit(appendToAll("late", sender, inbox).build());
+    scenario.runFor(5 * SECOND);
+    var other = otherClient.commit(appendToAll("other", sender).build());
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(other).isCompleted();
+  }
+
+  @Test
   void inboxWithoutWaitingRecordsIsFreedInAnOutageOfTheSender() {
     scenario.holdMessages(coordinator, participant);
     rawClient.sendCommit(slow);

@@ -253,8 +253,9 @@ public final class CommitFrame {
    * one fails. See {@code journal/decisions/last-voter.md}.
    *
    * @param hasTwoPredecessors whether a participant that votes last would make a long chain serial
+   * @param overdueOrder see {@link CommitScheduler#compareOverdueTimes}. The other side votes last.
    */
-  void selectLastVoter(boolean hasTwoPredecessors) {
+  void selectLastVoter(boolean hasTwoPredecessors, int overdueOrder) {
     int coordinatorWrites = 0;
     int participantWrites = 0;
     for (int i = 0; i < streamCount; i++) {
@@ -268,12 +269,14 @@ public final class CommitFrame {
         inboxCounts.recordWrite(nameHash);
       }
     }
-    isCoordinatorLast =
-        participantCount > 1
-            || (previousDistance == 0
-                ? InboxCounts.isBusier(coordinatorWrites, participantWrites)
-                : hasTwoPredecessors
-                    || !InboxCounts.isBusier(participantWrites, coordinatorWrites));
+    if (participantCount > 1 || overdueOrder != 0) {
+      isCoordinatorLast = participantCount > 1 || overdueOrder < 0;
+    } else if (previousDistance == 0) {
+      isCoordinatorLast = InboxCounts.isBusier(coordinatorWrites, participantWrites);
+    } else {
+      isCoordinatorLast =
+          hasTwoPredecessors || !InboxCounts.isBusier(participantWrites, coordinatorWrites);
+    }
   }
 
   /** Writes the PREPARE message for one of the partitions from {@link #listPartitions}. */

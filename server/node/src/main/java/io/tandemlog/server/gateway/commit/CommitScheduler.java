@@ -152,6 +152,19 @@ public final class CommitScheduler {
     return NO_STAGE;
   }
 
+  /**
+   * Returns a positive value if the coordinator is more overdue than the first participant, and a
+   * negative one in the opposite case. A silent failure shows here long before its route is lost.
+   */
+  int compareOverdueTimes(GatewayCommit commit) {
+    int[] partitions = commit.partitions();
+    return partitions.length < 2
+        ? 0
+        : Long.compare(
+            getPartitionStage(partitions[0]).limit.getOverdueNanos(commit.sentNanos()),
+            getPartitionStage(partitions[1]).limit.getOverdueNanos(commit.sentNanos()));
+  }
+
   /** Reports a transaction that has waited for an outage, and that many more will follow. */
   void onBacklog(GatewayCommit commit) {
     for (int index = 0; index <= commit.partitions().length; index++) {

@@ -451,7 +451,8 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       }
     }
     validateContent();
-    frame.selectLastVoter(predecessor != null && predecessor.hasPredecessor());
+    frame.selectLastVoter(
+        predecessor != null && predecessor.hasPredecessor(), scheduler.compareOverdueTimes(commit));
     // A successor must reach the coordinator after its predecessor, and so takes the same lane.
     int coordinator = commit.partitions()[0];
     boolean isBulk =

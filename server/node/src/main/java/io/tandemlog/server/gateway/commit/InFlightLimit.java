@@ -55,6 +55,10 @@ final class InFlightLimit {
   private int unansweredCount;
   private long firstUnansweredNanos;
 
+  // The first transmission since the last commit. Unlike a stall, no abort or timeout ends that.
+  private boolean awaitsCommit;
+  private long firstUncommittedNanos;
+
   private long latestLatencyNanos;
   private long lowestLatencyNanos = UNKNOWN_NANOS;
   private long baseLatencyNanos = UNKNOWN_NANOS;
@@ -119,7 +123,18 @@ final class InFlightLimit {
         : nowNanos - firstUnansweredNanos - MIN_STALL_NANOS - 2 * baseLatencyNanos;
   }
 
+  /** Returns for how long a commit has been overdue, even for one transaction, or else 0. */
+  long getOverdueNanos(long nowNanos) {
+    long allowedNanos =
+        MIN_STALL_NANOS + 2 * (baseLatencyNanos == UNKNOWN_NANOS ? 0 : baseLatencyNanos);
+    return awaitsCommit ? Math.max(0, nowNanos - firstUncommittedNanos - allowedNanos) : 0;
+  }
+
   void chargeBytes(int bytes, long nowNanos) {
+    if (!awaitsCommit) {
+      awaitsCommit = true;
+      firstUncommittedNanos = nowNanos;
+    }
     inFlightBytes += bytes;
     peakBytes = Math.max(peakBytes, inFlightBytes);
     if (unansweredCount == 0) {
@@ -144,6 +159,7 @@ final class InFlightLimit {
     if (nowNanos - nextProbeNanos >= 0) {
       startProbeIfNeeded(nowNanos);
     }
+    awaitsCommit = false;
     long latencyNanos = nowNanos - sentNanos;
     totalLatencyNanos += latencyNanos;
     commitCount++;
