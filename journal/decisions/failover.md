@@ -1,5 +1,7 @@
 # Failover under load
 
+[failover-backlog.md](failover-backlog.md) continues from here.
+
 ## Problem
 
 An election takes tens of milliseconds in an idle cluster. With 380,000 follows and 50,000 exchanges a second on three

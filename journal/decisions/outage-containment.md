@@ -28,9 +28,9 @@ On 12 nodes that share 11 cores, two members of a replica set were killed for 20
 | One per flow, limits by the geometric mean, and cheaper loops | 96.7, 99.3, 99.2, 98.9 | 72.1, 65.8 |
 | The final one | 90.6, 90.6, 87.7, 85.0 | 59.1, 65.4 |
 
-The last run had 27,000 aborts instead of 4,000 to 9,000, probably because a busy inbox was in doubt, as in one of three runs before these changes. Letting the busier side vote last, also with a predecessor, was not tried.
+The last run had 27,000 aborts instead of 4,000 to 9,000, probably because a busy inbox was in doubt, as in one of three runs before these changes.
 
-The return is not solved either. The backlog drains at 55,000/s, which takes most of the cores, while two cold nodes catch up. Busy inboxes probably wait for those nodes. A lower target for the backlog was not tried.
+The return was not solved either. The backlog drains at 55,000/s, which takes most of the cores, while two cold nodes catch up. Busy inboxes probably wait for those nodes.
 
 ## Failing fast
 
@@ -38,3 +38,28 @@ The return is not solved either. The backlog drains at 55,000/s, which takes mos
 the partition has no leader and no election has just begun. Any `UNAVAILABLE` would have been simpler, but a suspect leader or a rolling restart would then fail commits.
 
 A transaction in doubt cannot be given up, because it may commit after its successors. Its call ends with an unknown outcome, and the sender's later commits fail at once instead of waiting.
+
+A partition counts as unavailable after 0.8 s without a leader. At first it was 120 ms, and an election under load takes up to 200 ms.
+
+## The backlog follows its latency
+
+Half of a window was still about 12,000 transactions in flight on 12 nodes. The Java client now grows the backlog's bytes in flight while its commits are within 20 ms of the mean before the outage, and shrinks them otherwise.
+It keeps a quarter of the other senders' bytes in flight, so that it drains even if the cluster has become slower. The Python client keeps the half. A limit at the gateway was rejected, because its lowest latency does not show an overloaded CPU.
+
+The benchmark had been part of the problem. It counted exchanges to the unavailable partitions as unaffected from the restart on, although a node needs over 2 s to start. It now waits until they serve, so the figures for the return are not comparable with those above.
+
+One run each on 12 nodes, at 12,000/s with only the first compiler, gave these shares of unaffected exchanges within 100 ms:
+
+| Version | The window of the kill, % | During the outage, % | The window of the return, % |
+|---|---|---|---|
+| Before | 96.1 | 99.4, 99.2 | 79.5, as counted before |
+| With this and [the choice of the last voter](last-voter.md) | 99.1 | 99.4, 99.2 | 96.3 |
+
+The middle did not change, because the same sender was in doubt in both runs, and its count was just below the threshold. We lowered that from 6 to 4 afterwards. These are three runs each of the result, at 21,000/s on 25 cores of a quiet machine, with an outage of 13 s plus the start:
+
+| | The window of the kill, % | The next two, % | The return, % | The next, % |
+|---|---|---|---|---|
+| Without keys | 97.5; 98.7; 97.8 | 99.8, 99.8; 99.9, 99.9; 98.4, 97.9 | 97.8; 97.3; 96.6 | 99.9; 99.9; 99.6 |
+| With keys, and 48 clients | 99.6; 99.5; 98.9 | 99.9, 99.9; 99.9, 99.8; 99.5, 99.5 | 97.4; 99.0; 98.9 | 100; 100; 99.8 |
+
+The late exchanges of the outage go to streams in doubt, or come from senders that have written to one. At the return, some wait behind their own sender's backlog.

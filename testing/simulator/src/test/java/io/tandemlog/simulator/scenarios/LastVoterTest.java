@@ -85,15 +85,9 @@ class LastVoterTest {
 
   @Test
   void receiverThatHasVotedWaitsForTheSender() {
-    RawClient.Commit successor = slow.withPredecessor();
     scenario.holdMessages(coordinator, participant);
-    rawClient.sendCommit(successor);
-    scenario.runFor(10 * MILLISECOND);
-    var other = otherClient.commit(appendToAll("other", inbox).build());
-    scenario.runFor(5 * STEP_NANOS);
-    scenario.network.heal();
+    commitBehindASuccessor(inbox);
 
-    cluster.waitFor(other);
     assertThat(scenario.readTexts(sender, inbox)).containsExactly("slow", "slow", "other");
   }
 
@@ -113,15 +107,9 @@ class LastVoterTest {
 
   @Test
   void senderThatVotesLastWaitsForASlowReceiver() {
-    RawClient.Commit successor = slow.withPredecessor();
     scenario.holdMessages(participant, coordinator);
-    rawClient.sendCommit(successor);
-    scenario.runFor(10 * MILLISECOND);
-    var other = otherClient.commit(appendToAll("other", sender).build());
-    scenario.runFor(5 * STEP_NANOS);
-    scenario.network.heal();
+    commitBehindASuccessor(sender);
 
-    cluster.waitFor(other);
     assertThat(scenario.readTexts(sender, inbox)).containsExactly("slow", "other", "slow");
   }
 
@@ -199,6 +187,16 @@ class LastVoterTest {
     scenario.runFor(STEP_NANOS);
 
     assertThat(other).isCompleted();
+  }
+
+  /** Heals the network 500 ms after another record for {@code stream} has begun to wait. */
+  private void commitBehindASuccessor(String stream) {
+    rawClient.sendCommit(slow.withPredecessor());
+    scenario.runFor(10 * MILLISECOND);
+    var other = otherClient.commit(appendToAll("other", stream).build());
+    scenario.runFor(5 * STEP_NANOS);
+    scenario.network.heal();
+    cluster.waitFor(other);
   }
 
   private void assertOutageOfReceiverFreesSender(RawClient.Commit commit) {
