@@ -16,6 +16,11 @@ hash_sources() {
   echo "${digest:0:16}"
 }
 
+# Prints the commit of the checkout in directory $1, followed by "-dirty" if tracked files differ.
+get_commit() {
+  git --git-dir="$1/.git" --work-tree="$1" describe --always --dirty --abbrev=12 --exclude='*' 2>/dev/null || echo unknown
+}
+
 # Deletes the builds in $1 other than the two newest and those that a running process uses.
 delete_unused_builds() {
   local build_name

@@ -66,7 +66,6 @@
         <configuration>
           <archive>
             <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
               <!-- A server's class path is this jar and the dependencies that its manifest lists. -->
               <addClasspath>true</addClasspath>
             </manifest>

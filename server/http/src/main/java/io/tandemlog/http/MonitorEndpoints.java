@@ -15,6 +15,11 @@ import java.util.function.Consumer;
 final class MonitorEndpoints {
   private MonitorEndpoints() {}
 
+  /** Does not wait for the node's loops, because a repair of the store stops them. */
+  static void sendLive(HttpCall call) {
+    call.sendJson(HttpResponseStatus.OK, json -> json.writeBooleanProperty("live", true));
+  }
+
   static void sendReady(HttpCall call) {
     sendCheck(call, "ready", call.services.sampler().checkReady());
   }

@@ -52,6 +52,8 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),
           Map.entry("/metrics", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendMetrics)),
           Map.entry(
+              "/live", new Route(HEALTH_CHECK_METHODS, ClientUse.NONE, MonitorEndpoints::sendLive)),
+          Map.entry(
               "/ready",
               new Route(HEALTH_CHECK_METHODS, ClientUse.NONE, MonitorEndpoints::sendReady)),
           Map.entry(

@@ -235,6 +235,13 @@ paths:
             text/plain:
               schema: { type: string }
         default: *error
+  /live:
+    get:
+      operationId: checkLive
+      summary: Check that the node's process responds
+      security: []
+      responses:
+        "200": { description: "The process responds, even if it is starting, stopping, cut off or in no cluster." }
   /ready:
     get:
       operationId: checkReady

@@ -169,6 +169,7 @@ class CredentialTest {
 
   @Test
   void readinessAndThePageNeedNoCredential() throws Exception {
+    assertThat(cluster.send("/live", null).statusCode()).isEqualTo(200);
     assertThat(cluster.send("/ready", null).statusCode()).isEqualTo(200);
     assertThat(cluster.send("/rejoined", null).statusCode()).isEqualTo(200);
     assertThat(

@@ -315,7 +315,7 @@ final class HttpCluster implements AutoCloseable {
     assertThat(failures).isEmpty();
   }
 
-  private JsonNode getStatus() {
+  JsonNode getStatus() {
     return JSON.readTree(client.admin("status", "{}").join());
   }
 

@@ -405,6 +405,7 @@ class RequestTest {
   @Test
   void nodeWithoutClusterIsNotReady(@TempDir Path directory) throws Exception {
     try (HttpCluster empty = new HttpCluster(directory, 1, false, HTTP_MEMORY_BYTES)) {
+      assertThat(empty.send("/live", null).statusCode()).isEqualTo(200);
       assertThat(empty.send("/ready", null).statusCode()).isEqualTo(503);
       assertThat(empty.send("/rejoined", null).statusCode()).isEqualTo(503);
       String healthCheck = "OPTIONS /ready HTTP/1.0\r\n";

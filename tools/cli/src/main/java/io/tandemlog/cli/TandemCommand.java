@@ -28,13 +28,13 @@ import io.tandemlog.cli.stream.TrimCommand;
 import io.tandemlog.cli.tls.TlsCommand;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.Release;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -234,10 +234,9 @@ public final class TandemCommand {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = TandemCommand.class.getPackage().getImplementationVersion();
+      String commit = System.getProperty("tandem.commit", "unknown");
       return new String[] {
-        "tandem " + Objects.requireNonNullElse(version, "(development)"),
-        "Java " + Runtime.version()
+        "tandem " + Release.VERSION, "commit " + commit, "Java " + Runtime.version()
       };
     }
   }

@@ -20,6 +20,7 @@ import io.tandemlog.server.gateway.commit.LatencyHistogram;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.gateway.follow.FollowSummary;
 import io.tandemlog.server.kernel.MemoryPool;
+import io.tandemlog.server.kernel.Release;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.io.IOException;
@@ -74,6 +75,10 @@ public final class PrometheusExport {
         "node_id",
         "The node's id, or 0 while it belongs to no cluster",
         withoutLabel(sample.nodeId()));
+    addGauge(
+        "build_info",
+        "1, with the node's release as a label",
+        Map.of(Labels.of("version", Release.VERSION), 1L));
     addGauge(
         "ready",
         "1 if the node serves and reaches most of the cluster",

@@ -60,6 +60,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.Release;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
@@ -586,7 +587,8 @@ public final class ControlPlane {
                         slowNodeDetector.getOwnDelay().delayMicros(),
                         slowNodeDetector.getOwnDelay().cpuWaitPercent(),
                         slowNodeDetector.isSlow(),
-                        requester.hasRejoined()))));
+                        requester.hasRejoined()),
+                    Release.VERSION)));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

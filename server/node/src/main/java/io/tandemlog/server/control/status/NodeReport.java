@@ -40,7 +40,8 @@ public record NodeReport(
     LinkReport links,
     Windows windowSettings,
     boolean areTokensUnverified,
-    DelayReport delay) {
+    DelayReport delay,
+    String releaseVersion) {
 
   public static final String DISK_STALLED = "stalled";
   public static final String DISK_NEARLY_FULL = "nearly_full";
@@ -112,7 +113,8 @@ public record NodeReport(
         LinkReport.read(input),
         new Windows(Wire.readVarint(input), Wire.readVarint(input)),
         input.readBoolean(),
-        DelayReport.read(input));
+        DelayReport.read(input),
+        Wire.readString(input));
   }
 
   private static List<String> readStrings(ByteBuf input) {
@@ -166,5 +168,6 @@ public record NodeReport(
     Wire.writeVarint(output, windowSettings.keyMicros());
     output.writeBoolean(areTokensUnverified);
     delay.write(output);
+    Wire.writeString(output, releaseVersion);
   }
 }

@@ -150,7 +150,8 @@ public final class StatusDocument {
                 : null)
         .put("scrub", describeScrub(report == null ? ScrubStatus.UNKNOWN : report.scrub()));
     if (report != null) {
-      node.put("continuity", report.continuity().getLabel())
+      node.put("version", report.releaseVersion())
+          .put("continuity", report.continuity().getLabel())
           .put(
               "erasure",
               new JsonObject()
