@@ -34,6 +34,9 @@
     <maven.compiler.release>25</maven.compiler.release>
     <errorprone.options>-Xplugin:ErrorProne -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
     <protobuf.version>4.36.2</protobuf.version>
+    <netty.classifier>linux-x86_64</netty.classifier>
+    <netty.other-classifier>linux-aarch_64</netty.other-classifier>
+    <rocksdb.classifier>linux64</rocksdb.classifier>
   </properties>
 
   <dependencyManagement>
@@ -209,7 +212,7 @@
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>
-        <classifier>linux64</classifier>
+        <classifier>${rocksdb.classifier}</classifier>
       </dependency>
     </dependencies>
   </dependencyManagement>
@@ -322,6 +325,21 @@
   </build>
 
   <profiles>
+    <!-- The native libraries for arm64. packaging/package-arm64 activates it on other machines. -->
+    <profile>
+      <id>arm64</id>
+      <activation>
+        <os>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <netty.classifier>linux-aarch_64</netty.classifier>
+        <netty.other-classifier>linux-x86_64</netty.other-classifier>
+        <!-- Only RocksDB's jar for all platforms has this library. -->
+        <rocksdb.classifier />
+      </properties>
+    </profile>
     <!-- The Kafka driver and the roofline, which are not part of the product. See bin/compare. -->
     <profile>
       <id>comparison</id>

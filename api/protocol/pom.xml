@@ -32,7 +32,7 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
+      <classifier>${netty.classifier}</classifier>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -74,7 +74,7 @@
                   <groupId>io.netty</groupId>
                   <artifactId>netty-transport-native-epoll</artifactId>
                   <version>${legacy-netty.version}</version>
-                  <classifier>linux-x86_64</classifier>
+                  <classifier>${netty.classifier}</classifier>
                 </dependency>
               </additionalClasspathDependencies>
             </configuration>

@@ -70,7 +70,7 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <!-- BoringSSL depends on its native libraries for all platforms. -->
-              <excludeClassifiers>linux-aarch_64,osx-aarch_64,osx-x86_64,windows-x86_64</excludeClassifiers>
+              <excludeClassifiers>${netty.other-classifier},osx-aarch_64,osx-x86_64,windows-x86_64</excludeClassifiers>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>

@@ -44,7 +44,7 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <classifier>linux-x86_64</classifier>
+      <classifier>${netty.classifier}</classifier>
       <scope>runtime</scope>
     </dependency>
     <dependency>

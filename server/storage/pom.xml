@@ -19,7 +19,7 @@
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
-      <classifier>linux64</classifier>
+      <classifier>${rocksdb.classifier}</classifier>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
