@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import ssl
+import subprocess
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -49,6 +50,8 @@ class Pod:
                     text = files_by_source[secret["secretName"]][item["key"]]
                     (volume_directory / item["path"]).write_text(text)
                     (volume_directory / item["path"]).chmod(secret["defaultMode"])
+            elif volume.get("emptyDir") == {"medium": "Memory"}:
+                subprocess.run(["mount", "-t", "tmpfs", "tmpfs", volume_directory], check=True)
             elif config_map := volume.get("configMap"):
                 for file_name, text in files_by_source[config_map["name"]].items():
                     (volume_directory / file_name).write_text(text)

@@ -161,7 +161,6 @@ async def install_release(release: Release) -> None:
 
 
 async def roll_pods(release: Release) -> None:
-    """Omits `minReadySeconds`, so only the readiness probe protects the commits."""
     for ordinal in sorted(release.pods, reverse=True):
         await release.stop_node(ordinal)
         await release.start_node(ordinal).wait_for_probe("readinessProbe")

@@ -12,8 +12,6 @@ spec:
   replicas: {{ .Values.nodeCount }}
   # No node is ready without most of the others. Updates still replace one pod at a time.
   podManagementPolicy: Parallel
-  # DNS caches expire before the next pod changes its address.
-  minReadySeconds: 30
   selector:
     matchLabels: {{- include "tandem.nodeLabels" . | nindent 6 }}
   template:
