@@ -118,11 +118,10 @@ class Pod:
             self.restart_count += 1
 
     async def terminate_container(self) -> None:
+        """Omits the preStop hook, whose delay would hide a readiness probe that passes early."""
         assert self._process is not None
         self._is_terminating = True
         async with asyncio.timeout(self.spec["terminationGracePeriodSeconds"]):
-            command = self.spec["containers"][0]["lifecycle"]["preStop"]["exec"]["command"]
-            await (await asyncio.create_subprocess_exec(*command)).wait()
             self._process.terminate()
             await self._process.wait()
 
