@@ -372,7 +372,6 @@ public final class LoopView implements ClusterView {
       alivePeers.set(nodeId, isAlive);
       if (!isAlive) {
         recoveryEndNanos = loop.getNanos() + RECOVERY_NANOS;
-        expectLoad();
       }
       notifyListeners(listener -> listener.onPeerLivenessChanged(nodeId));
     }
