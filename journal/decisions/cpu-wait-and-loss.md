@@ -73,6 +73,9 @@ The rate averages over 500 packets instead of a time, because a follower's links
 
 A lower retransmission timeout for each socket needs Linux 6.15, and was not tried: on starved hosts it would fire without any loss.
 
+In [three runs each](../../docs/reference/performance.md#a-slow-node), all four faults now end within 4 s. At 45,000 exchanges a second, a stopped node shed after 1.2 s, and the worst delivery was 1.7 s. One run before that, with the same rule, still had 5.3 s,
+while its metrics were being polled; the cause was not found.
+
 ## Congestion of all machines
 
 In the simulator, six nodes with links of 2 MiB/s each committed 12 MiB. Three became slow, with delays of 1.8 to 6.3 s against medians of 0.4 to 2.5 s. No node is slow now above a baseline of 200 ms.

@@ -111,6 +111,16 @@ Samples of the stack showed class loading, the linking of lambdas and interprete
 The loops often shared one thread at that moment, so they now separate before a node asks for leaderships. That was not measured apart. A rehearsal of the leader's code on a private partition was not built: it needs second implementations of the
 messenger and the replica, which would make the hot path's calls polymorphic.
 
+## Restarts on shared cores
+
+[The final figures](../../docs/reference/performance.md#restarts) miss 300 ms in every rolling restart, and meet it at a return only on 9 cores. They were three runs each on a quiet machine, with several clusters side by side on separate cores.
+
+On 6 cores, the highest peaks came before any handover. Samples of each thread's scheduler statistics showed why: the new process used 3.5 to 4 cores for its loops, two compilers and disk workers, and the survivors' loops spent 30 to 45% of the time in the run queue.
+Those loops also merged in that second, so they now stay apart when a peer returns. A slower catch-up was not tried, because it would cost nodes with their own machines time for nothing.
+
+The earlier collapse on 5 cores did not last in three new runs. The worst of them, during which the host also withheld 34 s of CPU time, had deliveries of 11.5 s, and recovered during the next step. On a busy development machine, a run of an early version of these changes with 48 partitions on 6 cores did fall behind for good,
+at 52,000 of 65,000 exchanges a second. So that rate leaves too little reserve there.
+
 ## The probe
 
 `/ready` keeps its meaning, because a load balancer may use a node that is catching up. `/rejoined` adds conditions that are latched once after the start, so a later fault elsewhere does not make a pod unready.
