@@ -444,6 +444,10 @@ public final class SimulatedNode {
             memoryPoolBytes);
   }
 
+  public boolean hasLimitedMemoryPool() {
+    return memoryPoolBytes != Budget.UNLIMITED;
+  }
+
   /** Limits the sum of the budgets from the next start on. By default it is unlimited. */
   public void setMemoryPoolBytes(long bytes) {
     memoryPoolBytes = bytes;

@@ -14,6 +14,7 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,9 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class PrefixWorkload {
   private static final String PREFIX = "found/";
   private static final int MAX_PENDING_CALLS = 20;
+  private static final int MAX_STREAM_COUNT = 300;
 
   /** All followers fit into the follow memory of one node that cannot borrow from its pool. */
-  private static final int MAX_STREAM_COUNT = 100;
+  private static final int SMALL_POOL_STREAM_COUNT = 100;
 
   private static final int MAX_FOLLOWER_COUNT = 3;
 
@@ -44,12 +46,17 @@ public final class PrefixWorkload {
   private final TandemClient writer;
   private final List<Follower> followers = new ArrayList<>();
   private final List<CompletableFuture<?>> pendingCalls = new ArrayList<>();
+  private final int maxStreamCount;
   private int streamCount;
   private boolean isStopped;
 
   private PrefixWorkload(SimulatedCluster cluster, Map<String, Long> counts) {
     this.cluster = cluster;
     this.counts = counts;
+    maxStreamCount =
+        cluster.getNodes().stream().anyMatch(SimulatedNode::hasLimitedMemoryPool)
+            ? SMALL_POOL_STREAM_COUNT
+            : MAX_STREAM_COUNT;
     random = cluster.getScheduler().splitRandom();
     writer = cluster.addClient(AgentWorkload::setLongTimeouts).client();
   }
@@ -116,7 +123,7 @@ public final class PrefixWorkload {
   }
 
   private String pickStream(boolean isNew) {
-    boolean createsStream = streamCount == 0 || (isNew && streamCount < MAX_STREAM_COUNT);
+    boolean createsStream = streamCount == 0 || (isNew && streamCount < maxStreamCount);
     return PREFIX + (createsStream ? streamCount++ : random.nextInt(streamCount));
   }
 

@@ -61,6 +61,7 @@ public final class RecordingClient {
           ErrorCode.CLIENT_CLOSED);
 
   final TandemClient client;
+  final boolean failsFast;
   final List<OpenFollow> follows = new ArrayList<>();
   private final Map<String, SenderBacklog> backlogs = new TreeMap<>();
   private boolean isClosed;
@@ -81,11 +82,13 @@ public final class RecordingClient {
 
   RecordingClient(
       SimulatedClient simulatedClient,
+      boolean failsFast,
       SimulatedCluster cluster,
       History history,
       ContentGenerator generator,
       Map<String, Long> counts,
       Map<Content, Map<Integer, Integer>> initialEpochs) {
+    this.failsFast = failsFast;
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     this.history = history;
@@ -132,7 +135,7 @@ public final class RecordingClient {
           finisher.accept(toOutcome(result));
         },
         error -> {
-          boolean hasFailedFast = hasFailedFast(error) && !transaction.isPending();
+          boolean hasFailedFast = failsFast && hasFailedFast(error) && !transaction.isPending();
           if (hasFailedFast) {
             counts.merge("client.failed_fast", 1L, Long::sum);
           }

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -41,14 +42,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Issues random operations from several clients, in bursts. */
 public final class Workload {
-  /**
-   * Earlier calls can hold the buffer, or be dropped, after the faults have ended. A client that
-   * fails fast also reports an outage until its gateway has learned of the end.
-   */
+  /** Earlier calls can hold the buffer, or be dropped, after the faults have ended. */
   private static final Pattern EARLIER_CALL_ERROR =
-      Pattern.compile(
-          "submission buffer is full|earlier transaction.* dropped"
-              + "|has no reachable leader|waits for an overdue vote|disk is nearly full");
+      Pattern.compile("submission buffer is full|earlier transaction.* dropped");
+
+  /** A client that fails fast reports an outage until its gateway has learned of the end. */
+  private static final Pattern OUTAGE_ERROR =
+      Pattern.compile("has no reachable leader|waits for an overdue vote|disk is nearly full");
 
   /** Longer than any run, so that an operation which never finishes is reported as such. */
   private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
@@ -279,8 +279,10 @@ public final class Workload {
   }
 
   private RecordingClient createClient() {
-    SimulatedClient client = cluster.addClient(this::configureClient);
-    return new RecordingClient(client, cluster, history, generator, counts, initialEpochs);
+    AtomicBoolean failsFast = new AtomicBoolean();
+    SimulatedClient client = cluster.addClient(builder -> configureClient(builder, failsFast));
+    return new RecordingClient(
+        client, failsFast.get(), cluster, history, generator, counts, initialEpochs);
   }
 
   /** Records what the leaders on {@code node} deliver, even after other clients have left it. */
@@ -288,17 +290,19 @@ public final class Workload {
     SimulatedClient client =
         cluster.addClient(builder -> builder.servers(node.getAddress()).pinGateway(true));
     RecordingClient follower =
-        new RecordingClient(client, cluster, history, generator, counts, initialEpochs);
+        new RecordingClient(
+            client, /* failsFast= */ false, cluster, history, generator, counts, initialEpochs);
     pinnedFollowers.add(follower);
     generator.getStreams().forEach(stream -> auditStream(follower, stream));
   }
 
-  private void configureClient(ClientBuilder builder) {
+  private void configureClient(ClientBuilder builder, AtomicBoolean failsFast) {
     builder.requestTimeout(LONG_TIMEOUT).placementKey(generator.pickPlacementKey());
     if (generator.isChosen(Feature.COMPRESSION, 2)) {
       builder.compression(Compression.ZSTD);
     }
-    builder.failFast(generator.isChosen(Feature.FAIL_FAST, 2));
+    failsFast.set(generator.isChosen(Feature.FAIL_FAST, 2));
+    builder.failFast(failsFast.get());
     if (generator.isChosen(Feature.SMALL_BUFFERS, 2)) {
       builder.submissionBufferBytes(8 << 10).deliveryBudgetBytes(1 << 10 << random.nextInt(5));
     }
@@ -435,7 +439,9 @@ public final class Workload {
         toTransaction(content),
         LONG_TIMEOUT,
         outcome -> {
-          if (isRetryable(outcome) && EARLIER_CALL_ERROR.matcher(outcome.toString()).find()) {
+          if (isRetryable(outcome)
+              && (EARLIER_CALL_ERROR.matcher(outcome.toString()).find()
+                  || (client.failsFast && OUTAGE_ERROR.matcher(outcome.toString()).find()))) {
             waitingProbeCount++;
             scheduler.schedule(
                 100 * MILLISECOND,

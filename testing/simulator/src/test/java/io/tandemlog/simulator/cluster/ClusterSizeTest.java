@@ -12,7 +12,6 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.server.control.placement.InitialPlacement;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import java.util.ArrayList;
@@ -33,8 +32,7 @@ class ClusterSizeTest {
 
   @Test
   void idleTrafficIsBoundedAndExchangesSurviveAKill() {
-    ControlFixture fixture =
-        startCluster(1, NODE_COUNT, InitialPlacement.getDefaultPartitionCount(NODE_COUNT, 1));
+    ControlFixture fixture = startCluster(1, NODE_COUNT, 4 * NODE_COUNT);
     SimulatedCluster cluster = fixture.cluster;
     fixture.runFor(3 * SECOND);
     long[] frameCount = {0};
