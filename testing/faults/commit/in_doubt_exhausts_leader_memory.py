@@ -48,6 +48,9 @@ async def run_test() -> tuple[bool, str]:
     await commits
     await asyncio.sleep(5)
     client = tandemlog.Client(cluster.get_addresses(outage.live_nodes), commit_timeout=10)
+    partitions = (await client.run_admin_command("status"))["partitions"]
+    in_doubt_count = sum(partition.get("in_doubt") or 0 for partition in partitions)
+    assert IS_CONTROL or in_doubt_count, "no transaction is in doubt"
     results = await asyncio.gather(
         *(
             client.commit(Transaction().append(name, "record"))
@@ -60,7 +63,7 @@ async def run_test() -> tuple[bool, str]:
     exit_codes = [cluster.get_exit_codes()[node] for node in outage.live_nodes]
     return bool(errors), (
         f"{len(errors)} of {len(results)} commits to new streams of healthy partitions failed "
-        f"{errors[:1]}; exit codes: {exit_codes}"
+        f"{errors[:1]}; {in_doubt_count} in doubt; exit codes: {exit_codes}"
     )
 
 

@@ -80,12 +80,17 @@ async def run():
         await asyncio.sleep(3)
         exchanges = []
         for index in range(200):
+            is_last_before_kill = index == 100 and not IS_CONTROL
+            if is_last_before_kill:
+                # Without a predecessor, the sender's partition votes first and cannot abort alone.
+                await asyncio.gather(*exchanges)
+                cluster.signal_nodes(signal.SIGSTOP, second_node)
             transaction = (
                 tandemlog.Transaction().append(sender, "receipt").append(receiver, "result")
             )
             exchanges.append(asyncio.create_task(try_commit(other_client, transaction)))
-            await asyncio.sleep(0.002)
-            if index == 100 and not IS_CONTROL:
+            await asyncio.sleep(0.1 if is_last_before_kill else 0.002)
+            if is_last_before_kill:
                 cluster.signal_nodes(signal.SIGKILL, second_node)
         print_progress("exchanges:", dict(collections.Counter(await asyncio.gather(*exchanges))))
         await other_client.close()
