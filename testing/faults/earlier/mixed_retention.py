@@ -21,6 +21,8 @@ def start_local_cluster(*server_options: str) -> Cluster:
         "start",
         "--nodes",
         "3",
+        "--partitions",
+        "48",
         "--dir",
         directory,
         "--base-port",

@@ -49,7 +49,10 @@ def check(cluster):
     nodes = [start_node(cluster, index) for index in range(3)]
     blackbox.wait_until(
         lambda: (
-            cluster.run("cluster", "init", "--expected-nodes", "3", timeout_s=600).returncode == 0
+            cluster.run(
+                "cluster", "init", "--expected-nodes", "3", "--partitions=48", timeout_s=600
+            ).returncode
+            == 0
         ),
         90,
         "init failed",

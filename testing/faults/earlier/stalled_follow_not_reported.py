@@ -50,6 +50,8 @@ def check(cluster):
         "start",
         "--nodes",
         "1",
+        "--partitions",
+        "48",
         "--dir",
         str(cluster.directory / "cluster"),
         "--base-port",

@@ -26,7 +26,12 @@ def check_clones():
         lambda: all("belongs to no cluster" in servers.read_log(node) for node in NODES), 30
     )
     time.sleep(4)
-    if servers.show_command(NODES, "cluster", "init", "--timeout", "20").returncode != 0:
+    if (
+        servers.show_command(
+            NODES, "cluster", "init", "--partitions=48", "--timeout", "20"
+        ).returncode
+        != 0
+    ):
         return False, "init refused"
     time.sleep(10)
     for node in NODES:

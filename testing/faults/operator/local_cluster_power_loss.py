@@ -14,7 +14,7 @@ def check_restart():
     os.environ["TANDEM_JAVA_OPTS"] = servers.java_options
     (disk,) = create_disks([servers.root / "disk"])
     directory = disk.mount_point / "cluster"
-    arguments = ["cluster", "start", "--nodes", "1", "--dir", str(directory)]
+    arguments = ["cluster", "start", "--nodes", "1", "--partitions=48", "--dir", str(directory)]
     arguments += ["--base-port", str(BASE_PORT), "--", "--http-listen", "off"]
     arguments += ["--continuity-dir", str(servers.memory_root)]
     try:
