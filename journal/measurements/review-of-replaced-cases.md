@@ -1,7 +1,7 @@
 # Review of the replaced cases
 
 These verdicts compare the changed tests with those of c0ce3aa5. They are model-labelled, and come from reading the diffs, by reviewers that had not written the changes.
-Each test that is called weaker up to 9da1f24e has since been [made as strict again](#what-was-restored). Some [later ones](#changes-after-9da1f24e) have not; [the last section](#a-third-review) has their state.
+Each test that is called weaker up to 9da1f24e has since been [made as strict again](#what-was-restored). Some [later ones](#changes-after-9da1f24e) have not; [the third review](#a-third-review) has their state.
 
 ## The 31 cases that are no longer open
 
@@ -166,3 +166,31 @@ Two checks of the simulator were wrong, and failed seeds in which the product wa
 |---|---|
 | A commit may get `HISTORY_CHANGED` only if it has several partitions | The children of a pending split are several. |
 | An object keeps its position until a final error | That error also counts if an earlier call of the object reports it after a later one has timed out. |
+
+## A fourth review
+
+It covers every hunk since 9bb69da8 that removes a line from a test, a rig, the checker or the simulator. Its reviewer had written none of them, but did write the restorations.
+
+| Weaker test | What it missed | Now |
+|---|---|---|
+| `Workload.issueProbe`, `RecordingClient` | Every client's probe could get an outage error in a healthy cluster, and such an error could release any client's position. | Both apply only to clients with `failFast`. |
+| `PrefixWorkload` | All seeds had 100 streams instead of 300, although only those with a small memory pool refuse that many follows. | The other five sixths have 300 again. |
+| `ClusterSizeTest` | The new default halved its partitions under the same limit of idle frames. | It states 4 partitions per node. |
+| `bin/test-operations` | Its split mode splits the partitions 0 to 47, and `init` had the new default. | It states 48. |
+| `mixed_retention`, `stalled_follow_not_reported`, `record_rate_counts_catch_up`, `cloned_empty_disk`, `local_cluster_power_loss` | They form their own clusters, whose partition count had come to depend on the machine's cores. | They state 48. |
+| `in_doubt_pins_log` | It no longer staged. A pipelining sender's partition now votes last, and aborts alone in an outage. | The exchange at the second kill has no predecessor, and that node is paused before it. The final assertions are unchanged. |
+| `in_doubt_exhausts_leader_memory` | The same change could have removed its trigger unnoticed. | It asserts that transactions are in doubt. |
+
+| Test | Verdict | Reason |
+|---|---|---|
+| The checker's `HALF_VISIBLE` for listings | Narrower, as the rule allows | Only a later page with equal offsets is exempt, as the guarantees say, and a trim must still justify its first offset. The exemption has no unit test. |
+| `OrderChecks`, `RecordingClient.isAllowedHistoryChange` | As strict | A test pins both orders of the final error. A split of the sender's partition no longer excuses a commit that still has one partition. |
+| `running_machine_revert.py` | As strict | Both roles have the same final assertions. A node that leads some partitions and follows others is no longer staged. |
+| `MemoryPlanTest` and the counter `partition.memory_short` | Slightly weaker | The test asserts the shortage itself, and still the follows that the cache makes room for. But the seeds' idle check no longer sees that an idle archiver makes a pool of 1 to 4 MiB short. |
+| `LargeReadFairnessTest` | As strict, but narrower | `DiskFetchQueueTest` has the same bound for each read instead of the average. It does not show that a real catch-up uses that queue. |
+| `PlacementTest`, `SplitTest` | As strict | The counts and the limit of moves halve with the default, and remain exact. `SplitTest` still doubles its partitions, with 13 splits instead of 26. |
+| `AgentHostTest`, Python's tests of the example host, and three fault cases | As strict | Each input still needs one reply. The fence and the unknown outcomes have moved to the tests of consumer groups. No Python test loses the owner's cursor in a recovery any more; one loses it in an expiry. |
+| `ClientCommitTest` (2), `PartitionOutageTest`, `ReplayDamageTest`, `BackupRestoreTest`, `UnknownCodeTest`, `GatewayFuzzTarget` | As strict | Their staging follows a new rule, and their expected results are as exact. |
+| The model's last phase | As strict in safety | It has 100 rounds instead of 30, and also waits for the children of a split. |
+| `ArchitectureTest` | Narrower | `TimeSyntax` may read the wall clock. |
+| `ClientConnectionTest`, `CommitStepCrashTest`, `PlannedRestartTest`, the wire vectors, `packaging/test-archive`, the simulator's faults | Stricter | Each has a lower bound, more assertions or more faults. |
