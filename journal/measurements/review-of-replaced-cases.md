@@ -179,6 +179,7 @@ It covers every hunk since 9bb69da8 that removes a line from a test, a rig, the 
 | `bin/test-operations` | Its split mode splits the partitions 0 to 47, and `init` had the new default. | It states 48. |
 | `mixed_retention`, `stalled_follow_not_reported`, `record_rate_counts_catch_up`, `cloned_empty_disk`, `local_cluster_power_loss` | They form their own clusters, whose partition count had come to depend on the machine's cores. | They state 48. |
 | `in_doubt_pins_log` | It no longer staged. A pipelining sender's partition now votes last, and aborts alone in an outage. | The exchange at the second kill has no predecessor, and that node is paused before it. The final assertions are unchanged. |
+| `abandoned_read_barriers` | It no longer staged either, because its one participant now aborts alone in an outage even if no write waits. | The broadcast has a second participant, so both vote first. The final assertions are unchanged. |
 | `in_doubt_exhausts_leader_memory` | The same change could have removed its trigger unnoticed. | It asserts that transactions are in doubt. |
 
 | Test | Verdict | Reason |
@@ -190,7 +191,7 @@ It covers every hunk since 9bb69da8 that removes a line from a test, a rig, the 
 | `LargeReadFairnessTest` | As strict, but narrower | `DiskFetchQueueTest` has the same bound for each read instead of the average. It does not show that a real catch-up uses that queue. |
 | `PlacementTest`, `SplitTest` | As strict | The counts and the limit of moves halve with the default, and remain exact. `SplitTest` still doubles its partitions, with 13 splits instead of 26. |
 | `AgentHostTest`, Python's tests of the example host, and three fault cases | As strict | Each input still needs one reply. The fence and the unknown outcomes have moved to the tests of consumer groups. No Python test loses the owner's cursor in a recovery any more; one loses it in an expiry. |
-| `ClientCommitTest` (2), `PartitionOutageTest`, `ReplayDamageTest`, `BackupRestoreTest`, `UnknownCodeTest`, `GatewayFuzzTarget` | As strict | Their staging follows a new rule, and their expected results are as exact. |
+| `ClientCommitTest` (2), `PartitionOutageTest`, `ReplayDamageTest`, `BackupRestoreTest`, `UnknownCodeTest`, `GatewayFuzzTarget`, `LastVoterTest` | As strict | Their staging follows a new rule, and their expected results are as exact. |
 | The model's last phase | As strict in safety | It has 100 rounds instead of 30, and also waits for the children of a split. |
 | `ArchitectureTest` | Narrower | `TimeSyntax` may read the wall clock. |
 | `ClientConnectionTest`, `CommitStepCrashTest`, `PlannedRestartTest`, the wire vectors, `packaging/test-archive`, the simulator's faults | Stricter | Each has a lower bound, more assertions or more faults. |

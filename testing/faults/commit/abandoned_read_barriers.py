@@ -44,6 +44,8 @@ async def run_test():
     broadcast = Transaction().append(sender, "receipt")
     for receiver in receivers:
         broadcast.append(receiver, "task")
+    # A single participant would vote last, and abort alone in the outage.
+    broadcast.append(cluster.find_names("other", outage.healthy_partitions[1])[0], "task")
     outage.pause_nodes()
     background = [asyncio.create_task(get_outcome(writer.commit(broadcast)))]
     await asyncio.sleep(0.3)
