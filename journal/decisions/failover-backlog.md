@@ -63,7 +63,7 @@ Each run had three nodes on 8 cores, results of 100 bytes, and 15 s of overload.
 |---|---|---|---|---|
 | A quarter of the budget, without the check | 223 | 88 | 114 | 168 |
 | A twelfth | 155, 162, 149, 173 | 88, 79, 99, 91 | 48, 78, 46, 51 | 53, 88, 44, 63 |
-| A quarter (chosen) | 201, 174 | 83, 100 | 78, 83 | 80, 63 |
+| A quarter (chosen) | 201, 174, 180 | 83, 100, 89 | 78, 83, 78 | 80, 63, 88 |
 
 A twelfth gives the lower latency, but its small batches probably cost a tenth of the rate. On 48 machines it also held back the clients of loops that waited for processors. So it applies only after a failover.
 

@@ -123,11 +123,12 @@ final class InFlightLimit {
         : nowNanos - firstUnansweredNanos - MIN_STALL_NANOS - 2 * baseLatencyNanos;
   }
 
-  /** Returns for how long a commit has been overdue, even for one transaction, or else 0. */
+  /** Returns the time without a commit if one is overdue, even of one transaction, or else 0. */
   long getOverdueNanos(long nowNanos) {
     long allowedNanos =
         MIN_STALL_NANOS + 2 * (baseLatencyNanos == UNKNOWN_NANOS ? 0 : baseLatencyNanos);
-    return awaitsCommit ? Math.max(0, nowNanos - firstUncommittedNanos - allowedNanos) : 0;
+    long elapsedNanos = nowNanos - firstUncommittedNanos;
+    return awaitsCommit && elapsedNanos > allowedNanos ? elapsedNanos : 0;
   }
 
   void chargeBytes(int bytes, long nowNanos) {
