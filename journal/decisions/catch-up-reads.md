@@ -77,11 +77,11 @@ The cache and the pacing were measured only together.
 ## A longer backlog of 2 KB
 
 The runs above replayed 40,000 of 300,000 streams, which took under 2 s, so the opening of the follows and the client's cold JVM dominated them. Here all 40,000 streams were replayed, after about 15 s at 30,000 exchanges/s, beside 15,000/s.
-The reads had not changed. A catch-up ended after at most 14 s, which 0.2.0 always reached.
+The reads had not changed. A catch-up ended after at most 14 s, which 0.2.0 always reached. Other jobs shared the disk, and the first pair had 48 partitions where the others had the new default.
 
 | Alternating runs | 0.2.0 | Now |
 |---|---|---|
-| Catch-up, records/s | 55,000 | 208,000 |
-| Others' p99 meanwhile, ms | 61 | 73 |
-| Rebuild from the node's start, MB/s | 91 | 252 |
-| Others' worst p99 of a second, from 2 s after the wipe, ms | 85 | 67 |
+| Catch-up, records/s | 55,000; 40,000; 32,000 | 208,000; 115,000; 150,000 |
+| Others' p99 meanwhile, ms | 61; 37; 39 | 73; 88; 65 |
+| Rebuild from the node's start, MB/s | 91; 68; 60 | 252; 226; 228 |
+| Others' worst p99 of a second, from 2 s after the wipe, ms | 85; 225; not noted | 67; 93; 73 |

@@ -44,3 +44,9 @@ The second was before the lookups were removed.
 | Moves of records in 60 s | 15 | 0 |
 
 What remains is per trimmed stream: its checkpoint, its entry in the retention index, and its chunks.
+
+## Moves during a split
+
+One fault run with splits and frequent erasure left 37 untrimmed records unreadable on two nodes, and each was repaired from a peer. Reading the code gave a cause that fits, but it has not been reproduced.
+The scans now cover a child that is still being built, so its chunks can differ from its parent's after one run. In the next, one write could hold the parent's chunk, which the split repeats in the child,
+and then the child's chunk as it was read before. That restored old positions, whose segments were then released. A write of moved records now covers one partition only.

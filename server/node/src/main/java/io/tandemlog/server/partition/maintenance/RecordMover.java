@@ -106,6 +106,10 @@ public final class RecordMover {
     List<ChangedChunk> changed = new ArrayList<>();
     for (int count = 0; count < MAX_CHUNKS_PER_JOB && !copies.isEmpty(); count++) {
       RecordMove first = copies.element().move;
+      // A split repeats a parent's writes in its child, whose chunks must be read after them.
+      if (!changed.isEmpty() && first.partitionId() != changed.getLast().partitionId) {
+        break;
+      }
       IndexChunk chunk = findChunk(first);
       if (chunk == null) {
         copies.remove();
