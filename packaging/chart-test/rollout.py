@@ -127,6 +127,7 @@ class Load:
 
     def take_max_latency(self, phase: str) -> float:
         latencies, self._latencies = self._latencies, []
+        assert latencies, f"no commit finished during {phase}"
         print(f"{phase}: {len(latencies)} commits, the slowest took {max(latencies):.3f} s")
         return max(latencies)
 
@@ -191,16 +192,18 @@ async def main(directory: Path, helm_options: list[str]) -> None:
         ) as client:
             load = Load(client)
             load_task = tasks.create_task(load.send_commits())
-            await asyncio.sleep(10)
-            load.take_max_latency("warm-up")
-            max_latency = 0.0
-            # The second rollout starts as soon as the replaced volume's probe passes.
-            for run_phase in (roll_pods, replace_volume, roll_pods, add_node, create_backup):
-                await run_phase(release)
-                max_latency = max(max_latency, load.take_max_latency(run_phase.__name__))
-            await release.assert_healthy()
-            await asyncio.sleep(1)
-            load.is_stopped = True
+            try:
+                await asyncio.sleep(10)
+                load.take_max_latency("warm-up")
+                max_latency = 0.0
+                # The second rollout starts as soon as the replaced volume's probe passes.
+                for run_phase in (roll_pods, replace_volume, roll_pods, add_node, create_backup):
+                    await run_phase(release)
+                    max_latency = max(max_latency, load.take_max_latency(run_phase.__name__))
+                await release.assert_healthy()
+                await asyncio.sleep(1)
+            finally:
+                load.is_stopped = True
             await load_task
             max_latency = max(max_latency, load.take_max_latency("end"))
             await load.assert_records()
