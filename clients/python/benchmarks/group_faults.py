@@ -35,6 +35,8 @@ HOST_COMMANDS = {
         ' io.tandemlog.examples.AgentHost "$@"',
         "AgentHost",
     ],
+    # bin/build-typescript compiles it.
+    "typescript": ["node", "clients/typescript/dist/examples/agent-host.js"],
 }
 PREFIX = "agents/"
 CALLERS = [f"callers/{index}" for index in range(16)]

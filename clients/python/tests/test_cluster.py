@@ -43,6 +43,18 @@ async def test_commits_reads_and_follows(client):
     assert header.transaction_id == records[1].transaction_id
 
 
+async def test_a_follow_is_an_asynchronous_context_manager(client):
+    await client.commit(Transaction().append("managed", "0").append("managed", "1"))
+    async with client.follow("managed") as records:
+        assert (await anext(records)).text == "0"
+    assert [record async for record in records] == []
+
+
+def test_an_error_names_data_of_the_wrong_type():
+    with pytest.raises(TypeError, match="data has the type dict"):
+        Transaction().append("a", {"k": 1})
+
+
 async def test_transaction_ends_a_stream_as_the_command_line_would(client, nodes, tmp_path):
     await client.commit(Transaction().append("ending", "old").set_cursor("ending", "lease", 1))
     follow = client.follow("ending", Position.tail())

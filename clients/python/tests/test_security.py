@@ -62,7 +62,7 @@ async def test_commits_a_large_record_with_the_secret_and_an_ssl_context(nodes):
 
 async def test_a_token_is_limited_to_its_scope_until_it_is_revoked(nodes):
     token = await nodes.run_token_command("create", "a", "--allow", "append,read,sender:team/")
-    async with connect(nodes.addresses, tls=nodes.ca_file, credential=token) as client:
+    async with connect(nodes.addresses, tls=nodes.ca_file, credential=f"{token}\n") as client:
         denied = ErrorCode.PERMISSION_DENIED
         await assert_error(client.commit(Transaction().append("other/1", "x")), denied)
         await assert_error(anext(client.follow("other/1")), denied)

@@ -4,6 +4,8 @@ import { GatewayConnection } from "./connection.js";
 import type { ConsumerContext } from "./consumer.js";
 import { createTimeoutError, TandemError } from "./errors.js";
 import { Follow } from "./follow.js";
+import { GroupContext, type GroupOptions } from "./group/context.js";
+import { GroupMember } from "./group/member.js";
 import { checkName, checkRange, checkStreamName, checkTimeout } from "./limits.js";
 import { type Position, parsePosition, StartKind } from "./position.js";
 import { PrefixFollow } from "./prefix-follow.js";
@@ -199,6 +201,14 @@ export class Client {
       starts,
       headersOnly,
     );
+  }
+
+  /** Joins the consumer group that runs `options.handler` for every stream with `prefix`. */
+  consume(prefix: string, options: GroupOptions): GroupMember {
+    this.#checkOpen();
+    if (prefix !== "") checkName("prefix", prefix);
+    const context = new GroupContext(this, this.#consumerContext.subscriptions, prefix, options);
+    return new GroupMember(context, this.#watches, prefix);
   }
 
   /** Returns the stream's current offsets, cursors and metadata. */

@@ -3,6 +3,7 @@ import { getBackoffMs } from "./clock.js";
 import type { ConnectionListener, GatewayConnection } from "./connection.js";
 import { copyError, createTimeoutError, type ErrorCode, TandemError } from "./errors.js";
 import { SequenceTable } from "./sequences.js";
+import { ChangeSignal } from "./signal.js";
 import type { EncodedTransaction } from "./transaction.js";
 import { FrameType, type Reader, Writer } from "./wire.js";
 
@@ -30,7 +31,7 @@ export class CommitPipeline implements ConnectionListener {
   readonly #retransmittingChains = new Set<SenderChain>();
   readonly #bufferLimitBytes: number;
   #bufferBytes = 0;
-  #writableWaiters: (() => void)[] = [];
+  readonly #writable = new ChangeSignal();
   #chargedBytes = 0;
   #isSendScheduled = false;
   /** Set from a refusal by the whole gateway until it has answered every transmission. */
@@ -69,7 +70,7 @@ export class CommitPipeline implements ConnectionListener {
 
   async waitWritable(): Promise<void> {
     while (this.#bufferBytes >= this.#bufferLimitBytes) {
-      await new Promise<void>((resolve) => this.#writableWaiters.push(resolve));
+      await this.#writable.waitForChange();
     }
   }
 
@@ -296,10 +297,7 @@ export class CommitPipeline implements ConnectionListener {
       this.#chains.delete(chain.key);
     }
     this.#bufferBytes -= getBufferBytes(commit.content);
-    if (this.#bufferBytes < this.#bufferLimitBytes)
-      this.#writableWaiters.splice(0).forEach((resolve) => {
-        resolve();
-      });
+    if (this.#bufferBytes < this.#bufferLimitBytes) this.#writable.notifyAll();
     for (const waiter of commit.waiters) waiter(outcome);
     commit.waiters.clear();
   }

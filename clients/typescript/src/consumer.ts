@@ -1,4 +1,5 @@
 import type { TandemError } from "./errors.js";
+import { ChangeSignal } from "./signal.js";
 import type {
   FollowEvent,
   Subscription,
@@ -32,12 +33,14 @@ export abstract class Consumer implements SubscriptionOwner {
   abstract readonly endsAtExpiry: boolean;
   /** @internal */
   readonly isHeadersOnly: boolean;
+  /** @internal */
+  readonly byteWindow = 1 << 20;
   protected readonly context: ConsumerContext;
   readonly #pausedSubscriptions = new Set<Subscription>();
   #head: QueueNode | undefined;
   #tail: QueueNode | undefined;
   #queuedBytes = 0;
-  readonly #waiters: (() => void)[] = [];
+  readonly #changed = new ChangeSignal();
   #isOpened = false;
   #isClosed = false;
   #error: TandemError | undefined;
@@ -50,7 +53,7 @@ export abstract class Consumer implements SubscriptionOwner {
 
   /** Waits until the start is fixed. From the tail, every later commit is then delivered. */
   async waitOpened(): Promise<void> {
-    while (!this.#isOpened && !this.#isClosed) await this.#waitForChange();
+    while (!this.#isOpened && !this.#isClosed) await this.#changed.waitForChange();
     if (!this.#isOpened && this.#error) throw this.#error;
   }
 
@@ -63,7 +66,7 @@ export abstract class Consumer implements SubscriptionOwner {
     this.#pausedSubscriptions.clear();
     this.context.consumers.delete(this);
     this.closeSubscriptions();
-    this.#wakeWaiters();
+    this.#changed.notifyAll();
   }
 
   /** @internal */
@@ -80,7 +83,7 @@ export abstract class Consumer implements SubscriptionOwner {
     this.#head ??= node;
     this.#tail = node;
     this.#queuedBytes += node.byteCount;
-    this.#wakeWaiters();
+    this.#changed.notifyAll();
   }
 
   /** @internal */
@@ -90,7 +93,7 @@ export abstract class Consumer implements SubscriptionOwner {
 
   protected markOpened(): void {
     this.#isOpened = true;
-    this.#wakeWaiters();
+    this.#changed.notifyAll();
   }
 
   protected async *iterateEvents(): AsyncGenerator<FollowEvent, void> {
@@ -106,7 +109,7 @@ export abstract class Consumer implements SubscriptionOwner {
           yield node.event;
         } else {
           this.#resumeSubscriptions(this.#pausedSubscriptions.size);
-          await this.#waitForChange();
+          await this.#changed.waitForChange();
         }
       }
       if (this.#error) throw this.#error;
@@ -122,13 +125,5 @@ export abstract class Consumer implements SubscriptionOwner {
       this.#pausedSubscriptions.delete(subscription);
       this.context.subscriptions.openSubscription(subscription);
     }
-  }
-
-  #waitForChange(): Promise<void> {
-    return new Promise((resolve) => this.#waiters.push(resolve));
-  }
-
-  #wakeWaiters(): void {
-    for (const resolve of this.#waiters.splice(0)) resolve();
   }
 }

@@ -18,7 +18,6 @@ const [HEADERS_ONLY_FLAG, RESUMED_FLAG, CAUGHT_UP_FLAG, STARTING_FLAG, ENDS_AT_E
 ];
 const HISTORY_TAG = 1;
 const RECORD_WINDOW = 1024;
-const BYTE_WINDOW = 1 << 20;
 const CONNECTION_WINDOW_BYTES = 4 << 20;
 export const REFUSAL_DELAY_MS = 1000;
 
@@ -32,6 +31,8 @@ export interface SubscriptionOwner {
   readonly isHeadersOnly: boolean;
   /** Whether a watch reports when a stream is used again, so that its follow need not wait. */
   readonly endsAtExpiry: boolean;
+  /** The byte credit of each of its follows. */
+  readonly byteWindow: number;
   /** Returns false if it has no room for a record. It then opens `subscription` again later. */
   admitRecord(subscription: Subscription): boolean;
   /** `onTaken` returns the credit of a record. */
@@ -57,6 +58,11 @@ export class Subscription {
   ) {
     this.start = start;
     this.isStarting = start.kind !== StartKind.OFFSET;
+  }
+
+  /** Returns the offset of the next record to receive, once the follow has opened. */
+  getNextOffset(): number | undefined {
+    return this.history?.endOffset;
   }
 }
 
@@ -197,7 +203,8 @@ export class SubscriptionTable implements ConnectionListener {
     follow.takenBytes += frameBytes;
     if (
       follow.subscription.openFollow === follow &&
-      (2 * follow.takenCount >= RECORD_WINDOW || 2 * follow.takenBytes >= BYTE_WINDOW)
+      (2 * follow.takenCount >= RECORD_WINDOW ||
+        2 * follow.takenBytes >= follow.subscription.owner.byteWindow)
     ) {
       this.#gateway.sendFrame(
         FrameType.FOLLOW_CREDIT,
@@ -251,7 +258,7 @@ export class SubscriptionTable implements ConnectionListener {
       .writeByte(start.kind)
       .writeVarints(start.value)
       .writeString(start.cursor ?? "")
-      .writeVarints(RECORD_WINDOW, BYTE_WINDOW);
+      .writeVarints(RECORD_WINDOW, owner.byteWindow);
     if (start.history) body.writeTaggedField(HISTORY_TAG, encodeHistory(start.history));
     this.#gateway.sendFrame(FrameType.FOLLOW_OPEN, body);
   }

@@ -17,7 +17,7 @@ export interface NameWatch {
   readonly prefix: string;
   onName(announcement: Announcement, watchId: number): void;
   onCaughtUp(watchId: number): void;
-  close(error: TandemError): void;
+  onFailed(error: TandemError): void;
 }
 
 /** Keeps the name watches open on the current connection. */
@@ -94,7 +94,8 @@ export class WatchTable implements ConnectionListener {
   #onEnded(watch: NameWatch, id: number, error: TandemError): void {
     this.#watchesById.delete(id);
     if (!error.isRetryable) {
-      watch.close(error);
+      this.closeWatch(watch);
+      watch.onFailed(error);
       return;
     }
     setTimeout(() => {

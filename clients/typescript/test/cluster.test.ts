@@ -1,23 +1,15 @@
 import assert from "node:assert/strict";
 import { after, before, describe, type TestContext, test } from "node:test";
-import {
-  type Client,
-  type ClientSettings,
-  connect,
-  type FollowEvent,
-  type StreamRecord,
-  Transaction,
-} from "../src/node.js";
+import { type Client, type ClientSettings, connect, Transaction } from "../src/node.js";
 import { LocalCluster, runTandem } from "./local-cluster.js";
 import { TcpProxy } from "./proxy.js";
+import { createRange, takeRecords, takeTexts } from "./records.js";
 
 let cluster: LocalCluster;
 before(async () => {
   cluster = await LocalCluster.start(3, 18_000);
 });
 after(() => cluster.stop());
-
-const createRange = (count: number) => Array.from({ length: count }, (_, index) => index);
 
 async function createClient(
   context: TestContext,
@@ -37,24 +29,6 @@ async function createProxiedClient(context: TestContext): Promise<[Client, TcpPr
   });
   context.after(() => proxy.close());
   return [client, proxy];
-}
-
-async function takeRecords(
-  events: AsyncIterable<FollowEvent>,
-  count: number,
-): Promise<StreamRecord[]> {
-  const records: StreamRecord[] = [];
-  for await (const event of events) {
-    if (event.type === "record" && records.push(event) === count) break;
-  }
-  return records;
-}
-
-async function takeTexts(
-  events: AsyncIterable<FollowEvent>,
-  count = Number.POSITIVE_INFINITY,
-): Promise<string[]> {
-  return (await takeRecords(events, count)).map((record) => record.text);
 }
 
 for (const transport of ["addresses", "webSocketAddresses"] as const) {

@@ -10,7 +10,7 @@ import { promisify } from "node:util";
 
 export const PROJECT_DIRECTORY = fileURLToPath(new URL("../../../..", import.meta.url));
 const HTTP_PORT_DISTANCE = 1000;
-const PORT_RANGE_SIZE = 500;
+const PORT_RANGE_SIZE = 300;
 
 export async function runTandem(args: string[], env: Record<string, string> = {}): Promise<string> {
   const command = join(PROJECT_DIRECTORY, "bin/tandem");

@@ -24,6 +24,12 @@ class _RecordIterator:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self.close()
+
     def __aiter__(self) -> Self:
         return self
 

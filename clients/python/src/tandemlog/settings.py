@@ -61,6 +61,8 @@ class Settings:
             check_timeout(name, getattr(self, name))
         check_range("submission_buffer_bytes", self.submission_buffer_bytes, 1)
         check_range("delivery_budget_bytes", self.delivery_budget_bytes, 1024, 1 << 30)
+        # A token that was read from a file ends with a newline.
+        object.__setattr__(self, "credential", self.credential.strip())
         if self.placement_key is not None:
             check_placement_key(self.placement_key)
         if self.compression == "zstd":

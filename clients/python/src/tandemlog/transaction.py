@@ -168,7 +168,7 @@ class Transaction:
     ) -> Self:
         """Appends a record, which must get `expected_offset` if given. A `str` is sent as UTF-8."""
         if not isinstance(data, bytes):
-            data = data.encode() if isinstance(data, str) else memoryview(data).tobytes()
+            data = _convert_to_bytes(data)
         encoded_headers = (
             _encode_strings("header", headers, limits.MAX_RECORD_HEADER_BYTES) if headers else b""
         )
@@ -317,6 +317,14 @@ class TransactionSeries:
         transaction = Transaction(idempotency_key=idempotency_key, sender=self._sender)
         transaction._series = self
         return transaction
+
+
+def _convert_to_bytes(data: bytearray | memoryview | str) -> bytes:
+    try:
+        return data.encode() if isinstance(data, str) else memoryview(data).tobytes()
+    except TypeError:
+        message = f"data has the type {type(data).__name__}; expected a str or a bytes-like object"
+        raise TypeError(message) from None
 
 
 def _compress_records(parts: list[_StreamPart], compressor: Compressor) -> tuple[bytes, int]:

@@ -1,0 +1,141 @@
+import { NameTracker } from "../name-tracker.js";
+import { ChangeSignal } from "../signal.js";
+import type { WatchTable } from "../watches.js";
+import { getSlot, listAssignedSlots } from "./assignment.js";
+import { GROUP_STREAM_PREFIX, type GroupContext } from "./context.js";
+import { Inbox } from "./inbox.js";
+import { Membership } from "./membership.js";
+
+const DRAIN_TIMEOUT_MS = 30_000;
+const REMOVAL_TIMEOUT_MS = 5000;
+
+/** Runs the handler for this host's share of a group's inboxes, from the moment it is created. */
+export class GroupMember {
+  readonly #context: GroupContext;
+  readonly #membership: Membership;
+  readonly #names: NameTracker;
+  readonly #inboxes = new Map<string, Inbox>();
+  readonly #changed = new ChangeSignal();
+  readonly #drained = new ChangeSignal();
+  readonly #ended: Promise<void>;
+  #activeIds: number[] = [];
+  #slots = new Set<number>();
+  #isEnding = false;
+  #failure: { cause: unknown } | undefined;
+
+  /** @internal */
+  constructor(context: GroupContext, watches: WatchTable, prefix: string) {
+    this.#context = context;
+    this.#membership = new Membership(context);
+    this.#names = new NameTracker(watches, prefix, {
+      onStreamFound: (stream) => this.#startIfAssigned(stream),
+      onListed: () => this.#changed.notifyAll(),
+      onWatchFailed: (error) => this.#failHost(error),
+      isFollowing: (stream) => this.#inboxes.has(stream),
+    });
+    this.#ended = this.#runHost();
+  }
+
+  /** The number of hosts that share the inboxes, as this host has last seen it. */
+  get hostCount(): number {
+    return this.#activeIds.length;
+  }
+
+  /** The number of streams that this host follows. */
+  get inboxCount(): number {
+    return this.#inboxes.size;
+  }
+
+  /** Waits until the host is a member, and has found the streams that existed at its start. */
+  async waitJoined(): Promise<void> {
+    while (
+      !this.#isEnding &&
+      !(this.#names.hasCaughtUp && this.#activeIds.includes(this.#context.hostId))
+    ) {
+      await this.#changed.waitForChange();
+    }
+    if (this.#isEnding) await this.#ended;
+  }
+
+  /** Waits until the host has left. An error that ends it is otherwise an unhandled rejection. */
+  waitEnded(): Promise<void> {
+    return this.#ended;
+  }
+
+  /** Hands the inboxes over to the other hosts. It waits up to 30 s for running handlers. */
+  close(): Promise<void> {
+    this.#isEnding = true;
+    this.#changed.notifyAll();
+    return this.#ended;
+  }
+
+  #failHost(cause: unknown): void {
+    this.#failure ??= { cause };
+    this.#isEnding = true;
+    this.#changed.notifyAll();
+    this.#drained.notifyAll();
+  }
+
+  async #runHost(): Promise<void> {
+    const rounds = this.#membership
+      .runRounds(() => this.#onRound())
+      .catch((error) => this.#failHost(error));
+    while (!this.#isEnding) await this.#changed.waitForChange();
+    this.#names.close();
+    this.#membership.startLeaving();
+    this.#assignSlots([]);
+    if (!this.#failure && this.#inboxes.size > 0)
+      await this.#drained.waitForChange(DRAIN_TIMEOUT_MS);
+    this.#membership.stopRounds();
+    // A heartbeat that follows the removal would create the cursor again.
+    const roundsEnded = new ChangeSignal();
+    rounds.then(() => roundsEnded.notifyAll());
+    await roundsEnded.waitForChange(REMOVAL_TIMEOUT_MS);
+    // If this fails, the other hosts remove the cursor after their timeout.
+    const removal = this.#membership.createRemoval(this.#context.hostId);
+    await this.#context.client.commit(removal, { timeoutMs: REMOVAL_TIMEOUT_MS }).catch(() => {});
+    if (this.#failure) throw this.#failure.cause;
+  }
+
+  #onRound(): void {
+    const { members, hostId } = this.#context;
+    const activeIds = [...members]
+      .filter(([, count]) => count > 0n)
+      .map(([id]) => id)
+      .sort((a, b) => a - b);
+    if (!this.#isEnding && `${activeIds}` !== `${this.#activeIds}`) {
+      this.#activeIds = activeIds;
+      this.#assignSlots(listAssignedSlots(hostId, activeIds));
+      this.#changed.notifyAll();
+    }
+  }
+
+  #assignSlots(slots: number[]): void {
+    const addedSlots = new Set(slots.filter((slot) => !this.#slots.has(slot)));
+    this.#slots = new Set(slots);
+    for (const [stream, inbox] of this.#inboxes) {
+      if (!this.#slots.has(getSlot(stream))) inbox.stop();
+    }
+    for (const stream of addedSlots.size > 0 ? this.#names.listNames() : []) {
+      if (addedSlots.has(getSlot(stream))) this.#startIfAssigned(stream);
+    }
+  }
+
+  #startIfAssigned(stream: string): void {
+    const isExcluded =
+      stream.startsWith(GROUP_STREAM_PREFIX) || stream === this.#context.options.deadLetterStream;
+    if (!isExcluded && !this.#inboxes.has(stream) && this.#slots.has(getSlot(stream))) {
+      this.#runInbox(stream).catch((error) => this.#failHost(error));
+    }
+  }
+
+  async #runInbox(stream: string): Promise<void> {
+    const inbox = new Inbox(this.#context, stream);
+    this.#inboxes.set(stream, inbox);
+    const end = await inbox.consumeInputs();
+    this.#inboxes.delete(stream);
+    if (end) this.#names.markEnded(stream, end.endOffset);
+    else this.#startIfAssigned(stream);
+    if (this.#inboxes.size === 0) this.#drained.notifyAll();
+  }
+}
