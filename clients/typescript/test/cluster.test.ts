@@ -1,15 +1,18 @@
 import assert from "node:assert/strict";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { type Client, type ClientSettings, connect, Transaction } from "../src/node.js";
+import { ChromiumPage, HAS_CHROMIUM } from "./chromium.js";
 import { LocalCluster, runTandem } from "./local-cluster.js";
 import { TcpProxy } from "./proxy.js";
 import { createRange, takeRecords, takeTexts } from "./records.js";
 
 let cluster: LocalCluster;
+let page: ChromiumPage;
 before(async () => {
-  cluster = await LocalCluster.start(3, 18_000);
+  page = await ChromiumPage.startServer();
+  cluster = await LocalCluster.start(3, 18_000, ["--", "--http-allowed-origins", page.origin]);
 });
-after(() => cluster.stop());
+after(() => Promise.all([page.close(), cluster.stop()]));
 
 async function createClient(
   context: TestContext,
@@ -282,4 +285,15 @@ test("names the cause of a bad argument or an unreachable node", async (context)
   context.after(() => proxy.close());
   proxy.isDroppingAnswers = true;
   await assert.rejects(connect(`127.0.0.1:${proxy.port}`, { timeoutMs: 100 }), { code: "TIMEOUT" });
+});
+
+test("commits and follows in Chromium", { skip: !HAS_CHROMIUM }, async () => {
+  const texts = await page.evaluate(async ({ connect, Transaction }, addresses) => {
+    const client = await connect(addresses);
+    await client.commit(new Transaction().append("page", "a").append("page", "b").close("page"));
+    const texts = [];
+    for await (const record of client.follow("page")) texts.push(record.text);
+    return texts;
+  }, cluster.webSocketAddresses);
+  assert.deepEqual(texts, ["a", "b"]);
 });

@@ -2,9 +2,11 @@ import { execFile } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
@@ -80,14 +82,24 @@ export class LocalCluster {
   }
 
   sendSignal(address: string, signal: NodeJS.Signals): void {
+    process.kill(this.#readPid(address), signal);
+  }
+
+  #readPid(address: string): number {
     const index = Math.max(
       this.addresses.indexOf(address),
       this.webSocketAddresses.indexOf(address),
     );
-    process.kill(
-      Number.parseInt(readFileSync(join(this.directory, `node-${index}/pid`), "utf8"), 10),
-      signal,
-    );
+    return Number.parseInt(readFileSync(join(this.directory, `node-${index}/pid`), "utf8"), 10);
+  }
+
+  /** Stops the node gracefully, and starts it again. */
+  async restartNode(address: string): Promise<void> {
+    const pid = this.#readPid(address);
+    process.kill(pid, "SIGTERM");
+    // The command line of a process is empty once it has exited.
+    while (await readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "")) await sleep(50);
+    await this.startNodes();
   }
 
   async stop(): Promise<void> {

@@ -42,6 +42,17 @@ class StreamCommandsTest {
   }
 
   @Test
+  void emptyReadExplainsAWildcardAndAnOffsetPastTheTail() {
+    appendRecords("notice/a", 2);
+    assertThat(cluster.runSuccessfully("read", "notice/*").error()).contains("not a wildcard");
+    assertThat(cluster.runSuccessfully("read", "--prefix", "notice/*").error())
+        .contains("not a wildcard");
+    assertThat(cluster.runSuccessfully("read", "notice/a", "--from", "3").error())
+        .contains("past the tail, which is at 2", "time:3");
+    assertThat(cluster.runSuccessfully("read", "notice/a", "--from", "2").error()).isEmpty();
+  }
+
+  @Test
   void transactionEndsAStream() {
     appendRecords("ending", 2);
     cluster

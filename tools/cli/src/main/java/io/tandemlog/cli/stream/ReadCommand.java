@@ -6,6 +6,8 @@ import io.tandemlog.cli.io.CompressionOption;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.StreamNames;
 import io.tandemlog.client.Position;
+import io.tandemlog.client.Snapshot;
+import io.tandemlog.protocol.StreamState;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,6 +26,9 @@ import picocli.CommandLine.Option;
       "A transaction appears in all of its streams that are read, or in none."
     })
 public final class ReadCommand implements Callable<Integer> {
+  private static final String WILDCARD_NOTICE =
+      "'*' is not a wildcard; give the text before it to --prefix";
+
   private final Console console;
 
   @Mixin private final StreamNames streamNames = new StreamNames();
@@ -74,10 +79,34 @@ public final class ReadCommand implements Callable<Integer> {
         (client, printer) -> {
           CompletableFuture<?> read =
               namePrefix == null
-                  ? client.read(streams, start, end, limit, printer::printRecord)
-                  : client.readPrefix(namePrefix, start, end, limit, printer::printRecord);
+                  ? client
+                      .read(streams, start, end, limit, printer::printRecord)
+                      .thenAccept(snapshot -> explainEmptyRead(snapshot, start))
+                  : client
+                      .readPrefix(namePrefix, start, end, limit, printer::printRecord)
+                      .thenAccept(recordCount -> explainEmptyPrefix(namePrefix, recordCount));
           var _ = read.whenComplete((_, error) -> printer.finishPrinting(error));
         });
     return ExitCode.OK;
+  }
+
+  private void explainEmptyRead(Snapshot snapshot, Position start) {
+    long maxNextOffset =
+        snapshot.states().values().stream().mapToLong(StreamState::nextOffset).max().orElse(0);
+    if (maxNextOffset == 0
+        && snapshot.states().keySet().stream().anyMatch(name -> name.contains("*"))) {
+      console.printNotice(WILDCARD_NOTICE);
+    } else if (start.toString().matches("\\d+")
+        && Long.parseLong(start.toString()) > maxNextOffset) {
+      console.printNotice(
+          "--from %s is an offset past the tail, which is at %d; for a timestamp use time:%s"
+              .formatted(start, maxNextOffset, start));
+    }
+  }
+
+  private void explainEmptyPrefix(String namePrefix, long recordCount) {
+    if (recordCount == 0 && namePrefix.contains("*")) {
+      console.printNotice(WILDCARD_NOTICE);
+    }
   }
 }
