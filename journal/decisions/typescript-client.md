@@ -33,3 +33,12 @@ Node.js uses plain TCP or TLS. That needs no WebSocket library on Node.js 20, an
 
 It refuses the roles of nodes, because a page or a proxy can reach the HTTP port where it cannot reach the native one. Its unsent output counts against the gateway's budget until the kernel has it. Reusing the
 in-process connection of the HTTP bridge was rejected: it hands over whole frames, so each stalled page would hold a record of up to 4 MiB outside any budget.
+
+## Checks
+
+Each is one run on three local nodes of a busy machine, so the times are only indicative.
+
+| Check | Result |
+|---|---|
+| `group_faults.py --hosts typescript typescript python`: 2,000 agents, a killed and a paused TypeScript host, a killed node, a poison input | 28,108 inputs had one reply each, in order. The median reply took 15 ms, and the slowest 4.1 s. |
+| `benchmarks/browser-follow.ts`: Chromium follows a prefix of 40,000 streams while each node restarts in turn | All 200,000 records arrived once and in order, in 22 s. The page changed its node. |

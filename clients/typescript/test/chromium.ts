@@ -67,6 +67,7 @@ export class ChromiumPage {
       const browser = spawn("chromium", [...flags, this.origin], {
         stdio: "ignore",
         detached: true,
+        env: { ...process.env, TMPDIR: profileDirectory },
       });
       browser.on("exit", (code) => reject(new Error(`Chromium exited with code ${code}`)));
       this.#browser = { process: browser, profileDirectory };
