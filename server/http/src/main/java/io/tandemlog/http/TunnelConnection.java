@@ -3,6 +3,7 @@ package io.tandemlog.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.http.bridge.OutputMeter;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.MalformedFrameException;
@@ -12,8 +13,6 @@ import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,19 +20,14 @@ import org.jspecify.annotations.Nullable;
  * kernel has taken it.
  */
 final class TunnelConnection implements Connection {
-  private static final int MAX_OUTPUT_BYTES = 512 << 10;
-
   private final EventLoop loop;
   private final TunnelSocket socket;
   private final String remoteAddress;
   private final Queue<ByteBuf> input = new ArrayDeque<>();
+  private final OutputMeter output = new OutputMeter();
   private @Nullable FrameSplitter splitter;
   private boolean isReading = true;
   private boolean isClosed;
-
-  // The socket's thread updates these two.
-  private final AtomicLong outputBytes = new AtomicLong();
-  private final AtomicBoolean isAwaitingWritable = new AtomicBoolean();
 
   TunnelConnection(EventLoop loop, TunnelSocket socket, String remoteAddress) {
     this.loop = loop;
@@ -67,22 +61,18 @@ final class TunnelConnection implements Connection {
       return;
     }
     int capacity = bytes.capacity();
-    outputBytes.addAndGet(capacity);
+    output.addBytes(capacity);
     socket.sendBytes(bytes, () -> onOutputSent(capacity));
   }
 
   @Override
   public boolean isWritable() {
-    if (outputBytes.get() >= MAX_OUTPUT_BYTES) {
-      // The flag is set before the second read, so that a concurrent drain is not missed.
-      isAwaitingWritable.set(true);
-    }
-    return !isClosed && outputBytes.get() < MAX_OUTPUT_BYTES;
+    return !isClosed && output.hasRoom();
   }
 
   @Override
   public long getUnsentBytes() {
-    return outputBytes.get();
+    return output.getBytes();
   }
 
   @Override
@@ -135,8 +125,7 @@ final class TunnelConnection implements Connection {
   }
 
   private void onOutputSent(int byteCount) {
-    if (outputBytes.addAndGet(-byteCount) <= MAX_OUTPUT_BYTES / 2
-        && isAwaitingWritable.getAndSet(false)) {
+    if (output.removeBytes(byteCount)) {
       loop.execute(
           () -> {
             if (!isClosed) {

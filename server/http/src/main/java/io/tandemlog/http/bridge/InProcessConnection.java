@@ -11,8 +11,6 @@ import io.tandemlog.protocol.transport.FrameSplitter;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * gateway's budget, and the gateway can discard it, because the client fetches it again.
  */
 final class InProcessConnection implements Connection {
-  private static final int MAX_OUTPUT_BYTES = 512 << 10;
-
   /** The input that passes in one step without room in {@code recordQuota}. */
   private static final int MAX_UNCHARGED_INPUT_BYTES = 64 << 10;
 
@@ -37,15 +33,12 @@ final class InProcessConnection implements Connection {
 
   private final Queue<ByteBuf> withheldCredits = new ArrayDeque<>(1);
   private final Queue<ByteBuf> input = new ArrayDeque<>();
+  private final OutputMeter output = new OutputMeter();
   private @Nullable InProcessConnection peer;
   private @Nullable FrameSplitter splitter;
   private boolean isReading = true;
   private boolean isPollScheduled;
   private boolean isClosed;
-
-  // The peer's thread updates these two.
-  private final AtomicLong outputBytes = new AtomicLong();
-  private final AtomicBoolean isAwaitingWritable = new AtomicBoolean();
 
   private InProcessConnection(EventLoop loop, @Nullable Quota recordQuota) {
     this.loop = loop;
@@ -86,24 +79,19 @@ final class InProcessConnection implements Connection {
   }
 
   private void send(ByteBuf bytes) {
-    outputBytes.addAndGet(bytes.capacity());
+    output.addBytes(bytes.capacity());
     InProcessConnection receiver = requireNonNull(peer);
     receiver.loop.execute(() -> receiver.receive(bytes));
   }
 
   @Override
   public boolean isWritable() {
-    if (outputBytes.get() >= MAX_OUTPUT_BYTES) {
-      // The flag is set before the second read, so that a concurrent drain is not missed.
-      isAwaitingWritable.set(true);
-      return !isClosed && outputBytes.get() < MAX_OUTPUT_BYTES;
-    }
-    return !isClosed;
+    return !isClosed && output.hasRoom();
   }
 
   @Override
   public long getUnsentBytes() {
-    return outputBytes.get();
+    return output.getBytes();
   }
 
   @Override
@@ -208,8 +196,7 @@ final class InProcessConnection implements Connection {
 
   /** Called on the peer's loop. */
   private void onOutputRead(int byteCount) {
-    if (outputBytes.addAndGet(-byteCount) <= MAX_OUTPUT_BYTES / 2
-        && isAwaitingWritable.getAndSet(false)) {
+    if (output.removeBytes(byteCount)) {
       loop.execute(
           () -> {
             if (!isClosed) {
