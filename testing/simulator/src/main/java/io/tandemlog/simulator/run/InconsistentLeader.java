@@ -103,7 +103,10 @@ final class InconsistentLeader {
     if (haltedNodes.isEmpty()) {
       ReplicaStatuses statuses = new ReplicaStatuses(cluster);
       String problem = statuses.findReplicationProblem();
-      return problem != null ? problem : statuses.findQuiescenceProblem(partitionId);
+      // An automatic split may have retired partitionId since the fault began.
+      return problem != null
+          ? problem
+          : statuses.findQuiescenceProblem(cluster.getPartitionId(STREAM));
     }
     JsonNode result =
         administrator.executeAndWait("recover", Administrator.formatRecoveryArguments(List.of()));
