@@ -36,7 +36,9 @@ final class SplitPlanner {
     int goalCount = InitialPlacement.getDefaultPartitionCount(nodeCount, loopCount);
     int missingCount = goalCount - partitions.getCount() - pendingSplits.size();
     // An operator's own choice holds until the cluster has outgrown the default of that time.
+    // With 3 loops, 4 nodes have a higher default than 5, so nodeCount itself must have grown.
     if (missingCount <= 0
+        || nodeCount <= metadata.growth().foundingNodeCount()
         || goalCount
             <= InitialPlacement.getDefaultPartitionCount(
                 metadata.growth().foundingNodeCount(), loopCount)) {

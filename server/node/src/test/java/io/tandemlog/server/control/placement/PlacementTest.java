@@ -127,6 +127,15 @@ class PlacementTest {
     assertThat(getMaxPeerCount()).isLessThanOrEqualTo(6);
   }
 
+  @Test
+  void outageOfOneNodeStartsNoSplit() {
+    formCluster(5, InitialPlacement.getDefaultPartitionCount(5, LOOP_COUNT), 3, _ -> "");
+
+    editMetadata(editor -> SplitPlanner.startSplits(editor, 4, _ -> true));
+
+    assertThat(metadata.partitions().listPendingSplits()).isEmpty();
+  }
+
   @Property(tries = 40)
   void grownClusterHasTheShapeOfANewOne(
       @ForAll @IntRange(min = 1, max = 4) int oldPerZone,
