@@ -47,6 +47,6 @@ What remains is per trimmed stream: its checkpoint, its entry in the retention i
 
 ## Moves during a split
 
-One fault run with splits and frequent erasure left 37 untrimmed records unreadable on two nodes, and each was repaired from a peer. Reading the code gave a cause that fits, but it has not been reproduced.
+One fault run with splits and frequent erasure left 37 untrimmed records unreadable on two nodes, and each was repaired from a peer. Reading the code gave the cause. Two more runs then repeated the loss, and a script for that cause showed it on both running nodes. Three runs after the fix had none.
 The scans now cover a child that is still being built, so its chunks can differ from its parent's after one run. In the next, one write could hold the parent's chunk, which the split repeats in the child,
 and then the child's chunk as it was read before. That restored old positions, whose segments were then released. A write of moved records now covers one partition only.
