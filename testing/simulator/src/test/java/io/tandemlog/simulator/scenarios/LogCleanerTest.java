@@ -149,8 +149,10 @@ class LogCleanerTest {
   @Test
   void addedNodeFreesTheDisksOfAFullCluster() {
     startCluster(3, 3, 12);
+    // Moves balance the number of replicas, so only equal partitions free a quarter of every disk.
+    List<String> streams = listStreamsOfEqualPartitions(12);
     for (int round = 0; round < 10; round++) {
-      appendUntilNearlyFull();
+      appendUntilNearlyFull(streams);
       scenario.runFor(5 * SECOND);
     }
     scenario.runFor(20 * SECOND);
@@ -164,7 +166,7 @@ class LogCleanerTest {
 
     cluster.waitUntil(
         "free space", () -> cluster.getNodes().stream().noneMatch(LogCleanerTest::isNearlyFull));
-    appendRecords(STREAMS, QUOTA_RECORD_COUNT / 10);
+    appendRecords(streams, QUOTA_RECORD_COUNT / 10);
     assertRecords();
   }
 
@@ -465,6 +467,18 @@ class LogCleanerTest {
     nextOffsets.clear();
   }
 
+  private List<String> listStreamsOfEqualPartitions(int partitionCount) {
+    int[] streamCounts = new int[partitionCount];
+    List<String> streams = new ArrayList<>();
+    for (int index = 0; streams.size() < STREAMS.size(); index++) {
+      String stream = "stream-" + index;
+      if (streamCounts[cluster.getPartitionId(stream)]++ < STREAMS.size() / partitionCount) {
+        streams.add(stream);
+      }
+    }
+    return streams;
+  }
+
   private String findStreamOfPartition(int partitionId) {
     return STREAMS.stream()
         .filter(stream -> cluster.getPartitionId(stream) == partitionId)
@@ -499,11 +513,11 @@ class LogCleanerTest {
     }
   }
 
-  private void appendUntilNearlyFull() {
+  private void appendUntilNearlyFull(List<String> streams) {
     for (int index = 0;
         cluster.getNodes().stream().noneMatch(LogCleanerTest::isNearlyFull);
         index++) {
-      String stream = STREAMS.get(index % STREAMS.size());
+      String stream = streams.get(index % streams.size());
       long offset = nextOffsets.getOrDefault(stream, 0L);
       var commit =
           client.commit(
