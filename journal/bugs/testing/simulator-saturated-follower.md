@@ -34,13 +34,3 @@ With this change alone, all three seeds of [the catch-up behind fetches](../stor
 An independent tester (a model) found that the detector took every follower that is not "caught up" for a lagging one. That flag is also false while a follower lacks proof,
 so a follower that had every entry but was never accepted under load would have ended the workload and passed. The follower must now also lack an entry that its leader had a second earlier.
 `followerThatIsNotCaughtUpWithoutLagIsNotSaturated` fails without that condition. Seed 6023804 still passes with it at 8d72f59b.
-
-## A lag in applying
-
-Seed 9002875 at 39c08849 also had syncs of 6.4 ms and 8 KiB for unstored state, and a cache of one stream. It waited 90 s for a healthy status under load.
-Both followers of partition 0 had stored all but one of the leader's entries, but were 265 committed entries behind in applying, and the status allows 256. The status was therefore correct.
-The detector compared only `matchIndex`. A follower stores entries until its backlog of unapplied ones is full, so that index did not lag without a break.
-
-The detector now takes the lower of `matchIndex` and the follower's `appliedIndex`, and counts the follower as caught up only if both it and its leader say so.
-The workload of that seed ends at 58.6 s, the status is healthy 6.5 s later, and the history passes. This again allows more than before: a follower that applies at over half of the leader's rate
-need not close its gap under load. One that applies nothing, or under half of that rate, still fails the seed, and `SaturationDetectorTest` has each of these cases.

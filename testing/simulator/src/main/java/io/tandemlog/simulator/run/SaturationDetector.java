@@ -4,7 +4,6 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
-import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +11,7 @@ import java.util.Map;
 /**
  * Detects a workload that leaves a follower no spare throughput to catch up with. Some faults wait
  * for full replication under load, which is then impossible. A follower that is stuck, or that gets
- * under half of the leader's rate of entries, does not count, so such a wait still times out. The
- * lag can be in storing entries or in applying them, so progress is the index that has had both.
+ * under half of the leader's rate of entries, does not count, so such a wait still times out.
  */
 final class SaturationDetector {
   private static final long MIN_LAG_NANOS = SimulatedCluster.TIMEOUT_NANOS / 2;
@@ -23,18 +21,13 @@ final class SaturationDetector {
 
   private record FollowerKey(int groupId, long term, int nodeId) {}
 
-  private record Sample(long nanos, long leaderIndex, long followerIndex) {}
+  private record Sample(long nanos, long leaderIndex, long matchIndex) {}
 
   /** Samples the cluster every second, until it is saturated and {@code onSaturated} has run. */
   void watchCluster(SimulatedCluster cluster, Runnable onSaturated) {
-    Map<Integer, List<ReplicaStatus>> statusesByNodeId = new HashMap<>();
-    for (SimulatedNode node : cluster.getNodes()) {
-      List<ReplicaStatus> statuses = node.getReplicaStatuses();
-      if (!statuses.isEmpty()) {
-        statusesByNodeId.put(node.getNode().getNodeId(), statuses);
-      }
-    }
-    if (detectSaturation(statusesByNodeId, cluster.getScheduler().getNanos())) {
+    List<ReplicaStatus> statuses =
+        cluster.getNodes().stream().flatMap(node -> node.getReplicaStatuses().stream()).toList();
+    if (detectSaturation(statuses, cluster.getScheduler().getNanos())) {
       cluster.getScheduler().trace(() -> "the workload saturates a follower");
       onSaturated.run();
     } else {
@@ -43,42 +36,30 @@ final class SaturationDetector {
   }
 
   /** Compares each lagging follower with the first sample of its uninterrupted lag. */
-  boolean detectSaturation(Map<Integer, List<ReplicaStatus>> statusesByNodeId, long nowNanos) {
-    Map<FollowerKey, ReplicaStatus> replicas = new HashMap<>();
-    statusesByNodeId.forEach(
-        (nodeId, statuses) ->
-            statuses.forEach(
-                status ->
-                    replicas.put(
-                        new FollowerKey(status.groupId(), status.term(), nodeId), status)));
+  boolean detectSaturation(List<ReplicaStatus> statuses, long nowNanos) {
     Map<FollowerKey, Sample> previousSamples = firstSamples;
     firstSamples = new HashMap<>();
     Map<FollowerKey, Long> previousLeaderIndexes = leaderIndexes;
     leaderIndexes = new HashMap<>();
     boolean isSaturated = false;
-    for (ReplicaStatus leader : replicas.values()) {
+    for (ReplicaStatus leader : statuses) {
       for (ReplicaStatus.Follower follower : leader.followers()) {
+        // A matchIndex of 0 is unknown, and its first update would count as progress.
+        if (follower.isCaughtUp() || follower.matchIndex() == 0) {
+          continue;
+        }
         FollowerKey key = new FollowerKey(leader.groupId(), leader.term(), follower.nodeId());
-        ReplicaStatus replica = replicas.get(key);
-        if (replica == null || (follower.isCaughtUp() && replica.isCaughtUp())) {
-          continue;
-        }
-        long followerIndex = Math.min(follower.matchIndex(), replica.appliedIndex());
-        // An index of 0 is unknown, and its first update would count as progress.
-        if (followerIndex == 0) {
-          continue;
-        }
         leaderIndexes.put(key, leader.lastIndex());
         // isCaughtUp is also false without any lag, for example while the follower lacks proof.
-        if (followerIndex >= previousLeaderIndexes.getOrDefault(key, Long.MAX_VALUE)) {
+        if (follower.matchIndex() >= previousLeaderIndexes.getOrDefault(key, Long.MAX_VALUE)) {
           continue;
         }
-        Sample current = new Sample(nowNanos, leader.lastIndex(), followerIndex);
+        Sample current = new Sample(nowNanos, leader.lastIndex(), follower.matchIndex());
         Sample first = previousSamples.getOrDefault(key, current);
         firstSamples.put(key, first);
         isSaturated |=
             current.nanos - first.nanos >= MIN_LAG_NANOS
-                && 2 * (current.followerIndex - first.followerIndex)
+                && 2 * (current.matchIndex - first.matchIndex)
                     > current.leaderIndex - first.leaderIndex;
       }
     }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +151,17 @@ class LogCleanerTest {
   void addedNodeFreesTheDisksOfAFullCluster() {
     startCluster(3, 3, 12);
     // Moves balance the number of replicas, so only equal partitions free a quarter of every disk.
-    List<String> streams = listStreamsOfEqualPartitions(12);
+    checkAddedNodeFreesTheDisks(listStreamsOfEqualPartitions(12));
+  }
+
+  @Test
+  @Disabled("A known issue in README.md: moves ignore the sizes of replicas")
+  void addedNodeFreesTheDisksOfAFullClusterWithUnequalPartitions() {
+    startCluster(3, 3, 12);
+    checkAddedNodeFreesTheDisks(STREAMS);
+  }
+
+  private void checkAddedNodeFreesTheDisks(List<String> streams) {
     for (int round = 0; round < 10; round++) {
       appendUntilNearlyFull(streams);
       scenario.runFor(5 * SECOND);
