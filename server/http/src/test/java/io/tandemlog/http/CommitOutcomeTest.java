@@ -61,15 +61,19 @@ class CommitOutcomeTest {
         new HttpCluster(directory, 1, false, 24 << 20, false, limitLog).initialize()) {
       String data = "x".repeat(500_000);
       HttpResponse<String> response;
+      // The cleaner can free a segment after the first refusals.
       do {
-        response = cluster.send("/v1/commit?timeout_ms=500", formatAppend("s", data));
-      } while (!response.body().contains("nearly full"));
+        do {
+          response = cluster.send("/v1/commit?timeout_ms=500", formatAppend("s", data));
+        } while (!response.body().contains("nearly full"));
+        assertThat(describeError(response)).isEqualTo("503 unknown DISK_FULL true");
+
+        // Without fail_fast, this would wait behind the sender's earlier commit for 10 minutes.
+        String path = "/v1/commit?fail_fast=true&timeout_ms=600000";
+        response = cluster.send(path, formatAppend("s", "x"));
+      } while (response.statusCode() == 200);
 
       assertThat(describeError(response)).isEqualTo("503 unknown DISK_FULL true");
-
-      // Without fail_fast, this would wait behind the sender's earlier commit for 10 minutes.
-      String path = "/v1/commit?fail_fast=true&timeout_ms=600000";
-      assertThat(describeError(cluster.send(path, FIRST))).isEqualTo("503 unknown DISK_FULL true");
       assertThat(describeError(cluster.send("/v1/commit?fail_fast=1", FIRST)))
           .isEqualTo("400 unknown INVALID_REQUEST false");
     }
