@@ -8,10 +8,10 @@ import java.util.List;
  */
 public final class DataFormat {
   /** The format that this build writes. {@code StoredLayoutTest} pins its layouts. */
-  public static final int VERSION = 7;
+  public static final int VERSION = 8;
 
   /** The formats that this build opens. {@code DataFormatTest} reads a directory of each. */
-  public static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, 5, 6, VERSION);
+  public static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, 5, 6, 7, VERSION);
 
   private DataFormat() {}
 }

@@ -6,10 +6,10 @@ package io.tandemlog.server.kernel;
  */
 public record MessageVersions(int min, int max) {
   /** The version of format level 1. No release with a range had an earlier one. */
-  public static final int FIRST_VERSION = 9;
+  public static final int FIRST_VERSION = 10;
 
   /** The versions that this build implements. */
-  public static final MessageVersions BUILD = new MessageVersions(9, 9);
+  public static final MessageVersions BUILD = new MessageVersions(10, 10);
 
   public int getMaxFormatLevel() {
     return max - FIRST_VERSION + 1;
