@@ -49,3 +49,20 @@ A model with clients of 0.1.0 ran 608 schedules of wrong clocks, restarts and su
 
 The four faults no longer show with real processes, in ten runs with one and three nodes. They are scenarios in `ClockFaultTest`.
 The only other wall clock that the server acts on is in the validity check of TLS certificates, which stays.
+
+## Large clusters count every clock
+
+The scaled rank was wrong in both directions of a close vote. In seed 9016870, 24 of 47 clocks were set back. Each tick's random sample showed a majority or not by chance,
+so nodes started and stopped slowing down, and one node at full speed carried all others along. With the default period of 300 ticks, none would ever have slowed.
+
+The estimate is deleted. The same 33 probes a second now go to the nodes that were sampled longest ago, so a round of 1,000 nodes takes 30 s. A sample lasts for two rounds, and at least 4 s,
+and the rank is always a majority of all members. 501 of 1,000 clocks now move the time, and 500 never do. It costs no message. A stopped node's clock counts for up to 60 s
+instead of 4 s at that size, which is a fifth of a period.
+
+| Other option | Why not |
+|---|---|
+| Warn only once, or with hysteresis | It hides the warning, and the time still does not slow down |
+| The controller decides, from clocks in the heartbeats | A new message, and the time would depend on an election |
+| Random probes with a longer lifetime | Reaching all of 1,000 nodes by chance takes over seven rounds |
+
+`ClockFaultTest.bareMajorityOfALargeClustersClocksHalvesTheSpeedOfClusterTime` loses 3 s in 6 s, and lost 2 ms before.

@@ -175,7 +175,7 @@ public final class ControlPlane {
             admission,
             new MemberSearch(context, services, sessions, metadata, admission));
     routes = new RouteTable(changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    clock = new ClusterClock(context, settings, sessions.getClusterTime(), views, this::isUp);
+    clock = new ClusterClock(context, settings, sessions.getClusterTime(), views);
     probes =
         new ProbeService(
             context,

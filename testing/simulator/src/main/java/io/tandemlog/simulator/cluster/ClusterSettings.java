@@ -152,6 +152,14 @@ public record ClusterSettings(
 
   /** Returns these settings with other inputs for the controller's planner. */
   public ClusterSettings withPlacement(int newZoneCount, Duration rebuildDelay) {
+    return withControl(newZoneCount, control.withRebuildDelay(rebuildDelay));
+  }
+
+  public ClusterSettings withClockPeriod(Duration clockPeriod) {
+    return withControl(zoneCount, control.withClockPeriod(clockPeriod));
+  }
+
+  private ClusterSettings withControl(int newZoneCount, ControlSettings newControl) {
     return new ClusterSettings(
         nodeCount,
         replicaCount,
@@ -165,7 +173,7 @@ public record ClusterSettings(
         sessions,
         replication,
         data,
-        control.withRebuildDelay(rebuildDelay));
+        newControl);
   }
 
   NodeSettings createNodeSettings(

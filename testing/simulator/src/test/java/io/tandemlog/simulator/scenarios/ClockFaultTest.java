@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.protocol.CommitStatus;
+import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import java.time.Duration;
@@ -56,6 +57,19 @@ class ClockFaultTest {
     assertThat(commitKeyed("fresh").isDuplicate()).isTrue();
     assertThat(scenario.readTexts("old", "fresh")).isEmpty();
     assertTimestampOffset(3 * DAY_MICROS);
+  }
+
+  @Test
+  void bareMajorityOfALargeClustersClocksHalvesTheSpeedOfClusterTime() {
+    ClusterSettings settings = ClusterSettings.createDefault(47, 1).withLoopCount(1);
+    scenario = new Scenario(1, settings.withClockPeriod(Duration.ofSeconds(2)));
+    setClocks(scenario.cluster.getNodes().subList(0, 24), -DAY_MICROS);
+    scenario.runFor(6 * SECOND);
+    long offsetMicros = commitToAllPartitions() - getTrueMicros();
+
+    scenario.runFor(6 * SECOND);
+
+    assertTimestampOffset(offsetMicros - 3 * SECOND_MICROS);
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.kernel.ClusterTime;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +30,6 @@ public final class ClusterClock {
   private final ControlContext context;
   private final ClusterTime time;
   private final LoopViews views;
-  private final IntPredicate reachabilityTest;
 
   /** A period is counted in ticks, so that a paused process cannot end one with few samples. */
   private final long ticksPerPeriod;
@@ -50,15 +48,10 @@ public final class ClusterClock {
   private long highestOffsetMicros = Long.MIN_VALUE;
 
   public ClusterClock(
-      ControlContext context,
-      ControlSettings settings,
-      ClusterTime time,
-      LoopViews views,
-      IntPredicate reachabilityTest) {
+      ControlContext context, ControlSettings settings, ClusterTime time, LoopViews views) {
     this.context = context;
     this.time = time;
     this.views = views;
-    this.reachabilityTest = reachabilityTest;
     ticksPerPeriod = settings.clockPeriod().toNanos() / TICK_NANOS;
     coldStartEndNanos = context.getNanos();
     context.runPeriodically(TICK_NANOS, this::onTick);
@@ -116,7 +109,7 @@ public final class ClusterClock {
     }
     if (!isConfirmed) {
       // The first majority may include a clock that is behind, which later answers outvote.
-      coldStartEndNanos = context.getNanos() + WallClockSamples.LIFETIME_NANOS;
+      coldStartEndNanos = context.getNanos() + WallClockSamples.MIN_LIFETIME_NANOS;
       maxStartMicros = isTimeKnown() ? getMicros() + MAX_START_STEP_MICROS : Long.MAX_VALUE;
     }
     long targetMicros = toMicros(range.lowMicros());
@@ -174,8 +167,7 @@ public final class ClusterClock {
     if (memberIds.get(context.nodeId())) {
       samples.recordSample(context.nodeId(), wallMicros, beforeNanos, nowNanos);
     }
-    int upCount = (int) memberIds.stream().filter(reachabilityTest).count();
-    return samples.findMajorityRange(memberIds.cardinality(), upCount, nowNanos);
+    return samples.findMajorityRange(memberIds.cardinality(), nowNanos);
   }
 
   private long toMicros(long offsetMicros) {

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest reading of each member's wall clock, as an offset from the monotonic clock. */
 final class WallClockSamples {
-  static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
+  static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  /** Up to this many members, probes reach every live one within {@link #LIFETIME_NANOS}. */
-  private static final int MAX_FULLY_SAMPLED_COUNT = 25;
+  /** Probes reach the members in turn, one per 30 ms. A sample lasts for two such rounds. */
+  private static final long LIFETIME_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(60);
 
   private final Map<Integer, Sample> samples = new HashMap<>();
 
@@ -37,12 +37,11 @@ final class WallClockSamples {
   /**
    * Returns the highest offset that the clocks of a majority of {@code memberCount} reach, and the
    * lowest that those of a majority do not exceed. Returns null if too few samples are fresh.
-   *
-   * @param upCount how many members are reachable
    */
-  @Nullable OffsetRange findMajorityRange(int memberCount, int upCount, long nowNanos) {
-    samples.values().removeIf(sample -> nowNanos - sample.receivedNanos > LIFETIME_NANOS);
-    int rank = getMajorityRank(memberCount, upCount);
+  @Nullable OffsetRange findMajorityRange(int memberCount, long nowNanos) {
+    long lifetimeNanos = Math.max(MIN_LIFETIME_NANOS, memberCount * LIFETIME_NANOS_PER_MEMBER);
+    samples.values().removeIf(sample -> nowNanos - sample.receivedNanos > lifetimeNanos);
+    int rank = memberCount / 2 + 1;
     if (samples.size() < rank) {
       return null;
     }
@@ -51,15 +50,5 @@ final class WallClockSamples {
     long[] highs =
         samples.values().stream().mapToLong(sample -> sample.offsets.highMicros).sorted().toArray();
     return new OffsetRange(lows[lows.length - rank], highs[rank - 1]);
-  }
-
-  /** In a large cluster the samples are a random subset, which represents the reachable members. */
-  private int getMajorityRank(int memberCount, int upCount) {
-    int majority = memberCount / 2 + 1;
-    if (memberCount <= MAX_FULLY_SAMPLED_COUNT || samples.size() >= upCount) {
-      return majority;
-    }
-    return Math.max(
-        MAX_FULLY_SAMPLED_COUNT / 2 + 1, Math.ceilDiv(samples.size() * majority, upCount));
   }
 }

@@ -5,6 +5,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MemberCount;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -27,6 +28,7 @@ public final class MinorityDetector {
   private final ProbeService probes;
   private long nextSweepNanos;
   private int ticksUntilSample;
+  private long sampleCount;
 
   public MinorityDetector(ControlContext context, ProbeService probes) {
     this.context = context;
@@ -56,13 +58,16 @@ public final class MinorityDetector {
     }
   }
 
+  /** Probes the nodes that were sampled longest ago, so that each wall clock is read in turn. */
   private void probeSample(int sampleSize) {
     List<ProbeState> candidates = new ArrayList<>(probes.getProbeStates());
     candidates.removeIf(probeState -> probeState.isAwaited || probeState.isDown);
-    for (int count = 0; count < sampleSize && !candidates.isEmpty(); count++) {
-      int index = context.loop().getRandom().nextInt(candidates.size());
-      Collections.swap(candidates, index, candidates.size() - 1);
-      probes.requestProbe(candidates.removeLast());
+    Collections.shuffle(candidates, context.loop().getRandom());
+    candidates.sort(Comparator.comparingLong(probeState -> probeState.lastSampleNumber));
+    sampleCount++;
+    for (ProbeState probeState : candidates.subList(0, Math.min(sampleSize, candidates.size()))) {
+      probeState.lastSampleNumber = sampleCount;
+      probes.requestProbe(probeState);
     }
   }
 }

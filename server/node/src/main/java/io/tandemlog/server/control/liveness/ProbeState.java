@@ -17,6 +17,9 @@ public final class ProbeState {
   long awaitedSinceNanos;
   long lastProbeNanos;
 
+  /** The number of the latest sample of {@link MinorityDetector} that included the node. */
+  long lastSampleNumber;
+
   /** The probes sent since the last answer. */
   int attemptCount;
 
