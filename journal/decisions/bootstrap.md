@@ -122,3 +122,11 @@ An emptied node with no `--join` address, which its old cluster has not reached 
 and inputs of a new single node, so no rule can refuse `init` for one and accept it for the other. It takes an
 operator's `init`, and the result has another cluster id, which the old cluster's nodes and connected clients
 refuse.
+
+## A retransmitted `init`
+
+The first `cluster init` sometimes printed "already exists". Only the answer of the transmission that formed the cluster had `created`, and a client retransmits a command whose answer is lost or late.
+An earlier fix had removed one such loss, a `GOAWAY` before the answer. A timeout of the forwarded call or a reset has the same effect, and I did not find out which of them the reports had.
+
+The command now carries a random `init_id`, which becomes the low 31 bits of the cluster id. Every member compares the two, also after a restart, and the separate command `join.finish-init` is deleted.
+A field in the metadata would have done the same with a change of the format. Taking the whole cluster id from the caller was rejected, because one command can reach the roots of two clusters.

@@ -87,6 +87,23 @@ class BootstrapTest {
   }
 
   @Test
+  void retransmittedInitReportsThatItHasCreatedTheCluster() {
+    startNodes(2, "012 012 012");
+    fixture.runFor(SECOND);
+    String arguments = "{\"partitions\":6,\"init_id\":7}";
+    fixture.runCommand(nodes.get(1), "init", arguments);
+    nodes.forEach(SimulatedNode::powerOff);
+    nodes.forEach(SimulatedNode::start);
+    assertOneHealthyCluster();
+
+    for (SimulatedNode node : nodes) {
+      assertThat(fixture.runCommand(node, "init", arguments).path("created").asBoolean()).isTrue();
+      assertThat(fixture.runCommand(node, "init", "{\"init_id\":8}").path("created").asBoolean())
+          .isFalse();
+    }
+  }
+
+  @Test
   void powerLossAtAnyPointOfInitLeavesOneCluster() {
     for (int step = 0; step < 25; step++) {
       startNodes(step, "012 012 012");

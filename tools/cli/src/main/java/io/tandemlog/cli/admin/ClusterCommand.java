@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -73,6 +74,8 @@ public final class ClusterCommand {
       putCount(arguments, "partitions", partitionCount);
       putCount(arguments, "replicas", replicaCount);
       putCount(arguments, "expected_nodes", expectedNodeCount);
+      // The client retransmits the command if the answer is lost.
+      arguments.put("init_id", ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE));
       JsonNode result = initializeCluster(arguments);
       String summary =
           "Cluster %s %s: %s nodes, %s partitions, %s replicas"

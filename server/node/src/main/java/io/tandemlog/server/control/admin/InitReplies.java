@@ -1,6 +1,7 @@
 package io.tandemlog.server.control.admin;
 
 import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.control.bootstrap.InitId;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.ControlContext;
@@ -47,11 +48,11 @@ public final class InitReplies {
   }
 
   /** Refuses a command that asks for other counts than the cluster has. */
-  void replyToInit(JsonObject arguments, boolean isCreated, AdminService.Reply reply) {
+  void replyToInit(JsonObject arguments, AdminService.Reply reply) {
     ClusterMetadata current = metadata.getMetadata();
     checkCount(arguments, "partitions", current.partitions().getCount());
     checkCount(arguments, "replicas", current.replicationFactor());
-    new PendingReply(isCreated, reply).pollNodes();
+    new PendingReply(InitId.hasCreatedCluster(arguments, cluster.clusterId()), reply).pollNodes();
   }
 
   private void checkCount(JsonObject arguments, String name, int actualCount) {

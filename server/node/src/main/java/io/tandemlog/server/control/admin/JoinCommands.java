@@ -32,8 +32,7 @@ public record JoinCommands(
   @Override
   public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
     switch (command) {
-      case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, false, reply);
-      case JoinProtocol.FINISH_INIT -> initReplies.replyToInit(arguments, true, reply);
+      case "init", JoinProtocol.FORM -> initReplies.replyToInit(arguments, reply);
       case JoinProtocol.IDENTIFY -> reply.succeed(describeSelf().toString());
       case JoinProtocol.REGISTER -> reply.succeed(registerNode(arguments).toString());
 

@@ -400,6 +400,7 @@ public final class ClusterFounder implements CommandHandler {
     Formation(JsonObject arguments, AdminService.Reply reply) {
       this.arguments = arguments;
       this.reply = reply;
+      InitId.putIfAbsent(arguments, loop.getRandom());
       partitions = PartitionArguments.parsePartitions(arguments);
       replicaCount = arguments.getInt("replicas", 3, 1, MAX_REPLICA_COUNT);
       expectedNodeCount =
@@ -436,7 +437,7 @@ public final class ClusterFounder implements CommandHandler {
       int loopCount = services.loops().size();
       ClusterMetadata metadata =
           InitialPlacement.createMetadata(
-              loop.getRandom().nextLong(1, Long.MAX_VALUE),
+              InitId.createClusterId(arguments, loop.getRandom()),
               nodes,
               partitions == null
                   ? PartitionMap.createUniform(
@@ -447,7 +448,7 @@ public final class ClusterFounder implements CommandHandler {
       listener.onAdmitted(
           nodes.indexOf(services.self()) + 1,
           metadata,
-          member -> member.executeCommand(JoinProtocol.FINISH_INIT, arguments, reply));
+          member -> member.executeCommand(JoinProtocol.FORM, arguments, reply));
     }
 
     void forwardTo(String address) {

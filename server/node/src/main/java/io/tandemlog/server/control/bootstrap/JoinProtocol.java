@@ -22,9 +22,6 @@ public final class JoinProtocol {
   /** An {@code init} that was forwarded to the node that decides it. */
   public static final String FORM = "join.form";
 
-  /** The {@code init} that has just created the cluster, which its first member answers. */
-  public static final String FINISH_INIT = "join.finish-init";
-
   /** Fetches the metadata without a session. */
   public static final String GET_METADATA = "join.metadata";
 
