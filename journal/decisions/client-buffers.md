@@ -9,7 +9,7 @@ and messages between two loops of one node, which were not counted at all.
 
 ## Decision
 
-Each kind of buffer has a budget per loop; [configuration.md](../../docs/reference/configuration.md#client-buffers) has the rules.
+Each kind of buffer has a budget per loop; [configuration.md](../../docs/reference/memory.md#client-buffers) has the rules.
 
 | Option | Verdict |
 |---|---|

@@ -41,7 +41,7 @@ on the leader, 72 for the gateway's subscription, 64 for the follow with its tab
 
 ## Measured
 
-`bin/tandem bench follows` ([benchmark.md](../../docs/reference/benchmark.md#the-cost-of-follows)), with 3 nodes and the client on
+`bin/tandem bench follows` ([benchmark.md](../../docs/reference/benchmark.md#other-benchmarks)), with 3 nodes and the client on
 12 cores that other work kept saturated. Memory does not depend on that; the times do. Names are 14 bytes, so
 the budget is 270 bytes per follow for all nodes together, and 512 for the client. Each cell is one run.
 

@@ -19,7 +19,7 @@ fault model to the mechanism.
 | A stamp in every message, or a longer abstention | The only witness can be away for any length of time. |
 | Every restarted replica catches up before it counts | Safe, but a process restart with one replica down would stop the partition. |
 | Ask a majority for its log ends | An old disk has an old list of members, so it asks the wrong replicas. |
-| Proof, kept across process restarts by a file in memory | Chosen. [cluster.md](../../docs/internals/cluster.md#restarts-reboots-and-old-disks) has the rules. |
+| Proof, kept across process restarts by a file in memory | Chosen. [cluster.md](../../docs/internals/proof.md) has the rules. |
 
 The price is availability: a reboot while another replica is down now waits. The abstention is gone, so a restart of all
 processes is up to 1 s faster.

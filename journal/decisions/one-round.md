@@ -6,7 +6,7 @@ A record was delivered after two replication rounds, and forgotten after a third
 operations each to a graph of objects, which was 27% of the CPU of release 0.1.0. An earlier attempt to deliver after one round
 [was removed](early-delivery.md), because a recovery with data loss could revoke a delivered record without telling its follow.
 
-[architecture.md](../../docs/internals/architecture.md#commit-protocol) describes the result. Its rules were first checked in an executable model.
+[architecture.md](../../docs/internals/commit-protocol.md) describes the result. Its rules were first checked in an executable model.
 
 ## Options
 

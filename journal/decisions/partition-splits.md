@@ -1,6 +1,6 @@
 # A split drains its partition, and creates two new ids
 
-The steps are in [cluster.md](../../docs/internals/cluster.md#splits). This records the rules, where the code departs from its model, and what is missing.
+The steps are in [cluster.md](../../docs/internals/splits.md). This records the rules, where the code departs from its model, and what is missing.
 
 ## Problem and options
 

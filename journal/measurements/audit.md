@@ -242,7 +242,7 @@ Each is `--rate 150 --duration 1`, on 32 shared cores with a load average betwee
 | The recorder lacked a third documented rule: to lower a submit time that came from a clock over a day ahead | Found by reading, and added before a run needed it (`test_client.py`) |
 | On separate machines, a minority's interval began when the fault was logged, which was 1.2 s after the cut. So the earlier runs checked P8 after about 3.2 s, not 2 s. | The nodes now exchange a datagram every 10 ms beside the product, and the interval begins 30 ms after the last one that arrived. |
 | The guarantees said that an unnoticed rollback is safe while the other two replicas reach each other. If they restart too, they abstain for the same second. They also spoke of most clocks, where a node's median has only its replica peers. | Both sentences are corrected. From reading. |
-| Two nodes with damaged stores in one replica set block each other's quarantine | Intended; `docs/operations/operations.md` now says what to do |
+| Two nodes with damaged stores in one replica set block each other's quarantine | Intended; `docs/operations/runbooks.md` now says what to do |
 | The status page has no column for the scrub | Not fixed. A problem that it finds appears in the page's banner. |
 
 ### From using it as a new user

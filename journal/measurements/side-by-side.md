@@ -8,7 +8,7 @@ cores. The order of the first three entries was rotated. The rows are in the ord
 options='--reread 1s --drain-timeout 3s'
 bin/compare table --rounds 1 --touch-gib 40 "tandem=.@50000,75000,80000,100000 $options" "baseline=../baseline@50000,75000 $options" \
   'kafka@50000,100000 --fsync' 'roofline --seconds 10' 'disk --warmup-seconds 0 --seconds 20 --file-mib 24000'
-bin/compare chart <(sed '/^## /,$d' journal/measurements/side-by-side.md) > docs/reference/latency.svg
+bin/compare chart <(sed '/^## /,$d' journal/measurements/side-by-side.md) > journal/measurements/latency.svg
 ```
 
 ```

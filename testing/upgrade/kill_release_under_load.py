@@ -1,6 +1,6 @@
 """Kills three nodes of a release under load, and archives their data for KilledReleaseTest.
 
-Run it with the release's command and client; docs/internals/storage.md has the command line. Beside
+Run it with the release's command and client; docs/internals/formats.md has the command line. Beside
 the data
 directories, the archive has `transactions.jsonl`: what was submitted, and what the client was told.
 """

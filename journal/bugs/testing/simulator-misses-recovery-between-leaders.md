@@ -20,7 +20,7 @@ A keyed commit over partitions 5 and 1 failed with `HISTORY_CHANGED` and an unkn
 | 6.470 | The first client gets offsets 33 and 39. |
 
 No record was lost or duplicated: follows received both records at the same offsets after the recovery.
-`docs/operations/operations.md` prescribes this error for a known key whose transaction includes another partition that has been recovered since, and `docs/internals/testing.md` allows it.
+`docs/operations/runbooks.md` prescribes this error for a known key whose transaction includes another partition that has been recovered since, and `docs/internals/testing.md` allows it.
 
 ## Cause
 

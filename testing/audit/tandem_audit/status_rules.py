@@ -1,4 +1,4 @@
-"""Compares `status` and `safe-to-stop`, as docs/internals/cluster.md defines them, with what
+"""Compares `status` and `safe-to-stop`, as the manual defines them, with what
 commits did."""
 
 import collections

@@ -1,6 +1,6 @@
 """A node must either use a renewed EC certificate or keep the previous one
-(docs/operations/security.md, Set
-up a cluster and Rotation).
+(docs/operations/security.md, Certificates
+and Rotation).
 
 The certificate of three running nodes is replaced by one of the same CA with a P-521 key, and one
 node restarts. --control uses a P-384 key. Needs openssl.

@@ -1,5 +1,5 @@
 """A node of 200 MB must stay below that with 200 stalled readers of 4 MiB records
-(docs/operations/operations.md, Memory).
+(docs/operations/setup.md, Memory).
 
 The readers are event streams that connect one after another. --control connects one caller, which
 reads every record. With --compressed the node stores each record in 150 bytes.

@@ -1,4 +1,4 @@
-"""A node must keep its id after large damage to its store (docs/internals/storage.md, Repair of the
+"""A node must keep its id after large damage to its store (docs/internals/repair.md, Repair of the
 store).
 
 Nodes 2 and 3 are stopped. Node 2 starts at a new address, and then node 3 starts. This is repeated

@@ -1,4 +1,4 @@
-"""The backup and restore of docs/operations/operations.md, and then reboots of all machines.
+"""The backup and restore of docs/operations/backup.md, and then reboots of all machines.
 
 Follows must survive the reboots. After the restore, exactly those that have read a lost record
 must end. Each argument is a further `tandem` launcher.

@@ -1,4 +1,4 @@
-"""The restore of docs/operations/operations.md must succeed although one machine has rebooted
+"""The restore of docs/operations/backup.md must succeed although one machine has rebooted
 before it.
 
 All three nodes are restored from the copies of one stop. The machine of node 3 reboots while they

@@ -2,7 +2,7 @@
 """The example agents move `position` past an input whose reply was refused, so no successor answers
 it.
 
-The agent's token has the grant of docs/operations/operations.md, for names that start with
+The agent's token has the grant of docs/operations/setup.md, for names that start with
 "agent-". The
 second of three inputs comes from "orchestrator-1". A successor with every right then takes over. In
 the control, the first token may append to "orchestrator-" too.

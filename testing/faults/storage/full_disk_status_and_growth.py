@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three disks are nearly full, and every commit gets DISK_FULL.
 
-By default the script checks `status`. With --add-nodes it follows docs/operations/operations.md,
+By default the script checks `status`. With --add-nodes it follows docs/operations/runbooks.md,
 adds two
 nodes, and checks that commits resume. --control fills the disks only half.
 """
