@@ -1,5 +1,7 @@
 # One protocol thread, and why a node still has several loops
 
+Superseded by [cycle.md](cycle.md).
+
 ## Problem
 
 An exchange cost 0.1.0 about 57 µs of server CPU. The design asks for one protocol thread with one duty cycle, which removes all messages

@@ -1,5 +1,7 @@
 # Delivery after one replication round
 
+Superseded by [one-round.md](one-round.md).
+
 ## Problem
 
 A record was delivered after two replication rounds, one for `PREPARE` and one for `DECIDE`. On an idle cluster that took

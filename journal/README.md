@@ -1,0 +1,277 @@
+# The journal
+
+The journal says why Tandem is as it is, and [the manual](../docs/README.md) says how it works today. Each file has a problem, the options that were tried, their measurements and the wrong guesses. Even a current file has the class names and figures of its own time.
+
+## Read these ten first
+
+1. [The commit protocol](decisions/commit-protocol.md) explains why a transaction is decided by its votes, without a transaction log.
+2. [Commit in one round](decisions/one-round.md) explains how it commits after one replication round.
+3. [Follows](decisions/follows.md) explains why a stalled follow costs no memory.
+4. [A position names the record before it](decisions/positions.md) explains how a follow detects lost records.
+5. [Old disks: proof instead of a timeout](decisions/old-disks.md) explains why a replica needs proof, and no timeout will do.
+6. [A node's cluster is stated, and never inferred](decisions/stated-identity.md) explains why a node never infers its cluster from addresses.
+7. [One cycle, and loops that share threads](decisions/cycle.md) explains where the CPU went, and what saved it.
+8. [One measure of a node's delay](decisions/node-delay.md) explains how the cluster keeps its slowest machine from setting the pace.
+9. [A split drains its partition, and creates two new ids](decisions/partition-splits.md) explains how a cluster grows.
+10. [The simulator](decisions/simulator.md) explains how all of this is tested.
+
+## Decisions
+
+### Commits
+
+| Decision | Status |
+|---|---|
+| [The commit protocol](decisions/commit-protocol.md) | Partly current. Its second round is superseded by [one-round](decisions/one-round.md). |
+| [Commit in one round](decisions/one-round.md) | Current |
+| [The busier side votes last](decisions/last-voter.md) | Current |
+| [Delivery after one replication round](decisions/early-delivery.md) | Superseded by [one-round](decisions/one-round.md) |
+| [What the wait for timestamp order costs](decisions/timestamp-order-wait.md) | Current |
+| [The partitions' hot path](decisions/partition-hot-path.md) | Current |
+| [Pipelined conditions, final failures and contended cursors](decisions/pipelined-conditions.md) | Current |
+| [Idempotency keys at 100 million](decisions/idempotency-keys.md) | Current |
+| [The key window applies to the moment of the call](decisions/key-grace-period.md) | Current |
+| [The key and retry windows belong to the cluster](decisions/cluster-windows.md) | Current |
+| [Reused ids and late commands](decisions/duplicate-requests.md) | Current |
+| [The history of departed clients](decisions/departed-clients.md) | Current |
+| [Clients' results in the store](decisions/client-results-in-the-store.md) | Current |
+| [What an error says about a commit](decisions/commit-outcomes.md) | Partly current. Its HTTP commits without a key are superseded by [http-commits-need-keys](decisions/http-commits-need-keys.md). |
+| [Unrelated clients have no common order](decisions/order-of-unrelated-clients.md) | Current |
+| [Streams that end](decisions/streams-that-end.md) | Current |
+| [Cluster time that never decreases](decisions/cluster-time.md) | Current |
+| [Expiry by age marks](decisions/age-marks.md) | Current |
+
+### Reads and follows
+
+| Decision | Status |
+|---|---|
+| [Follows](decisions/follows.md) | Current |
+| [A position names the record before it](decisions/positions.md) | Current |
+| [How follows end and resume](decisions/follow-ends.md) | Partly current. Its histories are superseded by [positions](decisions/positions.md). |
+| [Resumed follows and snapshots in batches](decisions/batched-resumption.md) | Current |
+| [Follows that never caught up](decisions/catch-up-convergence.md) | Current |
+| [One very busy stream](decisions/hot-stream.md) | Current |
+| [Reads during trims and cursor changes](decisions/snapshot-reads.md) | Current |
+| [Each stat and each listing is one snapshot](decisions/stat-and-listing-snapshots.md) | Current |
+| [Listing streams](decisions/stream-listing.md) | Current |
+| [Finding the streams with a prefix](decisions/name-watch.md) | Current |
+| [Reads by time and by prefix](decisions/reads-by-time-and-prefix.md) | Current |
+| [Consumer groups](decisions/consumer-groups.md) | Current |
+
+### Replication and recovery
+
+| Decision | Status |
+|---|---|
+| [Our own Raft core](decisions/raft-core.md) | Current |
+| [Liveness per node pair, not per group](decisions/raft-liveness.md) | Current |
+| [Catch-up and snapshots](decisions/catch-up-and-snapshots.md) | Partly current. Its reads are superseded by [catch-up-reads](decisions/catch-up-reads.md). |
+| [Limits on a follower](decisions/follower-limits.md) | Current |
+| [Old disks: proof instead of a timeout](decisions/old-disks.md) | Current |
+| [Forked logs: a hash chain instead of term and index](decisions/log-forks.md) | Current |
+| [Timelines: telling a restore from a reboot](decisions/timelines.md) | Partly current. Its section on follows is superseded by [positions](decisions/positions.md). |
+| [A restored cluster serves only after it is verified](decisions/verified-restore.md) | Current |
+| [Recovering a group that has lost its majority](decisions/recovery.md) | Current |
+| [Recovering a group whose replicas have halted](decisions/halted-replicas.md) | Current |
+| [A majority that has no trace of the newer state](decisions/majority-without-evidence.md) | Current |
+| [Losses that no node can tell from a normal run](decisions/indistinguishable-losses.md) | Superseded by [majority-without-evidence](decisions/majority-without-evidence.md) |
+
+### Storage
+
+| Decision | Status |
+|---|---|
+| [The log's format and recovery](decisions/log-format.md) | Current |
+| [Group commit and segment allocation](decisions/group-commit.md) | Partly current. Its pacing is superseded by [cycle](decisions/cycle.md). |
+| [Checkpoints and recovery of many groups on one log](decisions/checkpoints.md) | Current |
+| [Configuring RocksDB](decisions/store-tuning.md) | Current |
+| [A cold stream's state from the leader: tried and reverted](decisions/cold-streams.md) | Current, as the record of a reverted attempt |
+| [Scattered cold reads](decisions/cold-reads.md) | Superseded by [catch-up-reads](decisions/catch-up-reads.md) |
+| [Catch-up and rebuilds read through the page cache](decisions/catch-up-reads.md) | Current |
+| [One batched reader for background reads](decisions/batched-reader.md) | Current |
+| [One priority for the disk workers](decisions/worker-priorities.md) | Current |
+| [Full disks and the limit on open files](decisions/full-disks.md) | Current |
+| [Disk use during a rebuild](decisions/rebuild-disk-use.md) | Current |
+| [Reserving a snapshot's space: tried and reverted](decisions/import-space.md) | Current, as the record of a reverted attempt |
+| [A backup is a logical snapshot that its command drives](decisions/online-backups.md) | Current |
+| [Archived records keep their index entries](decisions/tiering.md) | Current |
+
+### Damage
+
+| Decision | Status |
+|---|---|
+| [The scrub](decisions/scrub.md) | Current |
+| [Damage in the log](decisions/log-damage.md) | Current |
+| [Damage in the store](decisions/store-damage.md) | Current |
+| [Tying a record to its stream and offset](decisions/record-identity.md) | Current |
+| [Damage beside a replica without proof](decisions/damage-without-proof.md) | Current |
+
+### Retention and the cleaner
+
+| Decision | Status |
+|---|---|
+| [Retention and the cleaner](decisions/retention.md) | Partly current. Its cleaner is superseded by [cleaner-segments](decisions/cleaner-segments.md). |
+| [Where retention rules are kept](decisions/retention-rules.md) | Current |
+| [Finding what retention trims](decisions/retention-index.md) | Current |
+| [Expiry of idle streams](decisions/idle-expiry.md) | Current |
+| [The cleaner frees any segment](decisions/cleaner-segments.md) | Current |
+| [A cleaner that keeps up with small records](decisions/cleaner-throughput.md) | Partly current. Its index scans are mostly superseded by [cleaner-counts](decisions/cleaner-counts.md). |
+| [The cleaner counts live bytes as the index changes](decisions/cleaner-counts.md) | Current |
+| [Erasure compares two counts per segment](decisions/erasure.md) | Current |
+
+### Membership and placement
+
+| Decision | Status |
+|---|---|
+| [Forming a cluster exactly once, and without a storm](decisions/bootstrap.md) | Current, and extended by [stated-identity](decisions/stated-identity.md) |
+| [A node's cluster is stated, and never inferred](decisions/stated-identity.md) | Current |
+| [Copies of a cluster or a node, and changed addresses](decisions/copies-and-addresses.md) | Superseded by [stated-identity](decisions/stated-identity.md) |
+| [A node at a new address needs a majority that has not moved](decisions/unconfirmed-moves.md) | Current |
+| [Placement and moves](decisions/placement.md) | Partly current. Its choice of moves is superseded by [ring-restoration](decisions/ring-restoration.md). |
+| [Moves that never cost a copy](decisions/replica-moves.md) | Current |
+| [Moves restore the ring](decisions/ring-restoration.md) | Current |
+| [A partition map replaces the partition count](decisions/partition-map.md) | Current |
+| [A split drains its partition, and creates two new ids](decisions/partition-splits.md) | Current |
+| [Recoveries that meet a finished split](decisions/splits-after-recovery.md) | Current |
+| [How many partitions a cluster has](decisions/partition-count.md) | Current |
+| [Placement keys](decisions/placement-keys.md) | Current |
+| [Spreading connected clients over the gateways](decisions/gateway-balance.md) | Current |
+| [Planning and status on a worker](decisions/control-worker.md) | Current |
+| [Costs at 1,000 nodes](decisions/thousand-nodes.md) | Current |
+
+### Failures and overload
+
+| Decision | Status |
+|---|---|
+| [Failure detection and routes](decisions/failure-detection.md) | Current |
+| [Failover under load](decisions/failover.md) | Current |
+| [The backlog of a failover](decisions/failover-backlog.md) | Current |
+| [Planned changes of leadership](decisions/leadership-handover.md) | Current |
+| [Leaders leave slow nodes](decisions/slow-nodes.md) | Superseded by [node-delay](decisions/node-delay.md) |
+| [One measure of a node's delay](decisions/node-delay.md) | Current |
+| [CPU wait and packet loss](decisions/cpu-wait-and-loss.md) | Current |
+| [Overload](decisions/overload.md) | Partly current. Its budget is superseded by [destination-limits](decisions/destination-limits.md). |
+| [Limits per destination, and fair queues at the gateway](decisions/destination-limits.md) | Partly current. Its windows are superseded by [failover-backlog](decisions/failover-backlog.md). |
+| [Refused requests back off](decisions/overload-backoff.md) | Current |
+| [What a client does in and after an outage](decisions/outage-containment.md) | Current |
+| [An outage lasts while its probe is in flight](decisions/outage-detection.md) | Current |
+
+### Sessions and threads
+
+| Decision | Status |
+|---|---|
+| [Sessions report losses and do not retransmit](decisions/session-resets.md) | Current |
+| [One connection per node pair, also while connecting](decisions/pair-connections.md) | Current |
+| [A relayed session is a tunnel](decisions/relay.md) | Current |
+| [Typed messages between nodes](decisions/typed-messages.md) | Current |
+| [Small commits pass a long message](decisions/long-messages.md) | Current |
+| [Coalescing: an interval per session](decisions/coalescing.md) | Partly current. Its intervals are superseded by [cycle](decisions/cycle.md). |
+| [Busy loops run on a cadence](decisions/loop-pacing.md) | Superseded by [cycle](decisions/cycle.md) |
+| [One protocol thread, and why a node still has several loops](decisions/duty-cycle.md) | Superseded by [cycle](decisions/cycle.md) |
+| [One cycle, and loops that share threads](decisions/cycle.md) | Current |
+| [Small buffers from a stack](decisions/buffer-reuse.md) | Current |
+
+### Memory
+
+| Decision | Status |
+|---|---|
+| [One plan and one pool for the heap](decisions/memory-plan.md) | Current |
+| [One budget type, and bounds on follows and fetches](decisions/budgets.md) | Current |
+| [Budgets for client buffers](decisions/client-buffers.md) | Current |
+| [A partition's memory, in bytes](decisions/memory-in-bytes.md) | Current |
+| [The memory of catch-up, repair and snapshots](decisions/transfer-memory.md) | Current |
+| [Memory at both ends: 200 MB, and 3,000,000 streams](decisions/small-nodes.md) | Current |
+
+### Clients and HTTP
+
+| Decision | Status |
+|---|---|
+| [Client protocol 2](decisions/client-protocol-2.md) | Current |
+| [Client connection: spreading and silence](decisions/client-connection.md) | Current |
+| [Client retries: order without storms](decisions/client-retries.md) | Current |
+| [A dropped transaction stops its sender](decisions/stopped-senders.md) | Current |
+| [Client delivery: batches, blocked handlers and one budget](decisions/client-delivery.md) | Current |
+| [A closing client reads its socket](decisions/close-resumes-reading.md) | Current |
+| [`append` copies its data, and checks its text](decisions/append-copies-its-data.md) | Current |
+| [Compression](decisions/compression.md) | Current |
+| [Python client: the same guarantees on one slow thread](decisions/python-client.md) | Current |
+| [Python: forks, other threads, and functions that require a coroutine](decisions/python-misuse.md) | Current |
+| [The TypeScript client speaks the binary protocol](decisions/typescript-client.md) | Current |
+| [HTTP: a bridge, not a second gateway](decisions/http.md) | Current |
+| [HTTP libraries that resend a commit](decisions/http-resends.md) | Superseded by [http-commits-need-keys](decisions/http-commits-need-keys.md) |
+| [Every HTTP commit needs an idempotency key](decisions/http-commits-need-keys.md) | Current |
+| [Where the results of a waiting HTTP batch are kept](decisions/http-batch-results.md) | Current |
+| [Order holds within one HTTP request](decisions/order-of-http-requests.md) | Current |
+| [The data commands](decisions/command-line.md) | Current |
+
+### Security
+
+| Decision | Status |
+|---|---|
+| [Credentials and TLS](decisions/security.md) | Current |
+| [Making a revocation hold at stale nodes](decisions/revocation.md) | Current |
+| [A restore or a recovery of the controller suspends all tokens](decisions/token-suspension.md) | Current |
+
+### Code, formats and packaging
+
+| Decision | Status |
+|---|---|
+| [Modules and the archive](decisions/layout.md) | Current |
+| [The server's packages](decisions/server-packages.md) | Current |
+| [Tagged formats, pinned layouts and version ranges](decisions/tagged-formats.md) | Current |
+| [Opening the data of release 0.1.0 under the one-round protocol](decisions/upgrade.md) | Current |
+| [The launcher and the JVM options](decisions/launcher.md) | Current |
+| [Settings and name lists that silently meant something else](decisions/settings-syntax.md) | Current |
+| [Packaging: one launcher for a checkout and an archive](decisions/packaging.md) | Current |
+| [Running on Kubernetes](decisions/kubernetes.md) | Current |
+
+### Tests and benchmarks
+
+| Decision | Status |
+|---|---|
+| [The simulator](decisions/simulator.md) | Partly current. Its switches for safety rules are now the patches in `testing/mutations`. |
+| [Known failures as tests](decisions/known-failures.md) | Partly current. Its switches for safety rules are now the patches in `testing/mutations`. |
+| [An open-loop load with bounded memory](decisions/benchmark-load.md) | Current |
+| [Checking every record without keeping the history](decisions/benchmark-check.md) | Current |
+| [Faults and measurements on real processes, without root](decisions/benchmark-faults.md) | Current |
+
+## Measurements
+
+[The performance page](../docs/reference/performance.md) has the current figures.
+
+### Speed since release 0.2.0
+
+- [The main job on 48 machines](measurements/main-job-on-48-machines.md)
+- [Against 0.2.0 and Kafka](measurements/against-0-2-0-and-kafka.md)
+- [The cycle on 48 machines](measurements/cycle-on-48-machines.md)
+- [CPU per exchange on three nodes](measurements/three-node-cpu.md)
+- [Machines of one core](measurements/one-core-machines.md)
+- [Mixed retention on nearly full disks](measurements/nearly-full-disks.md)
+- [Figures that left the performance page](measurements/earlier-figures.md)
+
+### Speed of earlier releases
+
+- [The baseline](measurements/baseline.md)
+- [Speed on one machine](measurements/speed.md)
+- [CPU time per exchange](measurements/cpu-per-exchange.md)
+- [Side by side](measurements/side-by-side.md)
+- [Away from the tuned point](measurements/other-loads.md)
+- [Runs on separate machines](measurements/separate-machines.md)
+- [The cost of the retention index](measurements/retention-cost.md)
+- [What the fixes of 0.2.0 cost in speed](measurements/cost-of-the-fixes.md)
+
+### Reference points
+
+- [Kafka under the same load](measurements/kafka.md)
+- [The roofline](measurements/roofline.md)
+
+### Audits and reviews, all by models
+
+- [Audit of the promises](measurements/audit.md)
+- [Audit of the release with one-round commits](measurements/release-audit.md)
+- [Checks of release 0.2.0](measurements/release-checks.md)
+- [Review](measurements/review.md)
+- [Review of changed tests](measurements/review-of-changed-tests.md)
+- [Review of the replaced cases](measurements/review-of-replaced-cases.md)
+- [Three mistakes of the simulator](measurements/simulator-mistakes.md)
+
+## Bugs
+
+Each file describes one bug, with its cause and its fix. They are sorted by area: [clients](bugs/clients/), [commands](bugs/commands/), [commits](bugs/commits/), [http](bugs/http/), [membership](bugs/membership/), [memory](bugs/memory/), [reads](bugs/reads/), [recovery](bugs/recovery/), [security](bugs/security/), [sessions](bugs/sessions/), [storage](bugs/storage/), [testing](bugs/testing/).
