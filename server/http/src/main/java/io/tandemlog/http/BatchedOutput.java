@@ -19,13 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class BatchedOutput {
   private static final int MAX_BATCH_BYTES = 48 << 10;
 
-  /** A connection's unsent output up to this size is bounded by the client count. */
+  /** Unsent output up to this size is bounded by the read count, or by {@link UnsentOutputs}. */
   private static final int UNCHARGED_OUTPUT_BYTES = 512 << 10;
 
   private static final long STALL_TIMEOUT_SECONDS = 1;
 
   private final Channel channel;
   private final Quota quota;
+  private final @Nullable UnsentOutputs viewerOutputs;
   private final Function<ByteBuf, Object> messageFactory;
   private @Nullable ByteBuf batch;
   private long unchargedBytes;
@@ -39,6 +40,7 @@ final class BatchedOutput {
   BatchedOutput(HttpCall call, Function<ByteBuf, Object> messageFactory) {
     channel = call.channel;
     quota = call.services.largeRecordBytes();
+    viewerOutputs = call.isViewer() ? call.services.viewerOutputs() : null;
     this.messageFactory = messageFactory;
   }
 
@@ -104,10 +106,19 @@ final class BatchedOutput {
             quota.release(capacity);
           });
       scheduleStallCheck();
-    } else {
+    } else if (!write.isDone()) {
       unchargedBytes += batchBytes;
       write.addListener(_ -> unchargedBytes -= batchBytes);
+      if (viewerOutputs != null) {
+        viewerOutputs.addBytes(this, capacity);
+        write.addListener(_ -> viewerOutputs.removeBytes(this, capacity));
+      }
     }
+  }
+
+  /** May be called on any HTTP thread. */
+  void scheduleAbort() {
+    channel.eventLoop().execute(this::abortConnection);
   }
 
   /** Closes the connection if it sends nothing for a while, and others wait for its memory. */

@@ -68,7 +68,6 @@ final class FollowSocket extends FollowEvents {
     FollowSocket socket = new FollowSocket(call);
     int maxMessageBytes = socket.getMaxMessageBytes();
     WebSockets.acceptHandshake(call, maxMessageBytes);
-    call.preventPreemption();
     SocketInputMeter.install(call, socket::endResponse);
     call.channel
         .pipeline()

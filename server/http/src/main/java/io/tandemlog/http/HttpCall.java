@@ -110,18 +110,27 @@ final class HttpCall {
     } else if (route.clientUse() == Route.ClientUse.NONE) {
       admit();
     } else {
-      acquireClient(route.clientUse() == Route.ClientUse.EXCLUSIVE);
+      acquireClient(route.clientUse() == Route.ClientUse.READ);
     }
   }
 
-  private void acquireClient(boolean isExclusive) {
+  boolean isViewer() {
+    return requireNonNull(route).clientUse() == Route.ClientUse.VIEWER;
+  }
+
+  private void acquireClient(boolean isRead) {
     var caller =
         new ClientPool.Caller(
             RequestChecks.findCredential(request.headers()),
             path.equals(CommitEndpoint.PATH) && getQuery().getBoolean(CommitEndpoint.FAIL_FAST));
-    client = connection.pool.acquire(caller, isExclusive);
+    if (isViewer()) {
+      services.viewers().admitCall(this, caller.credential());
+      client = connection.pool.acquireForViewer(caller);
+    } else {
+      client = connection.pool.acquire(caller, isRead);
+    }
     if (client == null) {
-      throw new HttpError(connection.pool.getQuota(isExclusive).createError());
+      throw new HttpError(connection.pool.getQuota(isRead).createError());
     }
     client.whenAdmitted(
         error ->
@@ -255,7 +264,7 @@ final class HttpCall {
   }
 
   /** Keeps a later call from taking this call's client, because the response has started. */
-  void preventPreemption() {
+  private void preventPreemption() {
     if (client != null) {
       connection.pool.preventPreemption(client);
     }

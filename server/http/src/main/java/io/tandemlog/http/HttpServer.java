@@ -170,7 +170,7 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
-      if (services.connections().tryAcquire(1) || replaceIdleConnection()) {
+      if (services.tryAcquireConnection() || replaceIdleConnection()) {
         channel.closeFuture().addListener(_ -> services.connections().release(1));
         context.fireChannelRead(channel);
       } else {

@@ -16,6 +16,8 @@ record HttpServices(
     SeenTimestamp seenTimestamp,
     PauseDetector pauses,
     Quota connections,
+    Viewers viewers,
+    UnsentOutputs viewerOutputs,
     Quota clients,
     Quota sharedClients,
     Quota requestBytes,
@@ -27,6 +29,17 @@ record HttpServices(
 
   static HttpServices create(Server server, HttpSettings settings) {
     MemoryPool pool = server.getNode().getMemoryPool();
+    DescriptorBudget descriptors = DescriptorBudget.ofProcess();
+    long connectionLimit =
+        Math.min(
+            descriptors.getShare(),
+            (long) descriptors.limitConnectionCount("HTTP", (int) settings.getMaxConnectionCount())
+                + settings.maxViewerCount());
+    // Where descriptors are short, an eighth of them remains for requests.
+    long viewerLimit =
+        Math.min(
+            settings.maxViewerCount(),
+            connectionLimit - Math.min(connectionLimit / 8, settings.getMaxConnectionCount()));
     return new HttpServices(
         server,
         settings,
@@ -34,10 +47,9 @@ record HttpServices(
         new RunningCommits(),
         new SeenTimestamp(server),
         new PauseDetector(),
-        new Quota(
-            "connections",
-            DescriptorBudget.ofProcess()
-                .limitConnectionCount("HTTP", (int) settings.getMaxConnectionCount())),
+        new Quota("connections", connectionLimit),
+        new Viewers(new Quota("viewers", viewerLimit, pool, Viewers.HEAP_BYTES)),
+        new UnsentOutputs(new Quota("viewer_output_bytes", settings.getViewerOutputBudgetBytes())),
         new Quota("clients", settings.maxClientCount()),
         new Quota("shared_clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes(), pool, 1),
@@ -46,8 +58,22 @@ record HttpServices(
         new Quota("follows", settings.getMaxFollowCount(), pool, FOLLOW_HEAP_BYTES));
   }
 
+  /** Counts an accepted connection. Viewers leave the limit on other connections untouched. */
+  boolean tryAcquireConnection() {
+    return connections.tryAcquireWithin(
+        1, settings.getMaxConnectionCount() + viewers.quota.getUsedAmount());
+  }
+
   List<Quota> listQuotas() {
     return List.of(
-        connections, clients, sharedClients, requestBytes, commitBytes, largeRecordBytes, follows);
+        connections,
+        viewers.quota,
+        viewerOutputs.quota,
+        clients,
+        sharedClients,
+        requestBytes,
+        commitBytes,
+        largeRecordBytes,
+        follows);
   }
 }

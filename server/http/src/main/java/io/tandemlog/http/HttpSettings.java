@@ -10,8 +10,9 @@ import java.util.Set;
  * @param listenAddress HOST:PORT; port 0 selects a free port
  * @param allowedHosts the names that a Host header may have, besides localhost and IP addresses
  * @param allowedOrigins the origins of other sites whose pages may call the API
- * @param maxClientCount bounds the running reads and follow connections, and separately the shared
- *     clients: one for each credential and thread in recent use
+ * @param maxClientCount bounds the running reads, and separately the shared clients: one for each
+ *     credential and thread in recent use
+ * @param maxViewerCount bounds the event streams and WebSockets
  * @param compression applies to the records of commits
  * @param memoryBytes the heap size from which the other limits derive
  */
@@ -21,6 +22,7 @@ public record HttpSettings(
     Set<String> allowedOrigins,
     int threadCount,
     int maxClientCount,
+    int maxViewerCount,
     Compression compression,
     long memoryBytes) {
   /** The distance of the default port from the node's port for clients and peers. */
@@ -40,6 +42,7 @@ public record HttpSettings(
         Set.of(),
         threadCount,
         Math.clamp(memoryBytes / (4 << 20), 16, 4096),
+        Math.clamp(memoryBytes / (128 << 10), 256, 100_000),
         Compression.ZSTD,
         memoryBytes);
   }
@@ -57,6 +60,11 @@ public record HttpSettings(
     return new MemoryPlan(memoryBytes).getHttpLargeRecordBytes();
   }
 
+  long getViewerOutputBudgetBytes() {
+    return new MemoryPlan(memoryBytes).getClientBufferBytes();
+  }
+
+  /** Returns the limit on the connections other than viewers. */
   long getMaxConnectionCount() {
     return Math.clamp(memoryBytes / (256 << 10), 256, 10_000);
   }

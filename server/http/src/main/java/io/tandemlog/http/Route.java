@@ -19,7 +19,8 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
   enum ClientUse {
     NONE,
     SHARED,
-    EXCLUSIVE
+    READ,
+    VIEWER
   }
 
   private static final List<HttpMethod> GET = List.of(HttpMethod.GET);
@@ -36,17 +37,15 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
               CommitEndpoint.PATH,
               new Route(List.of(HttpMethod.POST), ClientUse.SHARED, CommitEndpoint::commit)),
           Map.entry(
-              "/v1/read",
-              new Route(GET_OR_POST, ClientUse.EXCLUSIVE, StreamEndpoints::readStreams)),
+              "/v1/read", new Route(GET_OR_POST, ClientUse.READ, StreamEndpoints::readStreams)),
           Map.entry(
               "/v1/stat", new Route(GET_OR_POST, ClientUse.SHARED, StreamEndpoints::statStreams)),
           Map.entry("/v1/lag", new Route(GET, ClientUse.SHARED, StreamEndpoints::listLags)),
           Map.entry("/v1/streams", new Route(GET, ClientUse.SHARED, StreamEndpoints::listStreams)),
           Map.entry(
               "/v1/explain", new Route(GET, ClientUse.SHARED, StreamEndpoints::explainStream)),
-          Map.entry(
-              EventStream.PATH, new Route(GET_OR_POST, ClientUse.EXCLUSIVE, EventStream::start)),
-          Map.entry("/v1/websocket", new Route(GET, ClientUse.EXCLUSIVE, FollowSocket::start)),
+          Map.entry(EventStream.PATH, new Route(GET_OR_POST, ClientUse.VIEWER, EventStream::start)),
+          Map.entry("/v1/websocket", new Route(GET, ClientUse.VIEWER, FollowSocket::start)),
           Map.entry("/v1/tunnel", new Route(GET, ClientUse.NONE, TunnelSocket::start)),
           Map.entry("/v1/status", new Route(GET, ClientUse.SHARED, MonitorEndpoints::sendStatus)),
           Map.entry("/v1/node", new Route(GET, ClientUse.NONE, MonitorEndpoints::sendNode)),

@@ -56,6 +56,7 @@ class FollowTest {
         List.of(
             "tandem_follows",
             "tandem_http_used{resource=\"follows\"}",
+            "tandem_http_used{resource=\"viewers\"}",
             "tandem_http_used{resource=\"clients\"}")) {
       waitUntil(() -> cluster.getMetric(series) == 0);
     }
@@ -294,23 +295,6 @@ class FollowTest {
       cluster.client.delete("unread").join();
       assertNextEvents(socket, "ended OFFSET_TRIMMED");
     }
-  }
-
-  @Test
-  void clientCountIsLimited() throws Exception {
-    List<JsonSocket> sockets = Stream.generate(FollowTest::openSocket).limit(16).toList();
-    assertThat(cluster.send("/v1/follow?stream=a", null).body())
-        .contains("OVERLOADED", "16 HTTP clients");
-    var refusal =
-        cluster.send(
-            "/v1/follow?stream=a", null, "Accept", "text/event-stream", "Last-Event-ID", "7");
-    int commitStatus =
-        cluster.send("/v1/commit", HttpCluster.formatAppend("other", "x")).statusCode();
-    sockets.forEach(JsonSocket::close);
-    assertThat(List.of(commitStatus, refusal.statusCode())).containsExactly(200, 200);
-    assertThat(refusal.body())
-        .startsWith("event: closed\nid: 7\nretry: 1000\n")
-        .contains("OVERLOADED");
   }
 
   @Test

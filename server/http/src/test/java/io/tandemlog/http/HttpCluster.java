@@ -51,6 +51,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class HttpCluster implements AutoCloseable {
   static final String SECRET = "secret-of-the-test-cluster";
   static final String ALLOWED_ORIGIN = "https://dashboard.example";
+  static final int MAX_VIEWER_COUNT = 320;
   static final JsonMapper JSON = new JsonMapper();
   private static final AtomicInteger KEY_COUNT = new AtomicInteger();
 
@@ -131,6 +132,7 @@ final class HttpCluster implements AutoCloseable {
                   Set.of(ALLOWED_ORIGIN),
                   1,
                   16,
+                  MAX_VIEWER_COUNT,
                   Compression.ZSTD,
                   httpMemoryBytes)));
     }

@@ -179,7 +179,9 @@ class MemoryLimitTest {
 
   @Test
   void newConnectionReplacesAnIdleOneAtTheLimit() throws Exception {
-    for (int index = 0; index <= cluster.getServices().connections().getLimit(); index++) {
+    for (int index = 0;
+        index <= cluster.getServices().settings().getMaxConnectionCount();
+        index++) {
       sockets.add(cluster.sendRaw("GET /ready HTTP/1.1\r\n\r\n"));
       assertThat(readUntil(sockets.getLast(), "}\n")).contains(" 200 ");
     }

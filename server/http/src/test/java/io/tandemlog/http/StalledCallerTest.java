@@ -55,7 +55,7 @@ class StalledCallerTest {
   @Test
   void revocationEndsTheResponses() throws Exception {
     cluster.client.admin("token.revoke", "{\"name\":\"reader\"}").join();
-    waitUntil(() -> cluster.getExclusiveClientCount() == 0);
+    waitUntil(() -> cluster.getExclusiveClientCount() + cluster.getMetric("tandem_follows") == 0);
     assertEndings("revoked");
   }
 

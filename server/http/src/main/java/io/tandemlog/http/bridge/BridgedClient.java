@@ -166,7 +166,7 @@ public final class BridgedClient {
         new FrameObserver(clientHandler),
         isExclusive ? recordQuota : null,
         nodeLoop,
-        () -> server.getNode().createConnectionHandler(nodeLoop.getIndex()));
+        () -> server.getNode().createInProcessHandler(nodeLoop.getIndex()));
   }
 
   private final class FrameObserver implements ConnectionHandler {

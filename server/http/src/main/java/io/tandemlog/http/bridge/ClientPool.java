@@ -35,7 +35,7 @@ public final class ClientPool {
   private final Map<Caller, BridgedClient> sharedClients = new HashMap<>();
   private final Set<BridgedClient> openClients = new HashSet<>();
 
-  /** The exclusive clients whose response has not started, oldest first. */
+  /** The clients of reads whose response has not started, oldest first. */
   private final Set<BridgedClient> preemptibleClients = new LinkedHashSet<>();
 
   private boolean isIdleCheckScheduled;
@@ -78,12 +78,20 @@ public final class ClientPool {
         return null;
       }
       client = createClient(caller, isExclusive);
+      registerClient(client, caller);
     }
     client.userCount++;
     return client;
   }
 
-  /** The quotas are separate, so that reads and follows cannot lock out commits. */
+  /** Returns an exclusive client that counts against no quota, for a later {@link #release}. */
+  public BridgedClient acquireForViewer(Caller caller) {
+    BridgedClient client = createClient(caller, /* isExclusive= */ true);
+    client.userCount++;
+    return client;
+  }
+
+  /** The quotas are separate, so that reads cannot lock out commits. */
   public Quota getQuota(boolean isExclusive) {
     return isExclusive ? exclusiveQuota : sharedQuota;
   }
@@ -131,6 +139,12 @@ public final class ClientPool {
             compression,
             isExclusive);
     openClients.add(client);
+    client.whenClosed(_ -> openClients.remove(client));
+    return client;
+  }
+
+  private void registerClient(BridgedClient client, Caller caller) {
+    boolean isExclusive = client.isExclusive();
     if (isExclusive) {
       preemptibleClients.add(client);
     } else {
@@ -138,12 +152,10 @@ public final class ClientPool {
     }
     client.whenClosed(
         _ -> {
-          openClients.remove(client);
           preemptibleClients.remove(client);
           sharedClients.remove(caller, client);
           getQuota(isExclusive).release(1);
         });
-    return client;
   }
 
   private void scheduleIdleCheck() {

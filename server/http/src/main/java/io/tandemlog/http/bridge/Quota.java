@@ -25,8 +25,13 @@ public final class Quota {
   }
 
   public boolean tryAcquire(long amount) {
+    return tryAcquireWithin(amount, limit);
+  }
+
+  /** Like {@link #tryAcquire}, but the used amount must also stay within {@code currentLimit}. */
+  public boolean tryAcquireWithin(long amount, long currentLimit) {
     boolean isPoolFull = isPoolFull();
-    if (addAmount(amount) > limit || isPoolFull) {
+    if (addAmount(amount) > Math.min(limit, currentLimit) || isPoolFull) {
       release(amount);
       refusalCount.incrementAndGet();
       return false;

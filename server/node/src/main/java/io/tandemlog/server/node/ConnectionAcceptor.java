@@ -91,7 +91,12 @@ public final class ConnectionAcceptor {
 
   /** Returns the handler for one connection that is accepted on the loop {@code loopIndex}. */
   public ConnectionHandler createHandler(int loopIndex) {
-    return new FirstFrameHandler(loops.get(loopIndex));
+    return new FirstFrameHandler(loops.get(loopIndex), /* isInProcess= */ false);
+  }
+
+  /** Returns the handler for a connection that counts only against its token's limit. */
+  public ConnectionHandler createInProcessHandler(int loopIndex) {
+    return new FirstFrameHandler(loops.get(loopIndex), /* isInProcess= */ true);
   }
 
   /** Counts a connection against the limits of the node and the token, or returns the error. */
@@ -134,13 +139,15 @@ public final class ConnectionAcceptor {
   private final class FirstFrameHandler implements ConnectionHandler {
     private final NodeLoop loop;
     private final ConnectionCount count;
+    private final boolean isInProcess;
     private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
     private @Nullable Connection connection;
     private int partialHelloBytes;
     private boolean isRefusalPending;
     private boolean hasDroppedFrame;
 
-    FirstFrameHandler(NodeLoop loop) {
+    FirstFrameHandler(NodeLoop loop, boolean isInProcess) {
+      this.isInProcess = isInProcess;
       this.loop = loop;
       this.count = connectionCounts.get(loop.getIndex());
     }
@@ -150,7 +157,7 @@ public final class ConnectionAcceptor {
       connection = opened;
       opened.setProbing(true);
       // Evicting the oldest keeps silent connections from locking out peers and clients.
-      if (count.pendingHandlers.size() >= maxCountPerLoop) {
+      if (!isInProcess && count.pendingHandlers.size() >= maxCountPerLoop) {
         count
             .pendingHandlers
             .iterator()
@@ -282,8 +289,9 @@ public final class ConnectionAcceptor {
     }
 
     private void admitClient(Hello hello, Access access) {
-      AtomicInteger openCount =
+      AtomicInteger socketCount =
           hello.role() == Hello.ROLE_NODE_CALL && access.isNode() ? nodeCallCount : clientCount;
+      AtomicInteger openCount = isInProcess ? new AtomicInteger() : socketCount;
       long clientId = access.deriveClientId(hello.identity());
       ErrorDetail limitError = countConnection(openCount, access);
       AdmittedClient previous = limitError == null ? null : clientsById.remove(clientId);

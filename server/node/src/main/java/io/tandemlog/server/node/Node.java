@@ -212,6 +212,11 @@ public final class Node {
     return acceptor.createHandler(loopIndex);
   }
 
+  /** Like {@link #createConnectionHandler}, for a client whose owner limits their count itself. */
+  public ConnectionHandler createInProcessHandler(int loopIndex) {
+    return acceptor.createInProcessHandler(loopIndex);
+  }
+
   /** Returns the node's id, or 0 while it has none. Called on loop 0. */
   public int getNodeId() {
     return nodeId;

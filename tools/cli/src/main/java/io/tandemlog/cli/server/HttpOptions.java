@@ -45,8 +45,14 @@ final class HttpOptions {
   @Option(
       names = "--http-max-clients",
       paramLabel = "N",
-      description = "Concurrent HTTP reads and follow connections. Default: one per 4 MiB of heap.")
+      description = "Concurrent HTTP reads. Default: one per 4 MiB of heap.")
   @Nullable Long maxClientCount;
+
+  @Option(
+      names = "--http-max-viewers",
+      paramLabel = "N",
+      description = "Open event streams and WebSockets. Default: one per 128 KiB of heap.")
+  @Nullable Long maxViewerCount;
 
   @Option(
       names = "--http-compression",
@@ -88,6 +94,7 @@ final class HttpOptions {
         origins,
         (int) Ranges.selectLong("--http-threads", threadCount, defaults.threadCount(), 1, 64),
         Ranges.selectInt("--http-max-clients", maxClientCount, defaults.maxClientCount(), 1),
+        Ranges.selectInt("--http-max-viewers", maxViewerCount, defaults.maxViewerCount(), 1),
         compression,
         heapBytes);
   }

@@ -57,7 +57,7 @@ public record DescriptorBudget(long descriptorLimit) {
     return 2 * getShare() + getShare() / 2;
   }
 
-  private long getShare() {
+  public long getShare() {
     return (Math.max(descriptorLimit, MIN_DESCRIPTOR_LIMIT) - FILE_COUNT) / SHARE_COUNT;
   }
 }
