@@ -155,7 +155,7 @@ class LogCleanerTest {
   }
 
   @Test
-  @Disabled("A known issue in README.md: moves ignore the sizes of replicas")
+  @Disabled("In docs/reference/known-issues.md: moves ignore the sizes of replicas")
   void addedNodeFreesTheDisksOfAFullClusterWithUnequalPartitions() {
     startCluster(3, 3, 12);
     checkAddedNodeFreesTheDisks(STREAMS);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commit protocol of one partition for one term of leadership, as {@code
- * docs/internals/architecture.md} describes it. This class matches each message with what the
+ * docs/internals/commit-protocol.md} describes it. This class matches each message with what the
  * partition knows of its id. Everything that is sent follows from committed rows and votes, so a
  * deposed leader can only repeat facts.
  */
