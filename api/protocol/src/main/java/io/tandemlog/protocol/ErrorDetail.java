@@ -11,7 +11,7 @@ import io.netty.buffer.ByteBuf;
  */
 public record ErrorDetail(
     ErrorCode code, String message, String stream, String condition, long actualValue) {
-  /** The condition of the error that refuses a revoked token. No node will accept it again. */
+  /** The condition of the error that refuses a revoked or an expired token for good. */
   public static final String REVOKED_CONDITION = "revoked";
 
   /** The condition of {@code UNAVAILABLE} for a partition that has no leader, and elects none. */

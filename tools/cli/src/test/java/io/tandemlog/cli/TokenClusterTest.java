@@ -114,6 +114,18 @@ class TokenClusterTest {
   }
 
   @Test
+  void tokenWithALifetimeExpires() throws IOException {
+    String valid = createToken("valid", "read: --expires-in 7d");
+    String expired = createToken("expired", "read: --expires-in 1ms");
+
+    runCommand(valid, "read t/a").assertExitCode(0);
+    assertRefused(runCommand(expired, "read t/a"), "the token has expired");
+    assertThat(runCommand(SECRET, "token list").output())
+        .containsPattern("expired +expired +read: +\\d{4}-")
+        .containsPattern("valid +active +read: +\\d{4}-");
+  }
+
+  @Test
   void eachCommandNeedsItsOwnRightOnItsOwnPrefix() throws IOException {
     Map<String, String> tokensByMissingRight = new HashMap<>();
     for (Right missing : Right.values()) {

@@ -3,14 +3,18 @@ package io.tandemlog.cli.admin;
 import io.tandemlog.cli.io.BadInputException;
 import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
+import io.tandemlog.cli.io.DurationConverter;
 import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.Table;
 import io.tandemlog.server.kernel.security.Grant;
 import io.tandemlog.server.kernel.security.Tokens;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,6 +81,13 @@ public final class TokenCommand {
         description = "Limit the token's follows on each node. Default: 1000000.")
     private @Nullable Integer maxFollowCount;
 
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "End the token and its connections after this time, such as 10m or 7d.")
+    private @Nullable Duration lifetime;
+
     @Mixin private final ClientOptions clientOptions = new ClientOptions();
 
     CreateCommand(Console console) {
@@ -91,7 +102,8 @@ public final class TokenCommand {
               .put("name", name)
               .put("sha256", Tokens.hashToken(token))
               .put("max_connections", maxConnectionCount)
-              .put("max_follows", maxFollowCount);
+              .put("max_follows", maxFollowCount)
+              .put("expires_in_ms", lifetime == null ? null : lifetime.toMillis());
       ArrayNode grantTexts = arguments.putArray("grants");
       for (String grant : grants) {
         grantTexts.add(BadInputException.checkInput(() -> Grant.parse(grant)).toString());
@@ -123,18 +135,23 @@ public final class TokenCommand {
         console.printResult(result.toString());
         return ExitCode.OK;
       }
-      Table table = new Table("NAME", "STATE", "GRANTS");
+      Table table = new Table("NAME", "STATE", "GRANTS", "EXPIRES");
       for (JsonNode token : result.path("tokens")) {
         table.addRow(
             token.path("name").asString(),
-            token.path("revoked").asBoolean()
-                ? "revoked"
-                : token.path("suspended").asBoolean(false) ? "suspended" : "active",
+            Stream.of("revoked", "expired", "suspended")
+                .filter(state -> token.path(state).asBoolean(false))
+                .findFirst()
+                .orElse("active"),
             token
                 .path("grants")
                 .valueStream()
                 .map(JsonNode::asString)
-                .collect(Collectors.joining(" ")));
+                .collect(Collectors.joining(" ")),
+            token.has("expires_at_micros")
+                ? Instant.ofEpochSecond(token.path("expires_at_micros").asLong() / 1_000_000)
+                    .toString()
+                : "-");
       }
       try (ResultWriter writer = new ResultWriter(console)) {
         table.writeTo(writer);

@@ -14,9 +14,11 @@ import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.security.Grant;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
+import io.tandemlog.server.kernel.security.TokenLifetime;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import io.tandemlog.server.kernel.security.TokenTable;
 import io.tandemlog.server.kernel.security.Tokens;
@@ -44,6 +46,8 @@ public final class TokenCommands implements CommandHandler {
       "the controller has not confirmed the change of the token; it may have no leader";
   private static final int MAX_GRANT_COUNT = 64;
   private static final int MAX_FOLLOW_COUNT = 1_000_000_000;
+  private static final String EXPIRES_IN = "expires_in_ms";
+  private static final long MAX_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(36_500);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -84,7 +88,7 @@ public final class TokenCommands implements CommandHandler {
       default -> {
         List<JsonObject> tokens =
             metadata.getLatestMetadata().tokens().listNamedRecords().stream()
-                .map(TokenCommands::describeToken)
+                .map(this::describeToken)
                 .toList();
         reply.succeed(new JsonObject().put("tokens", tokens).toString());
       }
@@ -121,10 +125,26 @@ public final class TokenCommands implements CommandHandler {
           /* isSuspended= */ false,
           grants.stream().map(Grant::parse).toList(),
           arguments.getInt("max_connections", 0, 1, Integer.MAX_VALUE),
-          arguments.getInt("max_follows", Limits.MAX_FOLLOWS_PER_CONNECTION, 1, MAX_FOLLOW_COUNT));
+          arguments.getInt("max_follows", Limits.MAX_FOLLOWS_PER_CONNECTION, 1, MAX_FOLLOW_COUNT),
+          parseLifetime(arguments));
     } catch (IllegalArgumentException e) {
       throw CommandException.ofInvalid(String.valueOf(e.getMessage()));
     }
+  }
+
+  private TokenLifetime parseLifetime(JsonObject arguments) {
+    long nowMicros = authenticator.getTokenVersions().readClusterMicros();
+    if (arguments.get(EXPIRES_IN) == null) {
+      return new TokenLifetime(nowMicros, 0);
+    }
+    long millis = arguments.getLong(EXPIRES_IN);
+    if (millis < 1 || millis > MAX_LIFETIME_MILLIS) {
+      throw CommandException.ofInvalid(
+          "\"%s\" is %d, expected 1 to %d".formatted(EXPIRES_IN, millis, MAX_LIFETIME_MILLIS));
+    } else if (nowMicros == ClusterTime.UNKNOWN) {
+      throw CommandException.ofUnavailable("this node has not confirmed the cluster time yet");
+    }
+    return new TokenLifetime(nowMicros, TimeUnit.MILLISECONDS.toMicros(millis));
   }
 
   private static TokenRecord findToken(TokenTable table, String name) {
@@ -136,8 +156,15 @@ public final class TokenCommands implements CommandHandler {
     return token;
   }
 
-  private static JsonObject describeToken(TokenRecord token) {
+  private JsonObject describeToken(TokenRecord token) {
     JsonObject json = new JsonObject().put("name", token.name()).put("revoked", token.isRevoked());
+    TokenLifetime lifetime = token.lifetime();
+    if (lifetime.isLimited()) {
+      json.put("expires_at_micros", lifetime.getExpiryMicros())
+          .put(
+              "expired",
+              lifetime.isExpiredAt(authenticator.getTokenVersions().readClusterMicros()));
+    }
     return token.isRevoked()
         ? json
         : json.put("suspended", token.isSuspended())
@@ -240,7 +267,7 @@ public final class TokenCommands implements CommandHandler {
       return false;
     }
 
-    private static @Nullable JsonObject describeIfDistributed(
+    private @Nullable JsonObject describeIfDistributed(
         ClusterStatus status, TokenRecord token, boolean isLate) {
       ClusterMetadata current = status.getMetadata();
 

@@ -7,6 +7,7 @@ import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.server.kernel.ClusterTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -28,6 +29,16 @@ public final class Access {
   private static final ErrorDetail REVOKED =
       new ErrorDetail(
           ErrorCode.UNAUTHENTICATED, "the token was revoked", "", ErrorDetail.REVOKED_CONDITION, 0);
+
+  private static final ErrorDetail EXPIRED =
+      new ErrorDetail(
+          ErrorCode.UNAUTHENTICATED, "the token has expired", "", ErrorDetail.REVOKED_CONDITION, 0);
+
+  private static final ErrorDetail TIME_UNCONFIRMED =
+      ErrorDetail.of(
+          ErrorCode.UNAVAILABLE,
+          "this node has not confirmed the cluster time since its start, so it cannot tell whether"
+              + " the token has expired");
 
   private static final ErrorDetail TOKENS_FROZEN =
       ErrorDetail.of(
@@ -120,7 +131,7 @@ public final class Access {
     return isRevoked || isSuspended ? TokenVersions.REVOKED : loadedVersion;
   }
 
-  /** Returns whether the token is revoked, or this node has not loaded a known revocation yet. */
+  /** Returns whether the token is revoked or expired, or this node lacks a known revocation. */
   public boolean mayBeRevoked() {
     return versions != null
         && (findConnectionError() != null || versions.isOutdated(getTokenVersion()));
@@ -128,8 +139,11 @@ public final class Access {
 
   /** Returns the error that refuses or ends the holder's connections, or null. */
   public @Nullable ErrorDetail findConnectionError() {
-    if (isRevoked) {
+    ErrorDetail expiryError = findExpiryError();
+    if (isRevoked && !EXPIRED.equals(expiryError)) {
       return REVOKED;
+    } else if (expiryError != null) {
+      return expiryError;
     }
     // Read before isSuspended, which is set before the verification ends.
     boolean isUnverified = versions != null && versions.isUnverified();
@@ -288,6 +302,17 @@ public final class Access {
 
   void revoke() {
     isRevoked = true;
+  }
+
+  private @Nullable ErrorDetail findExpiryError() {
+    if (token == null || !token.lifetime().isLimited()) {
+      return null;
+    }
+    long nowMicros = requireNonNull(versions).readClusterMicros();
+    if (nowMicros == ClusterTime.UNKNOWN) {
+      return TIME_UNCONFIRMED;
+    }
+    return token.lifetime().isExpiredAt(nowMicros) ? EXPIRED : null;
   }
 
   private byte[][] getPrefixes(Right right) {

@@ -30,7 +30,8 @@ public record TokenRecord(
     boolean isSuspended,
     List<Grant> grants,
     int maxConnectionCount,
-    int maxFollowCount) {
+    int maxFollowCount,
+    TokenLifetime lifetime) {
   private static final int SALT_BYTES = 16;
 
   public static String createSalt(RandomGenerator random) {
@@ -49,7 +50,8 @@ public record TokenRecord(
         proto.getIsSuspended(),
         proto.getGrantsList().stream().map(Grant::parse).toList(),
         proto.getMaxConnectionCount(),
-        proto.getMaxFollowCount());
+        proto.getMaxFollowCount(),
+        new TokenLifetime(proto.getCreatedMicros(), proto.getLifetimeMicros()));
   }
 
   public TokenRecordProto toProto() {
@@ -63,12 +65,15 @@ public record TokenRecord(
         .addAllGrants(grants.stream().map(Grant::toString).toList())
         .setMaxConnectionCount(maxConnectionCount)
         .setMaxFollowCount(maxFollowCount)
+        .setCreatedMicros(lifetime.createdMicros())
+        .setLifetimeMicros(lifetime.durationMicros())
         .build();
   }
 
   /** Returns the record that replaces this one when the token is revoked. */
   public TokenRecord toRevoked() {
-    return new TokenRecord(name, version, hash, clientIdSalt, true, false, List.of(), 0, 0);
+    return new TokenRecord(
+        name, version, hash, clientIdSalt, true, false, List.of(), 0, 0, TokenLifetime.UNLIMITED);
   }
 
   TokenRecord withSuspension(boolean isNowSuspended, long newVersion) {
@@ -81,23 +86,29 @@ public record TokenRecord(
         isNowSuspended,
         grants,
         maxConnectionCount,
-        maxFollowCount);
+        maxFollowCount,
+        lifetime);
   }
 
   boolean isActive() {
     return !isRevoked && !isSuspended;
   }
 
-  /** Returns whether the records differ at most in their versions and salts. */
+  /** Returns whether the records differ at most in their versions, salts and creation times. */
   public boolean hasSameContent(TokenRecord other) {
-    return withVersionAndSalt(0, "").equals(other.withVersionAndSalt(0, ""));
+    return equals(
+        other.withGeneratedFields(
+            version,
+            clientIdSalt,
+            new TokenLifetime(lifetime.createdMicros(), other.lifetime.durationMicros())));
   }
 
   public TokenRecord withVersion(long newVersion) {
-    return withVersionAndSalt(newVersion, clientIdSalt);
+    return withGeneratedFields(newVersion, clientIdSalt, lifetime);
   }
 
-  private TokenRecord withVersionAndSalt(long newVersion, String newSalt) {
+  private TokenRecord withGeneratedFields(
+      long newVersion, String newSalt, TokenLifetime newLifetime) {
     return new TokenRecord(
         name,
         newVersion,
@@ -107,7 +118,8 @@ public record TokenRecord(
         isSuspended,
         grants,
         maxConnectionCount,
-        maxFollowCount);
+        maxFollowCount,
+        newLifetime);
   }
 
   byte[] decodeSalt() {

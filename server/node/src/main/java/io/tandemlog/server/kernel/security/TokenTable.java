@@ -28,6 +28,9 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
 
   private static final int KEPT_REVOKED_COUNT = 1024;
 
+  /** Deleting records sends the whole table to every node, so expired ones go in batches. */
+  private static final int MAX_EXPIRED_BYTES = 128 << 10;
+
   /** With the hash, names a revoked record whose name was used again. No token's name has it. */
   private static final String REPLACED_PREFIX = "#";
 
@@ -89,12 +92,12 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
       return current != null && current.hash().equals(change.hash())
           ? null
           : "token \"" + change.name() + "\" was replaced meanwhile";
-    } else if (current != null && !current.isRevoked()) {
+    } else if (current != null && !current.isRevoked() && !isExpiredBefore(current, change)) {
       return "token \"" + change.name() + "\" exists; revoke it first, or choose another name";
     } else if (records.values().stream().anyMatch(other -> other.hash().equals(change.hash()))) {
       return "\"sha256\" is that of an existing or a revoked token";
     }
-    long byteCount = records.values().stream().mapToLong(TokenRecord::estimateBytes).sum();
+    long byteCount = sumBytes(record -> !isExpiredBefore(record, change));
     return byteCount + change.estimateBytes() > MAX_BYTES
         ? "the %d tokens fill the limit of %d bytes".formatted(records.size(), MAX_BYTES)
         : null;
@@ -114,6 +117,10 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
     TokenRecord replaced = newRecords.put(change.name(), change.withVersion(version));
     if (replaced != null && replaced.isRevoked()) {
       keepReplaced(newRecords, replaced, version);
+    }
+    if (sumBytes(record -> isExpiredBefore(record, change)) > MAX_EXPIRED_BYTES) {
+      newRecords.values().removeIf(record -> isExpiredBefore(record, change));
+      return new TokenTable(version, newRecords);
     }
     List<TokenRecord> revoked =
         newRecords.values().stream().filter(TokenRecord::isRevoked).toList();
@@ -149,6 +156,15 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
     return new TokenTable(prunedVersion, merged);
   }
 
+  /** The creation time in {@code change} lets every replica of the controller decide alike. */
+  private static boolean isExpiredBefore(TokenRecord record, TokenRecord change) {
+    return record.lifetime().isExpiredAt(change.lifetime().createdMicros());
+  }
+
+  private long sumBytes(Predicate<TokenRecord> filter) {
+    return records.values().stream().filter(filter).mapToLong(TokenRecord::estimateBytes).sum();
+  }
+
   private static void keepReplaced(
       SortedMap<String, TokenRecord> records, TokenRecord replaced, long version) {
     // The new version puts the record into the delta.
@@ -156,7 +172,16 @@ public record TokenTable(long prunedVersion, SortedMap<String, TokenRecord> reco
     records.put(
         name,
         new TokenRecord(
-            name, version, replaced.hash(), replaced.clientIdSalt(), true, false, List.of(), 0, 0));
+            name,
+            version,
+            replaced.hash(),
+            replaced.clientIdSalt(),
+            true,
+            false,
+            List.of(),
+            0,
+            0,
+            TokenLifetime.UNLIMITED));
   }
 
   /** Returns what brings the table of {@code baseVersion}, or of a later one, up to this one. */

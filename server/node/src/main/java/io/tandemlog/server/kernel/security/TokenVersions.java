@@ -1,6 +1,8 @@
 package io.tandemlog.server.kernel.security;
 
+import io.tandemlog.server.kernel.ClusterTime;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata version of a node's tokens, and that of the latest revocation that it has heard of.
@@ -19,6 +21,7 @@ public final class TokenVersions {
   private volatile boolean isFrozen;
   private volatile boolean isCutOff;
   private volatile boolean isUnverified;
+  private volatile @Nullable ClusterTime confirmedTime;
 
   public long getRevocationVersion() {
     return revocationVersion.get();
@@ -60,6 +63,17 @@ public final class TokenVersions {
 
   boolean isCutOff() {
     return isCutOff;
+  }
+
+  /** Supplies the time by which tokens expire, once it cannot be behind the cluster's. */
+  public void setConfirmedTime(ClusterTime time) {
+    confirmedTime = time;
+  }
+
+  /** Returns {@link ClusterTime#UNKNOWN} before {@link #setConfirmedTime}. */
+  public long readClusterMicros() {
+    ClusterTime time = confirmedTime;
+    return time == null ? ClusterTime.UNKNOWN : time.readMicros();
   }
 
   long getLoadedVersion() {

@@ -19,7 +19,8 @@ class AccessTest {
       }
       Access access =
           new Access(
-              new TokenRecord("a", 1, "", "", false, false, grants, 0, 1), new TokenVersions());
+              new TokenRecord("a", 1, "", "", false, false, grants, 0, 1, TokenLifetime.UNLIMITED),
+              new TokenVersions());
       for (int i = 0; i < 20; i++) {
         String name = createName(random);
         boolean isExpected =

@@ -28,6 +28,7 @@ class TokenForkTest {
   }
 
   private static TokenRecord createToken(String name, String hash) {
-    return new TokenRecord(name, 0, hash, "", false, false, List.of(), 0, 0);
+    return new TokenRecord(
+        name, 0, hash, "", false, false, List.of(), 0, 0, TokenLifetime.UNLIMITED);
   }
 }

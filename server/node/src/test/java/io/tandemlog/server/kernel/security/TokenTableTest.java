@@ -33,7 +33,16 @@ class TokenTableTest {
   void nodeWithoutASecretDerivesTheSameClientIds() {
     TokenRecord token =
         new TokenRecord(
-            "a", 0, Tokens.hashToken("a"), "5a".repeat(16), false, false, List.of(), 0, 1);
+            "a",
+            0,
+            Tokens.hashToken("a"),
+            "5a".repeat(16),
+            false,
+            false,
+            List.of(),
+            0,
+            1,
+            TokenLifetime.UNLIMITED);
     byte[] identity = new byte[ClientIds.IDENTITY_BYTES];
 
     for (String secret : List.of("", "secret")) {
@@ -55,7 +64,9 @@ class TokenTableTest {
   @Test
   void delayedRevocationSparesTheSuccessor() {
     TokenRecord first = createRecord("a");
-    TokenRecord second = new TokenRecord("a", 0, "other", "", false, false, first.grants(), 0, 1);
+    TokenRecord second =
+        new TokenRecord(
+            "a", 0, "other", "", false, false, first.grants(), 0, 1, TokenLifetime.UNLIMITED);
     TokenTable table =
         TokenTable.EMPTY
             .applyChange(first, 1)
@@ -84,8 +95,43 @@ class TokenTableTest {
     assertThat(authenticator.authenticate("lost", false)).isNull();
   }
 
+  @Test
+  void expiredTokensAreDeletedInBatchesAndOthersStay() {
+    TokenTable table = TokenTable.EMPTY.applyChange(createRecord("permanent"), 1);
+    int version = 2;
+    for (; table.prunedVersion() == 0; version++) {
+      table =
+          table.applyChange(createRecord("t" + version, new TokenLifetime(version, 3)), version);
+    }
+
+    assertThat(version).isBetween(500, 2000);
+    assertThat(table.records().keySet())
+        .containsOnly("permanent", "t" + (version - 3), "t" + (version - 2), "t" + (version - 1));
+  }
+
+  @Test
+  void repeatedCreationDoesNotExtendALifetime() {
+    TokenTable table = TokenTable.EMPTY.applyChange(createRecord("a", new TokenLifetime(1, 5)), 1);
+
+    assertThat(table.contains(createRecord("a", new TokenLifetime(9, 5)))).isTrue();
+    assertThat(table.applyChange(createRecord("a", new TokenLifetime(9, 6)), 2)).isSameAs(table);
+  }
+
   private static TokenRecord createRecord(String name) {
+    return createRecord(name, TokenLifetime.UNLIMITED);
+  }
+
+  private static TokenRecord createRecord(String name, TokenLifetime lifetime) {
     return new TokenRecord(
-        name, 0, Tokens.hashToken(name), "", false, false, List.of(Grant.parse("read:")), 0, 1);
+        name,
+        0,
+        Tokens.hashToken(name),
+        "",
+        false,
+        false,
+        List.of(Grant.parse("read:")),
+        0,
+        1,
+        lifetime);
   }
 }
