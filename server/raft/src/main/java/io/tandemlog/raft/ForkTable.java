@@ -19,6 +19,9 @@ final class ForkTable {
 
   /** Omits the members whose entries this log has given up, by continuing in a later history. */
   List<Integer> listMemberIds() {
+    if (missingEntries.isEmpty()) {
+      return List.of();
+    }
     return missingEntries.entrySet().stream()
         .filter(
             fork ->

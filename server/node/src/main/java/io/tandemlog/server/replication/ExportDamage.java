@@ -64,6 +64,7 @@ final class ExportDamage {
   /** Returns whether exports keep failing at one record. */
   boolean isBlocking() {
     return !isAccepted()
+        && !failureCounts.isEmpty()
         && failureCounts.values().stream().anyMatch(count -> count >= BLOCKING_FAILURE_COUNT);
   }
 
