@@ -203,3 +203,14 @@ only 5 streams off one node. The test then appended 10% of the quota, so that no
 A review judged that input easier, and the old test not wrong. So the old input stays as a disabled test, and it is a known issue that moves ignore the sizes of replicas.
 
 The same review found that 340182a7 let the seeds accept a follower that applies at only half of its leader's rate. That commit is reverted, and its seed, 9002875, is a known issue.
+
+## A full disk that the cleaner frees
+
+a4f88f39 changed `CommitOutcomeTest.commitThatAFullDiskRefusesNamesTheDisk`. A reviewer (a model) that did not write the change read it, and ran no mutation.
+
+**Verdict: as strict in what the test claims, and narrower in one side effect.** The old test was wrong: it assumed that a disk stays full after one refusal, although the cleaner may free a segment.
+
+- Every filling commit that is refused still needs the exact error, and the test still ends only with that error from a `fail_fast` commit. Each such commit still follows a pending one of its sender.
+- A `fail_fast` commit that waits, or that always succeeds, still fails the test, through its timeout of 120 s. Any other status fails at once.
+- The old test also failed if one small commit was accepted on a disk that stayed full. The new one takes any 200 for a freed segment, so it would miss a refusal that lapses only sometimes.
+  `FullDiskTest.cursorCommitsDoNotUseTheReserve` checks deterministically that small commits do not use up a full disk.
