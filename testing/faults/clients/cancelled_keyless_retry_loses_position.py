@@ -46,6 +46,9 @@ def run_outage():
     cluster.start_node(2)
     assert cluster.wait_until_healthy(), "the cluster is not healthy"
     code, first_offset, second_offset = java.communicate("\n", 120)[0].split()
+    # The client drops only a transaction that it is not sending at the timeout.
+    is_undropped = (code, first_offset, second_offset) == ("null", "0", "1")
+    assert rig.IS_CONTROL or not is_undropped, "the client did not drop the transaction"
     expected_code = "null" if rig.IS_CONTROL else "ABORTED"
     return (code, first_offset, second_offset) != (expected_code, "0", "1"), (
         f"the transaction with no error but TIMEOUT has offset {first_offset},"
