@@ -34,3 +34,27 @@ With this change alone, all three seeds of [the catch-up behind fetches](../stor
 An independent tester (a model) found that the detector took every follower that is not "caught up" for a lagging one. That flag is also false while a follower lacks proof,
 so a follower that had every entry but was never accepted under load would have ended the workload and passed. The follower must now also lack an entry that its leader had a second earlier.
 `followerThatIsNotCaughtUpWithoutLagIsNotSaturated` fails without that condition. Seed 6023804 still passes with it at 8d72f59b.
+
+## Checkpoints that waited for each other
+
+Seed 9002875 at a4f88f39 had the same limits, and a cache of one stream. Both followers of two partitions stayed 200 to 400 entries behind in applying, so the status was correctly never healthy.
+A relaxed detector was reverted as weaker. The detector, the limits and the wait are unchanged, and the server got faster instead.
+
+Applying waits for a checkpoint when the unstored changes exceed their limit. A loop wrote one checkpoint at a time, and each waited for a sync of the log and then for a job of the store worker.
+With N replicas on a loop, each thus got its memory back once in N syncs. The checkpoints of different groups now wait for the same sync, and share one store job. Those of one group still never overlap,
+and a round still checkpoints its groups in turn, so the steady load of the store is as smooth as before.
+
+Any change of timing gives a seed another course. So each option was switched on at the tenth simulated second of that seed, in a build of a4f88f39.
+
+| Option | Replicas over 40 entries behind at 25 s | All within the 256 entries of a healthy status |
+|---|---|---|
+| None | 6 | Never in 90 s |
+| Overlapping waits for the sync | 5 | Not until 25 s, where the run ended. The store worker was the next limit. |
+| Those, and one store job for all (chosen) | 4 | At 19 s |
+| Those, and reading the next entries during a wait | 4 | At 21 s. Not kept: it doubles a replica's memory for reloaded entries. |
+| All three, and loading the next streams during a wait | 3 | At 22 s. Not kept. |
+
+My first guess was that overlapping the waits would let the followers catch up completely. None of the options does: the busiest partition needs three disk round trips for about five entries, and the load is near that rate.
+A load above a follower's rate still leaves it at its backlog limit, and the status then says that it is catching up.
+
+`CheckpointBatchTest` has 12 partitions on one loop, and syncs and jobs of 10 ms. The follower's highest backlog is 29 entries. It was 137, and still growing.

@@ -215,12 +215,8 @@ final class BackgroundReplay {
   }
 
   private void checkpointTargets(Collection<Target> targets, Runnable onWritten) {
-    targets.forEach(target -> host.checkpointer.checkpointGroup(target.member.group, () -> {}));
-    host.checkpointer.submit(
-        onJobDone -> {
-          onJobDone.run();
-          onWritten.run();
-        });
+    host.checkpointer.checkpointGroups(
+        targets.stream().map(target -> target.member.group).toList(), onWritten);
   }
 
   private void addEntries(Target target) {

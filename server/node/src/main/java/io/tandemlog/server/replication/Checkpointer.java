@@ -16,16 +16,21 @@ import io.tandemlog.server.replication.store.StagedTables;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the checkpoints of one loop's groups, one at a time. Every change of a group's stored Raft
- * state goes through this queue, so no two overlap.
+ * Writes the checkpoints of one loop's groups. Every change of a group's stored Raft state goes
+ * through its queue, so no two of one group overlap. Those of different groups share the sync of
+ * the log and the store job that they wait for.
  */
 final class Checkpointer {
 
@@ -36,13 +41,25 @@ final class Checkpointer {
   private final ReplicationSettings settings;
   private final Collection<ReplicaGroup> groups;
   private final CheckpointRounds rounds;
-  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+
+  /** By group id, the callbacks of the checkpoint in progress and of the later requests. */
+  private final Map<Integer, ArrayDeque<Runnable>> callbacksByGroupId = new HashMap<>();
+
+  /** The captured checkpoints whose log records are durable, and that wait for a store job. */
+  private final List<CapturedCheckpoint> readyCheckpoints = new ArrayList<>();
+
+  private boolean isStoring;
   private boolean hasReportedChange;
 
-  /** A step that needs the stored state to itself until it runs {@code onDone}. */
-  interface Job {
-    void start(Runnable onDone);
-  }
+  /**
+   * @param writer runs on the store worker, and returns the failure of the state machine, if any
+   * @param completion receives the result of {@code writer} on the loop
+   */
+  private record CapturedCheckpoint(
+      ReplicaGroup group,
+      int generation,
+      Supplier<Optional<RuntimeException>> writer,
+      Consumer<Optional<RuntimeException>> completion) {}
 
   Checkpointer(
       LoopContext context,
@@ -66,23 +83,19 @@ final class Checkpointer {
     }
   }
 
-  void submit(Job job) {
-    jobs.add(job);
-    if (jobs.size() == 1) {
-      startNextJob();
+  /** Writes the group's state, if it changed, and then runs {@code onWritten}. */
+  void checkpointGroup(ReplicaGroup group, Runnable onWritten) {
+    ArrayDeque<Runnable> callbacks =
+        callbacksByGroupId.computeIfAbsent(group.state.groupId, _ -> new ArrayDeque<>(2));
+    callbacks.add(onWritten);
+    if (callbacks.size() == 1) {
+      loop.execute(() -> captureGroup(group));
     }
   }
 
-  /** Writes the group's state, if it changed, and then runs {@code onWritten}. */
-  void checkpointGroup(ReplicaGroup group, Runnable onWritten) {
-    submit(
-        onDone ->
-            writeGroup(
-                group,
-                () -> {
-                  onWritten.run();
-                  onDone.run();
-                }));
+  /** Checkpoints {@code selectedGroups} in turn, and then runs {@code onWritten}. */
+  void checkpointGroups(Collection<ReplicaGroup> selectedGroups, Runnable onWritten) {
+    checkpointRemaining(new ArrayDeque<>(selectedGroups), Long.MAX_VALUE, _ -> onWritten.run());
   }
 
   /** Checkpoints the round's groups, and passes on the lowest position that they still need. */
@@ -107,24 +120,22 @@ final class Checkpointer {
     }
   }
 
-  private void startNextJob() {
-    loop.execute(
-        () ->
-            jobs.getFirst()
-                .start(
-                    () -> {
-                      jobs.removeFirst();
-                      if (!jobs.isEmpty()) {
-                        startNextJob();
-                      }
-                    }));
+  private void finishRequest(ReplicaGroup group) {
+    ArrayDeque<Runnable> callbacks = requireNonNull(callbacksByGroupId.get(group.state.groupId));
+    callbacks.getFirst().run();
+    callbacks.removeFirst();
+    if (callbacks.isEmpty()) {
+      callbacksByGroupId.remove(group.state.groupId);
+    } else {
+      loop.execute(() -> captureGroup(group));
+    }
   }
 
-  private void writeGroup(ReplicaGroup group, Runnable onWritten) {
+  private void captureGroup(ReplicaGroup group) {
     GroupState state = group.state;
     GroupMember member = group.getMember();
     if (!state.isDirty) {
-      onWritten.run();
+      finishRequest(group);
       return;
     }
     int generation = group.getGeneration();
@@ -148,35 +159,62 @@ final class Checkpointer {
               machineCheckpoint.onWritten();
             }
           }
-          onWritten.run();
+          finishRequest(group);
         };
+    CapturedCheckpoint captured =
+        new CapturedCheckpoint(
+            group,
+            generation,
+            () ->
+                writeToStore(
+                    state.groupId,
+                    hasStaleTables,
+                    importPosition,
+                    checkpoint,
+                    applied,
+                    machineCheckpoint),
+            failure -> {
+              if (failure.isEmpty()) {
+                finish.run();
+              } else {
+                state.isDirty = true;
+                requireNonNull(member).failureHandler.onFailure(failure.get());
+                captureGroup(group);
+              }
+            });
     // The store may become durable at any time, and must never refer to unsynced log records.
     group.writer.runWhenDurable(
         () -> {
-          if (generation != group.getGeneration()) {
-            state.isDirty = true;
-            writeGroup(group, onWritten);
-            return;
+          readyCheckpoints.add(captured);
+          if (!isStoring) {
+            isStoring = true;
+            loop.deferWork(this::storeReadyCheckpoints);
           }
-          loop.runInStoreOrder(
-              () ->
-                  writeToStore(
-                      state.groupId,
-                      hasStaleTables,
-                      importPosition,
-                      checkpoint,
-                      applied,
-                      machineCheckpoint),
-              failure -> {
-                if (failure.isEmpty()) {
-                  finish.run();
-                } else {
-                  state.isDirty = true;
-                  requireNonNull(member).failureHandler.onFailure(failure.get());
-                  writeGroup(group, onWritten);
-                }
-              });
         });
+  }
+
+  private void storeReadyCheckpoints() {
+    List<CapturedCheckpoint> current = new ArrayList<>();
+    for (CapturedCheckpoint captured : readyCheckpoints) {
+      if (captured.generation == captured.group.getGeneration()) {
+        current.add(captured);
+      } else {
+        captured.group.state.isDirty = true;
+        loop.execute(() -> captureGroup(captured.group));
+      }
+    }
+    readyCheckpoints.clear();
+    isStoring = !current.isEmpty();
+    if (isStoring) {
+      loop.runInStoreOrder(
+          () -> current.stream().map(captured -> captured.writer.get()).toList(),
+          failures -> {
+            for (int i = 0; i < current.size(); i++) {
+              current.get(i).completion.accept(failures.get(i));
+            }
+            storeReadyCheckpoints();
+          });
+    }
   }
 
   /** Returns the failure of {@code machineCheckpoint}, after which the store is unchanged. */
