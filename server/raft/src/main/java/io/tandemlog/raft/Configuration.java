@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -85,12 +86,8 @@ public record Configuration(
 
   /**
    * Returns whether a candidate wins with the votes of the members that have reported these proofs
-   * and losses. It does not if the members that may have lost an entry can have committed it.
-   *
-   * <p>A unanimous election assumes that old disks are a minority. Damage takes one more copy, so
-   * once a member reports it, every member without proof may have lost the entry too. Skipped
-   * damage counts only beside an old disk, or unrelated damage on two disks would stop every idle
-   * group.
+   * and losses. It does not if the members that may have lost an entry, by the {@link LossRule},
+   * can have committed it.
    *
    * @param forkedMemberIds see {@link VoterState#forkedMemberIds}. A learner among them prevents
    *     the election, because it would depose the winner.
@@ -101,25 +98,20 @@ public record Configuration(
       List<Integer> forkedMemberIds) {
     Map<Integer, EntryId> proofs = new TreeMap<>(grantedProofs);
     forkedMemberIds.forEach(proofs::remove);
-    boolean isDamageReported =
-        getElectorate().stream().anyMatch(id -> losses.get(id) == EntryLoss.DAMAGE);
-    IntPredicate isDiskOld =
-        id -> losses.get(id) == EntryLoss.OLD_DISK || losses.get(id) == EntryLoss.LOST_WRITES;
-    // An operator has restored every voter. On machines that have booted since, nothing shows that
-    // the latest of the copies is old.
+    IntFunction<EntryLoss> getLoss = id -> losses.getOrDefault(id, EntryLoss.NONE);
+    // On machines that have booted since a restore, nothing shows that the latest copy is old.
     boolean isGroupRestored =
-        voters.stream().allMatch(isDiskOld::test)
+        voters.stream().allMatch(id -> getLoss.apply(id).isDiskOld())
             || voters.stream()
-                .noneMatch(id -> hasProof(id, proofs) || losses.get(id) == EntryLoss.LOST_WRITES);
-    boolean isRollbackReported = !isGroupRestored && voters.stream().anyMatch(isDiskOld::test);
+                .noneMatch(
+                    id -> hasProof(id, proofs) || getLoss.apply(id) == EntryLoss.LOST_WRITES);
+    LossRule rule =
+        new LossRule(
+            getElectorate().stream().anyMatch(id -> getLoss.apply(id) == EntryLoss.DAMAGE),
+            isGroupRestored,
+            voters.stream().anyMatch(id -> getLoss.apply(id).isDiskOld()));
     IntPredicate mayHaveLostEntry =
-        id ->
-            losses.get(id) == EntryLoss.DAMAGE
-                || losses.get(id) == EntryLoss.OLD_CONFIGURATION
-                || (isDiskOld.test(id) && !isGroupRestored)
-                || (losses.get(id) == EntryLoss.SKIPPED_DAMAGE && isRollbackReported)
-                || (losses.get(id) == EntryLoss.EMPTY_LOG && isVoter(id))
-                || (isDamageReported && !hasProof(id, proofs));
+        id -> rule.mayHaveLostEntry(getLoss.apply(id), isVoter(id), hasProof(id, proofs));
     return (hasQuorumWithProof(proofs) || proofs.keySet().containsAll(getElectorate()))
         && !canHaveCommitted(mayHaveLostEntry)
         && learners.stream().noneMatch(forkedMemberIds::contains);

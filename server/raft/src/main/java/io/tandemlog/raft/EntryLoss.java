@@ -18,5 +18,9 @@ public enum EntryLoss {
   /**
    * Damage has taken entries beyond the candidate's log, or every record of where its log ended.
    */
-  DAMAGE
+  DAMAGE;
+
+  boolean isDiskOld() {
+    return this == OLD_DISK || this == LOST_WRITES;
+  }
 }

@@ -115,13 +115,16 @@ final class BackgroundReplay {
     this.maxEntryCount = maxEntryCount;
     entryCount = maxEntryCount;
     groups.forEach(group -> members.add(requireNonNull(group.getMember())));
-    members.forEach(member -> member.isReplayingLog = true);
+    members.forEach(member -> member.integrity.setReplayingLog(true));
   }
 
   /** Reads the log twice: for the entries that later records have replaced, and for the others. */
   void startPass() {
-    members.forEach(member -> member.isReplayingLog &= isIncomplete(member));
-    members.removeIf(member -> !member.isReplayingLog);
+    members.forEach(
+        member ->
+            member.integrity.setReplayingLog(
+                member.integrity.isReplayingLog() && isIncomplete(member)));
+    members.removeIf(member -> !member.integrity.isReplayingLog());
     Map<Integer, Target> targets = new TreeMap<>();
     members.stream()
         .filter(BackgroundReplay::acceptsEntries)
@@ -173,7 +176,9 @@ final class BackgroundReplay {
   /** Only a checkpoint shows the cleaner the entries that the pass has found. */
   private void finishPass(Map<Integer, Target> targets, Runnable unpin) {
     checkpointTargets(targets.values(), unpin);
-    targets.values().forEach(target -> target.member.isReplayingLog = target.hasSkippedEntries);
+    targets
+        .values()
+        .forEach(target -> target.member.integrity.setReplayingLog(target.hasSkippedEntries));
     startPass();
   }
 
@@ -253,7 +258,7 @@ final class BackgroundReplay {
 
   private static boolean isIncomplete(GroupMember member) {
     return !member.isClosed()
-        && !member.failureHandler.isHalted()
+        && !member.integrity.isHalted()
         && !member.raft.getVoterState().isLogComplete();
   }
 

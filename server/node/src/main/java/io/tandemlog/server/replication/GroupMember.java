@@ -12,8 +12,8 @@ import io.tandemlog.raft.RaftEnvironment;
 import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.raft.RaftMessage.Append;
 import io.tandemlog.raft.ReplicaProof;
+import io.tandemlog.raft.VoterState;
 import io.tandemlog.server.kernel.RecoveryNumbers;
-import io.tandemlog.server.replication.api.RebuildState;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.server.replication.log.EntryRecord;
 import io.tandemlog.server.replication.log.RecordType;
@@ -38,14 +38,12 @@ final class GroupMember implements RaftEnvironment {
   final ReplicaGroup group;
   final Raft raft;
   final LocalReplica replica;
+  final ReplicaIntegrity integrity = new ReplicaIntegrity();
   final MachineFailureHandler failureHandler;
   final ExportDamage exportDamage = new ExportDamage(this::getNanos);
 
   /** By child id, once the group has a split to prepare. */
   final Map<Integer, ChildBuilder> childBuilders = new TreeMap<>();
-
-  /** Whether a {@link BackgroundReplay} may still add entries. */
-  boolean isReplayingLog;
 
   private final HostServices host;
   private final GroupState state;
@@ -56,7 +54,6 @@ final class GroupMember implements RaftEnvironment {
   private long timerNanos = Raft.NO_DEADLINE;
   private boolean isUpdateScheduled;
   private boolean isArchiving;
-  private boolean isResetDue;
   private boolean isClosed;
 
   GroupMember(HostServices host, ReplicaGroup group) {
@@ -223,6 +220,7 @@ final class GroupMember implements RaftEnvironment {
             && replica.isLoaded()
             && state.appliedIndex > 0
             && raft.getKnownCommitIndex() - state.appliedIndex <= CAUGHT_UP_ENTRY_COUNT;
+    VoterState voterState = raft.getVoterState();
     return new ReplicaStatus(
         state.groupId,
         raft.getRole(),
@@ -238,9 +236,9 @@ final class GroupMember implements RaftEnvironment {
         isCaughtUp,
         raft.hasProof(),
         !state.detached.isEmpty(),
-        getRebuildState(),
+        integrity.getRebuildState(voterState.isLogComplete(), exportDamage.isBlocking()),
         failureHandler.getRestartPoint(),
-        raft.getVoterState(),
+        voterState,
         followers);
   }
 
@@ -266,7 +264,7 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public boolean canLead() {
-    return !failureHandler.isHalted() && !isResetDue;
+    return integrity.canLead();
   }
 
   @Override
@@ -325,21 +323,8 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public EntryLoss getDiskLoss() {
-    if (!host.continuity.isDiskOld() && state.mayHaveHiddenEntries()) {
-      return EntryLoss.SKIPPED_DAMAGE;
-    }
-    // An only voter elects itself, so no other replica would compare logs with it.
-    boolean isConfigurationOld =
-        host.continuity.isDiskOld()
-            && state
-                .raftLog
-                .getConfiguration()
-                .voters()
-                .equals(List.of(host.cluster.getLocalNodeId()))
-            && (host.continuity.hasPeers(state.groupId)
-                || host.cluster.hasOtherHosts(state.groupId))
-            && !isRestartedByOperator();
-    return isConfigurationOld ? EntryLoss.OLD_CONFIGURATION : host.continuity.getDiskLoss();
+    return ReplicaIntegrity.classifyLoss(
+        host.continuity.getDiskLoss(), state.mayHaveHiddenEntries(), isOnlyVoterBesidePeers());
   }
 
   @Override
@@ -355,10 +340,10 @@ final class GroupMember implements RaftEnvironment {
 
   @Override
   public void requestRebuild(long sharedIndex) {
-    if (failureHandler.isHalted()) {
+    if (integrity.isHalted()) {
       failureHandler.onEntriesGivenUp(sharedIndex);
     } else if (!isArchiving) {
-      isResetDue = true;
+      integrity.markResetDue();
       scheduleUpdate();
       archiveEntries(sharedIndex, ForkArchiver.Outcome.REBUILD, group::reset);
     }
@@ -369,13 +354,10 @@ final class GroupMember implements RaftEnvironment {
     host.counters.increment(name);
   }
 
-  private RebuildState getRebuildState() {
-    if (failureHandler.isHalted()) {
-      return RebuildState.HALTED;
-    } else if (isReplayingLog && !raft.getVoterState().isLogComplete()) {
-      return RebuildState.REPLAYING_LOG;
-    }
-    return exportDamage.isBlocking() ? RebuildState.EXPORT_BLOCKED : RebuildState.NONE;
+  private boolean isOnlyVoterBesidePeers() {
+    return state.raftLog.getConfiguration().voters().equals(List.of(host.cluster.getLocalNodeId()))
+        && (host.continuity.hasPeers(state.groupId) || host.cluster.hasOtherHosts(state.groupId))
+        && !isRestartedByOperator();
   }
 
   /** Returns whether the log ends with the entry by which a command has started a new history. */

@@ -291,7 +291,7 @@ final class LocalReplica implements Replica {
       host.counters.increment("replication.apply_backlog_full");
       isLeaderWaiting = true;
     }
-    return !isLeaderWaiting && !member.failureHandler.isHalted();
+    return !isLeaderWaiting && !member.integrity.isHalted();
   }
 
   boolean isLoaded() {

@@ -232,7 +232,7 @@ final class LostReplicas {
     GroupMember member = group.getMember();
     boolean mayReplay =
         member != null
-            && member.isReplayingLog
+            && member.integrity.isReplayingLog()
             && !member.raft.getVoterState().isLogComplete()
             && hasFirstEntry(host.log, group.state);
     pinCount.incrementAndGet();

@@ -4,6 +4,8 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.raft.RaftMessage.LeaderQuery;
+import io.tandemlog.server.replication.ReplicaIntegrity.State;
+import io.tandemlog.server.replication.ReplicaIntegrity.Transition;
 import io.tandemlog.server.replication.api.RestartPoint;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.wire.AppliedQuery;
@@ -38,6 +40,7 @@ final class MachineFailureHandler {
   private final HostServices host;
   private final GroupMember member;
   private final GroupState state;
+  private final ReplicaIntegrity integrity;
 
   /** The answers to the latest query that cover this replica's commit index, by node id. */
   private final Map<Integer, AppliedReport> reports = new TreeMap<>();
@@ -51,9 +54,6 @@ final class MachineFailureHandler {
   /** The state before the last failure, from which a recovery can restart the group. */
   private RestartPoint restartPoint = RestartPoint.NONE;
 
-  private boolean isRewindDue;
-  private boolean isHalted;
-  private boolean isAwaitingSnapshot;
   private boolean areCopiesCounted;
   private boolean isQueryScheduled;
 
@@ -61,6 +61,7 @@ final class MachineFailureHandler {
     this.host = host;
     this.member = member;
     state = member.group.state;
+    integrity = member.integrity;
   }
 
   /** Rethrows a failure of the storage, which concerns all replicas of the node. */
@@ -73,22 +74,10 @@ final class MachineFailureHandler {
     }
   }
 
-  boolean isHalted() {
-    return isHalted;
-  }
-
-  /**
-   * Returns whether the replica has halted and saved its entries, so that a snapshot may replace
-   * it.
-   */
-  boolean isAwaitingSnapshot() {
-    return isAwaitingSnapshot;
-  }
-
   /** Returns {@link RestartPoint#NONE} unless the replica has halted, and can restart its group. */
   RestartPoint getRestartPoint() {
     // Damage can have shortened the log since the failure.
-    return isHalted && restartPoint.lastEntry().index() <= state.commitIndex
+    return integrity.isHalted() && restartPoint.lastEntry().index() <= state.commitIndex
         ? restartPoint
         : RestartPoint.NONE;
   }
@@ -118,9 +107,9 @@ final class MachineFailureHandler {
         state.groupId,
         state.appliedIndex,
         failure);
-    if (!member.isClosed() && !isRewindDue) {
+    if (!member.isClosed() && integrity.getState() == State.CONSISTENT) {
       host.counters.increment("replication.state_machine_failed");
-      isRewindDue = true;
+      integrity.applyTransition(Transition.FAIL);
       restartPoint = pointBeforeFailure;
       disputedIndex = member.replica.isLoaded() ? state.appliedIndex + 1 : NO_DISPUTED_ENTRY;
       member.raft.resign();
@@ -136,12 +125,12 @@ final class MachineFailureHandler {
    * keeps them. Called before each checkpoint, when no other one of the group is in progress.
    */
   void rewindIfDue() {
-    if (!isRewindDue) {
+    if (integrity.getState() != State.REWIND_DUE) {
       return;
     }
-    isRewindDue = false;
     state.rewindToCheckpoint();
     if (state.checkpointIndex > reloadedIndex) {
+      integrity.applyTransition(Transition.RELOAD);
       reloadedIndex = state.checkpointIndex;
       member.group.reloadStateMachine();
     } else {
@@ -151,7 +140,7 @@ final class MachineFailureHandler {
           state.appliedIndex,
           state.commitIndex);
       host.counters.increment("replication.replica_halted");
-      isHalted = true;
+      integrity.applyTransition(Transition.HALT);
       if (disputedIndex != NO_DISPUTED_ENTRY && restartPoint.equals(RestartPoint.NONE)) {
         restartPoint = captureRestartPoint();
       }
@@ -165,7 +154,7 @@ final class MachineFailureHandler {
    * On an operator's word, counts the peers that have received the disputed entry in a snapshot.
    */
   void countCopies() {
-    areCopiesCounted = isHalted;
+    areCopiesCounted = integrity.isHalted();
   }
 
   /**
@@ -202,7 +191,7 @@ final class MachineFailureHandler {
 
   /** The leader alone proves nothing: its own state may be the wrong one. */
   void onReport(int sourceNodeId, AppliedReport report) {
-    if (!isHalted || report.appliedIndex() < state.commitIndex) {
+    if (!integrity.isHalted() || report.appliedIndex() < state.commitIndex) {
       return;
     }
     reports.put(sourceNodeId, report);
@@ -214,12 +203,12 @@ final class MachineFailureHandler {
 
   /** The replica keeps its data until the snapshot is durable, because the sender may be lost. */
   private void requestSnapshot() {
-    if (!isAwaitingSnapshot) {
+    if (!integrity.isAwaitingSnapshot()) {
       member.archiveEntries(
           0,
           ForkArchiver.Outcome.REBUILD,
           () -> {
-            isAwaitingSnapshot = true;
+            integrity.applyTransition(Transition.SAVE_ENTRIES);
             queryPeers();
           });
     }
@@ -232,8 +221,7 @@ final class MachineFailureHandler {
         ForkArchiver.Outcome.TRUNCATION,
         () -> {
           int leaderId = member.raft.getLeaderId();
-          isHalted = false;
-          isAwaitingSnapshot = false;
+          integrity.applyTransition(Transition.TRUNCATE_LOG);
           areCopiesCounted = false;
           state.truncateLog(lastIndex);
           member.group.repair.onLogRewritten();
@@ -246,7 +234,7 @@ final class MachineFailureHandler {
   }
 
   private void queryPeers() {
-    if (member.isClosed() || !isHalted) {
+    if (member.isClosed() || !integrity.isHalted()) {
       return;
     }
     AppliedReport leaderReport = reports.get(member.raft.getLeaderId());
@@ -256,7 +244,8 @@ final class MachineFailureHandler {
     Set<Integer> peerIds = new TreeSet<>(configuration.voters());
     peerIds.add(member.raft.getLeaderId());
     AppliedQuery query =
-        new AppliedQuery(areCopiesCounted ? NO_DISPUTED_ENTRY : disputedIndex, isAwaitingSnapshot);
+        new AppliedQuery(
+            areCopiesCounted ? NO_DISPUTED_ENTRY : disputedIndex, integrity.isAwaitingSnapshot());
     for (int peerId : peerIds) {
       if (peerId != Raft.NO_MEMBER && peerId != host.cluster.getLocalNodeId()) {
         host.messenger.send(peerId, state.groupId, AppliedQuery.TYPE, query);

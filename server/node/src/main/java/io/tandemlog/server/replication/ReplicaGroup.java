@@ -135,7 +135,7 @@ final class ReplicaGroup {
    * snapshot.
    */
   boolean areStagedTablesFree() {
-    return requireNonNull(member).replica.isLoaded() || member.failureHandler.isHalted();
+    return requireNonNull(member).replica.isLoaded() || member.integrity.isHalted();
   }
 
   void discardImport() {
@@ -147,9 +147,9 @@ final class ReplicaGroup {
   }
 
   void onSnapshotChunk(int sourceNodeId, SnapshotChunk chunk) {
-    boolean isRequested = requireNonNull(member).failureHandler.isAwaitingSnapshot();
+    boolean isRequested = requireNonNull(member).integrity.isAwaitingSnapshot();
     if (!member.acceptLeader(sourceNodeId, chunk.term())
-        || (member.failureHandler.isHalted() && !isRequested)) {
+        || (member.integrity.isHalted() && !isRequested)) {
       return;
     }
     EntryDigest lastEntry = chunk.header().getLastEntry();
@@ -171,7 +171,7 @@ final class ReplicaGroup {
 
   /** Replaces the replica by the staged, flushed snapshot. Returns false if the log is full. */
   boolean installSnapshot(SnapshotHeader header, long importPosition) {
-    if (requireNonNull(member).failureHandler.isHalted()) {
+    if (requireNonNull(member).integrity.isHalted()) {
       // The snapshot can end before entries that the halted replica has acknowledged.
       member.withdrawProof();
       state.hardState = state.hardState.withDiscardedLog(state.getLastKnownEntry());

@@ -137,7 +137,7 @@ public final class ReplicationHost {
    */
   public void restartAsOnlyVoter(int groupId, long term) {
     GroupMember member = findMember(groupId);
-    if (member != null && member.failureHandler.isHalted()) {
+    if (member != null && member.integrity.isHalted()) {
       member.failureHandler.restartGroup(term);
     } else if (member != null) {
       member.restartAsOnlyVoter(term);
@@ -151,7 +151,7 @@ public final class ReplicationHost {
   public void discardReplica(int groupId, long term, EntryId lastKeptEntry) {
     GroupMember member = findMember(groupId);
     if (member != null
-        && !member.failureHandler.isHalted()
+        && !member.integrity.isHalted()
         && member.raft.getTerm() == term
         && member.group.state.raftLog.getLastEntry().compareTo(lastKeptEntry) > 0) {
       member.requestRebuild(lastKeptEntry.index());

@@ -238,7 +238,7 @@ final class SnapshotReceiver {
     }
     if (logged.getLast().part.isLast) {
       // A halted replica has saved its entries already.
-      if (oldLastEntry.index() == 0 || member.failureHandler.isHalted()) {
+      if (oldLastEntry.index() == 0 || member.integrity.isHalted()) {
         flushTables();
       } else {
         host.checkpointer.checkpointGroup(group, this::compareWithOldReplica);
