@@ -271,6 +271,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 - [Review of changed tests](measurements/review-of-changed-tests.md)
 - [Review of the replaced cases](measurements/review-of-replaced-cases.md)
 - [Three mistakes of the simulator](measurements/simulator-mistakes.md)
+- [The cost of a seed](measurements/simulator-speed.md)
 
 ## Bugs
 

@@ -48,3 +48,11 @@ The recovery stays manual, because it drops committed entries. In the tests the 
 
 `InconsistentReplicaTest` loses a disk after each step. The simulator's fault `INCONSISTENT_LEADER` deletes a stream from a leader's store, and crashes nodes during the recovery. The scripts
 are `inconsistent_replica.py --leader` and `halted_replicas_emptied_early.py` in `testing/faults/storage/`.
+
+## One state machine, and a table for elections
+
+Five flags in two classes said whether a replica may apply, store and lead. `ReplicaIntegrity` now has them, with four states and five checked transitions, and it classifies the loss that the replica reports with its votes.
+`LossRule` is the table by which an election counts such losses. It replaces six clauses in `Configuration.isElectedBy`.
+
+The old and the new rule give the same winners in all 132,768 combinations of answers from up to five members. 120 seeds have the same trace hashes before and after.
+The facts that a start's replay finds, such as skipped damage and lost tables, stay in `GroupState`, because they outlive a generation of the replica and its `ReplicaIntegrity`.
