@@ -81,7 +81,7 @@ def run_test(cluster):
 def main():
     if "--client" in sys.argv:
         return asyncio.run(commit_on_each_line(sys.argv[-1]))
-    cluster = netrig.Cluster(1, ["--retry-window", "20s"])
+    cluster = netrig.Cluster(1, ["--retry-window", "20s"], "-XX:MaxRAM=1g")
     try:
         outcome = run_test(cluster)
         assert outcome

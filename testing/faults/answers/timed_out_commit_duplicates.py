@@ -82,7 +82,7 @@ async def run_test(cluster):
 
 
 def main():
-    cluster = netrig.Cluster(3, ["--retry-window", "5s", "--key-window", "15s"])
+    cluster = netrig.Cluster(3, ["--retry-window", "5s", "--key-window", "15s"], "-XX:MaxRAM=1g")
     try:
         copy_count = asyncio.run(run_test(cluster))
     except Exception as error:

@@ -27,7 +27,8 @@ MAX_EXPECTED_SECONDS = 5
 
 async def run_test():
     cluster = Cluster(
-        options=["--sync-interval-micros", get_option("--sync-interval-micros", "20000")]
+        options=["--sync-interval-micros", get_option("--sync-interval-micros", "20000")],
+        java_options="-XX:MaxRAM=2g",
     ).form_cluster(12)
     agent, receiver, other = (cluster.find_names("agent", partition)[0] for partition in range(3))
     flow_client, other_client = (tandemlog.Client(cluster.get_addresses()) for _ in range(2))

@@ -48,7 +48,7 @@ def limit_node_links(cluster):
 
 
 async def run_test():
-    cluster = Cluster().form_cluster(12)
+    cluster = Cluster(java_options="-XX:MaxRAM=2g").form_cluster(12)
     time.sleep(3)
     status = cluster.get_status()
     leaders = [partition["leader"] for partition in status["partitions"]]

@@ -20,7 +20,7 @@ RECEIVER = "retired-agent".ljust(get_option("--name-bytes", 255), "x")
 
 
 async def run_test():
-    cluster = Cluster().form_cluster(12)
+    cluster = Cluster(java_options="-XX:MaxRAM=2g").form_cluster(12)
     [neighbor] = cluster.find_names("agent", get_partition(RECEIVER, 12))
     client = tandemlog.Client(cluster.get_addresses(), commit_timeout=20)
     await client.commit(Transaction().append(RECEIVER, "record"))

@@ -23,7 +23,7 @@ SECONDS = get_option("--seconds", 120)
 
 
 async def run_test():
-    cluster = Cluster().form_cluster(12)
+    cluster = Cluster(java_options="-XX:MaxRAM=2g").form_cluster(12)
     status = cluster.get_status()
     drained_node = status["partitions"][0]["leader"]
     streams = [cluster.find_names("queue", partition)[0] for partition in (0, 1)]

@@ -20,26 +20,20 @@ import sys
 import tempfile
 import threading
 import time
-import traceback
 from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
 from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
+from rigs.common import run_and_exit
+from rigs.common import wait_until as wait_for
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
 TANDEM = os.environ.get("TANDEM_BIN", "bin/tandem")
 BASE = int(os.environ.get("AUDIT_PORT", "13000"))
 HTTP_PORT_OFFSET = 1000
-
-
-def wait_for(predicate, seconds):
-    deadline = time.monotonic() + seconds
-    while not (value := predicate()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return value
 
 
 def call(port, method, path, body=None, headers=None, timeout=10):
@@ -340,16 +334,4 @@ def count_lost(acknowledged, records):
 
 
 def run(scenario):
-    """`scenario` returns (whether the fault showed, a one-line verdict)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    try:
-        is_fault, verdict = scenario()
-        code, verdict = int(bool(is_fault)), ("FAULT: " if is_fault else "held: ") + verdict
-    except Exception as error:
-        traceback.print_exc()
-        code, verdict = 2, f"inconclusive: {error!r}"
-    finally:
-        for cluster in Cluster.opened:
-            cluster.close()
-    print(verdict, flush=True)
-    os._exit(code)
+    run_and_exit(scenario, Cluster.opened)

@@ -18,13 +18,13 @@ import subprocess
 import sys
 import tempfile
 import time
-import traceback
 from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
 from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
+from rigs.common import run_and_exit
 
 sys.dont_write_bytecode = True
 TANDEM = os.path.abspath("bin/tandem")
@@ -287,16 +287,4 @@ class WebSocket:
 
 
 def run_scenario(scenario):
-    """scenario returns (whether the bug shows, a verdict of one line)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        has_bug, verdict = scenario()
-        exit_code, verdict = int(bool(has_bug)), ("BUG: " if has_bug else "OK: ") + verdict
-    except Exception as error:
-        traceback.print_exc()
-        exit_code, verdict = 2, f"NOT STAGED: {error!r}"
-    finally:
-        for cluster in Cluster.instances:
-            cluster.close()
-    print(verdict, flush=True)
-    os._exit(exit_code)
+    run_and_exit(scenario, Cluster.instances)

@@ -31,7 +31,7 @@ def run(cluster):
             client for name, client in load.call("sample").items() if name.startswith("dashboard")
         ]
         delays.extend(client["delivery_ms"] for client in dashboards)
-        rig.log(
+        rig.log_step(
             "follows per node:",
             count_follows(),
             "dashboards' nodes:",

@@ -44,7 +44,9 @@ def run(cluster):
         remaining = waiting & find_unserved_clients()
         seconds += [time.monotonic() - start] * len(waiting - remaining)
         waiting = remaining
-    rig.log("clients by seconds without a gateway:", dict(collections.Counter(map(round, seconds))))
+    rig.log_step(
+        "clients by seconds without a gateway:", dict(collections.Counter(map(round, seconds)))
+    )
     if waiting or sum(each > 5 for each in seconds) >= 3:
         return (
             f"{sum(each > 5 for each in seconds)} of {len(seconds)} clients had no gateway for "

@@ -40,7 +40,7 @@ def run(cluster):
             f"{cluster.get_status(2).get('state')}, and the node says: "
             f"{cluster.get_status(NODE_COUNT).get('summary')}"
         )
-    rig.log("joined")
+    rig.log_step("joined")
 
 
 rig.run_test(run, NODE_COUNT, 1)

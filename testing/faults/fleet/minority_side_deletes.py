@@ -36,7 +36,9 @@ def run(cluster):
     accepted = []
     for command in (("append", STREAM, "fourth"), ("trim", STREAM, "1"), ("delete", STREAM)):
         result = cluster.run_cli(*command, "--timeout", "5s", nodes=side)
-        rig.log(*command, "->", result.returncode, (result.stdout + result.stderr).strip()[:200])
+        rig.log_step(
+            *command, "->", result.returncode, (result.stdout + result.stderr).strip()[:200]
+        )
         assert result.returncode != 2, "invalid command"
         accepted += [command[0]] if result.returncode == 0 else []
     cluster.heal_links()

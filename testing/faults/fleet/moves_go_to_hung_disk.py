@@ -36,7 +36,7 @@ def run(cluster):
             faulty_id in partition["target"] for partition in cluster.get_status()["partitions"]
         )
 
-    rig.log("replicas assigned to the faulty node:", count_replicas())
+    rig.log_step("replicas assigned to the faulty node:", count_replicas())
     if rig.IS_CONTROL:
         cluster.signal_nodes([FAULTY_NODE])
     else:
@@ -51,7 +51,7 @@ def run(cluster):
     assert rig.IS_CONTROL or any(
         member["disk"] == "stalled" for member in cluster.get_status()["nodes"]
     ), "no disk has stalled"
-    rig.log("after three rebuild delays:", count_replicas())
+    rig.log_step("after three rebuild delays:", count_replicas())
     if "--rebuild" in sys.argv:
         cluster.signal_nodes([REMOVED_NODE])
         cluster.wait_healthy(60)
@@ -65,7 +65,7 @@ def run(cluster):
             )
         return None
     result = cluster.run_cli("node", "remove", cluster.get_addresses([REMOVED_NODE]), timeout=60)
-    rig.log(
+    rig.log_step(
         "node remove exited with",
         result.returncode,
         "and the faulty node is assigned",

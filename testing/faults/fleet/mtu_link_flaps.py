@@ -34,7 +34,7 @@ def run(cluster):
         cluster.get_metrics(node).get('events_total{event="session.direct_link_healed"}', 0)
         for node in PAIR
     )
-    rig.log(
+    rig.log_step(
         "the longest commit of each 5 s, in ms:",
         delays,
         "returns to the direct link:",

@@ -13,27 +13,15 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parent.parent))
 from cluster_identity import get_join_environment, initialize_cluster
+from rigs.common import log_step, wait_until  # noqa: F401
 
 PORT = int(os.environ.get("TEST_PORT", "10000"))
 IS_CONTROL = "--control" in sys.argv
-START_SECONDS = time.monotonic()
-
-
-def log(*values):
-    print(f"{time.monotonic() - START_SECONDS:6.1f}", *values, flush=True)
-
-
-def wait_until(predicate, seconds, interval=0.25):
-    deadline = time.monotonic() + seconds
-    while not (value := predicate()) and time.monotonic() < deadline:
-        time.sleep(interval)
-    return value
 
 
 def map_parallel(function, items):

@@ -32,7 +32,7 @@ def run(cluster):
             metrics.get('sessions{route="relayed"}', 0)
             for metrics in rig.map_parallel(cluster.get_metrics, zone_a)
         )
-        rig.log(
+        rig.log_step(
             f"{time.monotonic() - start:.0f} s after the cut: {relayed_count:.0f} of "
             f"{len(zone_a) * len(zone_b)} pairs are relayed,",
             load.call("count"),
@@ -42,7 +42,7 @@ def run(cluster):
     if problems := load.call("check", 30):
         return f"after the cut: {problems}"
     longest_millis = max(client["commit_ms"] for client in load.call("sample").values())
-    rig.log("longest commit:", longest_millis, "ms")
+    rig.log_step("longest commit:", longest_millis, "ms")
     if longest_millis >= 8000:
         return f"a commit waited for {longest_millis} ms"
 

@@ -57,7 +57,7 @@ def run(cluster: rig.Cluster) -> str | None:
     exit_code = benchmark.wait()
     report = json.loads(report_file.read_text())
     for field in ("counts", "check", "delivery_ms", "errors"):
-        rig.log(field, report[field])
+        rig.log_step(field, report[field])
     if exited_nodes := sorted(set(cluster.processes) - set(cluster.list_running())):
         return f"nodes {exited_nodes} exited"
     if exit_code or report["unfinished"]:

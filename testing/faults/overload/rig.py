@@ -15,14 +15,13 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
-import traceback
 from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
 from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
+from rigs.common import log_step, run_and_exit, wait_until  # noqa: F401
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
@@ -30,18 +29,6 @@ TANDEM = "bin/tandem"
 BASE_PORT = int(os.environ.get("TEST_PORT", "16000"))
 HTTP_PORT_OFFSET = 50
 IS_CONTROL = "--control" in sys.argv
-START_TIME = time.monotonic()
-
-
-def log_step(message):
-    print(f"[{time.monotonic() - START_TIME:5.1f} s] {message}", flush=True)
-
-
-def wait_until(predicate, timeout_seconds):
-    deadline = time.monotonic() + timeout_seconds
-    while not (value := predicate()) and time.monotonic() < deadline:
-        time.sleep(0.25)
-    return value
 
 
 class Cluster:
@@ -247,16 +234,4 @@ class Cluster:
 
 
 def run_scenario(scenario):
-    """`scenario` returns (whether the bug showed, a one-line verdict)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        has_bug, verdict = scenario()
-        exit_code, verdict = int(bool(has_bug)), ("BUG: " if has_bug else "held: ") + verdict
-    except Exception as error:
-        traceback.print_exc()
-        exit_code, verdict = 2, f"not staged: {error!r}"
-    finally:
-        for cluster in Cluster.opened:
-            cluster.close()
-    print(verdict, flush=True)
-    os._exit(exit_code)
+    run_and_exit(scenario, Cluster.opened)

@@ -13,7 +13,7 @@ from rig import (
     Cluster,
     LogFiles,
     asyncio,
-    print_progress,
+    log_step,
     read_data,
     run_scenario,
     tandemlog,
@@ -73,11 +73,11 @@ async def run():
         else:
             await client.delete("temporary")
         event = "scrub.damaged_log" if IS_CONTROL else "cleaner.stopped_at_damage"
-        print_progress("zeroed the segments")
+        log_step("zeroed the segments")
         assert await asyncio.to_thread(
             wait_until, lambda: cluster.get_event_count(0, event), 120
         ), f"no {event} event"
-        print_progress("the node has found the damage")
+        log_step("the node has found the damage")
 
         is_repaired = await asyncio.to_thread(
             wait_until,
@@ -86,7 +86,7 @@ async def run():
         )
         repaired_count = cluster.get_event_count(0, "record.repaired")
         verdict = f"{repaired_count} records were repaired, and the scrub has {get_scrub_status()}"
-        print_progress("stopped waiting for the repair")
+        log_step("stopped waiting for the repair")
         if not is_repaired:
             return True, verdict
         records = sorted(await read_data(client, "permanent"))

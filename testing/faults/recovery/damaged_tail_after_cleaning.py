@@ -12,7 +12,7 @@ from rig import (
     LogFiles,
     append_records,
     asyncio,
-    print_progress,
+    log_step,
     run_scenario,
     select_led_streams,
     tandemlog,
@@ -75,13 +75,13 @@ async def run():
         assert end_index - start_index <= 512 << 10, "the copies are not at the end of the log"
         if not IS_CONTROL:
             log.write_block(log.start_position + start_index, bytes(end_index - start_index))
-            print_progress(f"zeroed the last {end_index - start_index} bytes of the log")
+            log_step(f"zeroed the last {end_index - start_index} bytes of the log")
 
         cluster.start_nodes(0)
         assert await asyncio.to_thread(cluster.wait_verified_leader, 0), "the node is not verified"
         await wait_for_leader(client, node_id, [stream])
         await append_numbered_records(client, "private-00")
-        print_progress(
+        log_step(
             f"scrub {cluster.get_node_status(0)['scrub']['state']}, cluster "
             f"{cluster.get_status()['state']}"
         )
@@ -97,7 +97,7 @@ async def run():
             for record in records
             if record.data != create_data(stream, record.offset)
         ]
-        print_progress(
+        log_step(
             "records that only the read has found to be damaged:",
             cluster.get_event_count(0, "record.repaired"),
         )

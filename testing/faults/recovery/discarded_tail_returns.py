@@ -14,7 +14,7 @@ from rig import (
     Cluster,
     LogFiles,
     asyncio,
-    print_progress,
+    log_step,
     read_data,
     run_scenario,
     tandemlog,
@@ -79,8 +79,8 @@ async def run():
             assert time.monotonic() < deadline, "the node has not recovered its log"
     cluster.kill_nodes(0)
     if not await restart_node(cluster):
-        print_progress(cluster.get_status()["summary"])
-        print_progress(
+        log_step(cluster.get_status()["summary"])
+        log_step(
             "trust-disk exits with",
             cluster.run_command("node", "trust-disk", "--all", "--accept-data-loss").returncode,
         )

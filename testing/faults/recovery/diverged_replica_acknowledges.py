@@ -12,7 +12,7 @@ from rig import (
     Cluster,
     LogFiles,
     asyncio,
-    print_progress,
+    log_step,
     read_data,
     run_scenario,
     select_led_streams,
@@ -71,7 +71,7 @@ async def run():
             ),
             30,
         )
-        print_progress("B is back, the cluster is healthy, and C is safe to stop")
+        log_step("B is back, the cluster is healthy, and C is safe to stop")
         cluster.stop_nodes(C)
         await append_texts(client, stream, "later", LATER_RECORD_COUNT)
     await asyncio.sleep(1)
@@ -79,7 +79,7 @@ async def run():
         LogFiles(cluster.get_data_directory(node)).read_bytes().count(b"later-")
         for node in (A, B, C)
     ]
-    print_progress(
+    log_step(
         f"of {LATER_RECORD_COUNT} later acknowledged records, the logs of A, B and C "
         f"have {copy_counts}"
     )

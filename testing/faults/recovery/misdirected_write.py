@@ -11,8 +11,8 @@ from rig import (
     Cluster,
     LogFiles,
     asyncio,
+    log_step,
     os,
-    print_progress,
     read_data,
     run_scenario,
     select_led_streams,
@@ -56,7 +56,7 @@ async def run():
         aligned_pairs = [
             pair for pair in pairs if (indexes[pair[0]] - indexes[pair[1]]) % log.BLOCK_BYTES == 0
         ]
-        print_progress(
+        log_step(
             f"{len(aligned_pairs)} of {len(pairs)} pairs of records have the same index "
             f"within their blocks"
         )

@@ -16,7 +16,7 @@ from rig import (
     LogFiles,
     append_records,
     asyncio,
-    print_progress,
+    log_step,
     run_scenario,
     tandemlog,
     wait_until,
@@ -81,7 +81,7 @@ async def run():
         result = cluster.run_command(
             "node", "trust-disk", "--all", "--accept-data-loss", nodes=holders, timeout_seconds=20
         )
-        print_progress("trust-disk:", result.returncode, result.stdout, result.stderr)
+        log_step("trust-disk:", result.returncode, result.stdout, result.stderr)
 
     def is_leader():
         partitions = cluster.get_status(gateway).get("partitions")

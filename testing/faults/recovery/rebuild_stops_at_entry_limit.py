@@ -8,7 +8,7 @@ The rebuild stops at a limit of entries, and the only command that ends the wait
 
 import re
 
-from rig import IS_CONTROL, Cluster, asyncio, print_progress, run_scenario, tandemlog
+from rig import IS_CONTROL, Cluster, asyncio, log_step, run_scenario, tandemlog
 
 STREAMS = [f"agent-{index}" for index in range(100)]
 RECORDS_PER_STREAM = 2500
@@ -26,7 +26,7 @@ async def run():
         acknowledged_count = sum(
             state.next_offset for state in await asyncio.gather(*map(client.stat, STREAMS))
         )
-        print_progress(acknowledged_count, "records are acknowledged")
+        log_step(acknowledged_count, "records are acknowledged")
         cluster.stop_nodes(0)
         max(
             (cluster.get_data_directory(0) / "tandem/store").glob("*.sst"),
@@ -40,9 +40,9 @@ async def run():
         cluster.max_ram = "2g"
         cluster.start_nodes(0)
         if not await asyncio.to_thread(cluster.wait_healthy, 0, 25):
-            print_progress(cluster.get_status()["summary"])
-            print_progress(re.findall("Group .* has lost its tables.*", cluster.read_output(0))[:3])
-            print_progress(
+            log_step(cluster.get_status()["summary"])
+            log_step(re.findall("Group .* has lost its tables.*", cluster.read_output(0))[:3])
+            log_step(
                 "trust-disk exits with",
                 cluster.run_command("node", "trust-disk", "--all", "--accept-data-loss").returncode,
             )

@@ -36,7 +36,7 @@ async def run():
             log.write_block(
                 log.start_position + log.read_bytes().index(data[:64]), bytes([data[0] ^ 0b11])
             )
-        limit_bandwidth("40mbit")
+        limit_bandwidth("40mbit", burst="128kb")
         cluster.start_nodes(0)
         await wait_for_leader(client, node_id, [stream])
         try:

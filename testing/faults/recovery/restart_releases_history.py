@@ -13,7 +13,7 @@ from rig import (
     Cluster,
     LogFiles,
     asyncio,
-    print_progress,
+    log_step,
     read_data,
     run_scenario,
     tandemlog,
@@ -37,9 +37,7 @@ async def run():
         assert cluster.wait_healthy()
         wait_until(lambda: cluster.get_event_count(0, "cleaner.released_log"), 10)
         cluster.stop_nodes(0)
-    print_progress(
-        "the log starts at position", LogFiles(cluster.get_data_directory(0)).start_position
-    )
+    log_step("the log starts at position", LogFiles(cluster.get_data_directory(0)).start_position)
     max(
         (cluster.get_data_directory(0) / "tandem/store").glob("*.sst"),
         key=lambda path: path.stat().st_size,
@@ -50,16 +48,16 @@ async def run():
 
     cluster.start_nodes(0)
     if not cluster.wait_healthy(0, 25):
-        print_progress(cluster.get_status()["summary"])
-        print_progress(re.findall("Group .* has lost its tables.*", cluster.read_output(0))[:2])
-        print_progress(
+        log_step(cluster.get_status()["summary"])
+        log_step(re.findall("Group .* has lost its tables.*", cluster.read_output(0))[:2])
+        log_step(
             "trust-disk exits with",
             cluster.run_command(
                 "node", "trust-disk", "--all", "--accept-data-loss", timeout_seconds=20
             ).returncode,
         )
         cluster.wait_healthy(0, 15)
-        print_progress(cluster.get_status()["summary"])
+        log_step(cluster.get_status()["summary"])
     assert "has lost its tables" in cluster.read_output(0)
     async with tandemlog.connect(cluster.get_addresses(), request_timeout=5) as client:
         results = await asyncio.gather(

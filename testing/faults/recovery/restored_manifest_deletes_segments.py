@@ -12,7 +12,7 @@ from rig import (
     IS_CONTROL,
     Cluster,
     append_records,
-    print_progress,
+    log_step,
     run_scenario,
     tandemlog,
     wait_until,
@@ -39,7 +39,7 @@ async def run():
     manifest.write_bytes(backup)
     cluster.start_nodes(0)
     is_healthy = cluster.wait_healthy(0, 15)
-    print_progress(
+    log_step(
         "healthy" if is_healthy else re.findall("cannot be opened: .*", cluster.read_output(0))[-1]
     )
     deleted_segments = segments - set(log_directory.glob("*.segment"))

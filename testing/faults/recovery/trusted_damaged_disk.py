@@ -7,7 +7,7 @@ A and B commit while C is down. A loses the segment with those records, and B is
 `old_disk`.
 """
 
-from rig import IS_CONTROL, Cluster, LogFiles, asyncio, print_progress, run_scenario, tandemlog
+from rig import IS_CONTROL, Cluster, LogFiles, asyncio, log_step, run_scenario, tandemlog
 
 STREAM = "agent-1"
 
@@ -38,7 +38,7 @@ async def run():
         cluster.start_nodes(0, 2)
         assert await asyncio.to_thread(lambda: cluster.wait_ready(0) and cluster.wait_ready(2))
         await asyncio.sleep(5)
-        print_progress(
+        log_step(
             "continuity:",
             cluster.get_node_status(0)["continuity"],
             "| status:",
@@ -52,7 +52,7 @@ async def run():
             "--accept-data-loss",
             nodes=[0, 2],
         )
-        print_progress(
+        log_step(
             "trust-disk exits with", result.returncode, (result.stdout + result.stderr).strip()
         )
         if "cannot be trusted" in result.stderr:

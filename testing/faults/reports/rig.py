@@ -12,14 +12,13 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
-import traceback
 from pathlib import Path
 from typing import ClassVar
 
 sys.path.append(str(Path(__file__).parent.parent))
 from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
+from rigs.common import run_and_exit, wait_until
 
 sys.dont_write_bytecode = True
 PYTHON_CLIENT_PATH = os.path.abspath("clients/python/src")
@@ -27,13 +26,6 @@ sys.path.insert(0, PYTHON_CLIENT_PATH)
 TANDEM = os.environ.get("TANDEM_BIN", os.path.abspath("bin/tandem"))
 BASE_PORT = int(os.environ.get("TEST_PORT", "24000"))
 IS_CONTROL = "--control" in sys.argv
-
-
-def wait_until(predicate, timeout_s):
-    deadline = time.monotonic() + timeout_s
-    while not (value := predicate()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return value
 
 
 def send_request(port, method, path, body=None, headers=None, timeout_s=10):
@@ -189,17 +181,5 @@ class Cluster:
         shutil.rmtree(self.continuity_directory, ignore_errors=True)
 
 
-def run_test(test):
-    """Runs `test`, which returns whether the bug showed and a one-line description."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    try:
-        has_bug, description = test()
-        code, verdict = int(bool(has_bug)), ("FAIL: " if has_bug else "PASS: ") + description
-    except Exception as error:
-        traceback.print_exc()
-        code, verdict = 2, f"NOT STAGED: {error!r}"
-    finally:
-        for cluster in Cluster.instances:
-            cluster.close()
-    print(verdict, flush=True)
-    os._exit(code)
+def run_test(scenario):
+    run_and_exit(scenario, Cluster.instances)

@@ -16,7 +16,6 @@ import sys
 import tempfile
 import threading
 import time
-import traceback
 import uuid
 from functools import partial
 from pathlib import Path
@@ -25,24 +24,13 @@ from typing import ClassVar
 sys.path.append(str(Path(__file__).parent.parent))
 from cluster_identity import get_join_environment, initialize_cluster
 from idempotency_keys import add_missing_keys
+from rigs.common import log_step, run_and_exit, wait_until
 
 sys.path.insert(0, "clients/python/src")
 BASE_PORT = int(os.environ.get("TEST_PORT", "20000"))
 HTTP_PORT_OFFSET = 10
 IS_CONTROL = "--control" in sys.argv
-START_TIME = time.monotonic()
 NODES = (0, 1, 2)
-
-
-def log_step(*parts):
-    print(f"[{time.monotonic() - START_TIME:6.1f}]", *parts, flush=True)
-
-
-def wait_until(predicate, seconds):
-    deadline = time.monotonic() + seconds
-    while not (value := predicate()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return value
 
 
 def count_lost_records(acknowledged, records):
@@ -415,16 +403,4 @@ class NamespacedCluster(Cluster):
 
 
 def run_scenario(scenario):
-    """`scenario` returns (whether the bug showed, a one-line verdict)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        has_bug, verdict = scenario()
-        code, verdict = int(bool(has_bug)), ("BUG: " if has_bug else "correct: ") + verdict
-    except (Exception, SystemExit, KeyboardInterrupt) as error:
-        traceback.print_exc()
-        code, verdict = 2, f"not staged: {error!r}"
-    finally:
-        for cluster in Cluster.instances:
-            cluster.close()
-    print(verdict, flush=True)
-    os._exit(code)
+    run_and_exit(scenario, Cluster.instances)

@@ -15,8 +15,8 @@ from rig import (
     asyncio,
     enter_network_namespace,
     limit_bandwidth,
+    log_step,
     os,
-    print_progress,
     run_scenario,
     tandemlog,
     time,
@@ -61,7 +61,7 @@ async def run():
 
         await asyncio.gather(*(commit_remaining() for _ in range(1 if RECORD_BYTES >= MIB else 8)))
     assert all(map(cluster.is_running, range(2)))
-    print_progress(len(streams), "partitions; MiB used", cluster.list_used_mib())
+    log_step(len(streams), "partitions; MiB used", cluster.list_used_mib())
     if NETWORK_RATE:
         limit_bandwidth(NETWORK_RATE)
     cluster.start_nodes(2)
@@ -72,7 +72,7 @@ async def run():
     time.sleep(5)
     exited_nodes = [node for node in range(3) if not cluster.is_running(node)]
     for node in exited_nodes:
-        print_progress(
+        log_step(
             f"node {node} exited with {cluster.processes[node].returncode}:",
             cluster.read_output(node).splitlines()[-1],
         )

@@ -8,7 +8,7 @@ It must rebuild its partitions from its log, which has had almost no garbage to 
 
 import hashlib
 
-from rig import IS_CONTROL, Cluster, asyncio, print_progress, run_scenario, tandemlog
+from rig import IS_CONTROL, Cluster, asyncio, log_step, run_scenario, tandemlog
 
 STREAMS = [f"agent-{index}" for index in range(16)]
 RECORD_COUNT = 2500
@@ -38,7 +38,7 @@ async def run():
     cluster.start_nodes(0)
     await asyncio.sleep(25)
     freed_mib = used_mib - cluster.list_used_mib()[0]
-    print_progress(f"the cleaner has freed {freed_mib} of {used_mib} MiB")
+    log_step(f"the cleaner has freed {freed_mib} of {used_mib} MiB")
     cluster.stop_nodes(0)
 
     store_directory = cluster.get_data_directory(0) / "tandem/store"

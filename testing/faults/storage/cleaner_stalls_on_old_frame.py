@@ -19,7 +19,7 @@ from rig import (
     append_records,
     asyncio,
     count_outcomes,
-    print_progress,
+    log_step,
     run_scenario,
     tandemlog,
 )
@@ -85,7 +85,7 @@ async def run():
             summary = (await asyncio.to_thread(cluster.get_status, 1)).get("summary", "")
             has_stalled_disk |= "stalled disk" in summary
             outcomes = await count_outcomes(client, PROBE_STREAMS)
-            print_progress(len(received), "records; commits:", outcomes, summary)
+            log_step(len(received), "records; commits:", outcomes, summary)
     return (
         received != RECORDS or has_stalled_disk,
         f"{len(received)} of {len(RECORDS)} records; error: {follow.exception()!r}; "

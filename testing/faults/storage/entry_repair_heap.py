@@ -9,8 +9,8 @@ from rig import (
     IS_CONTROL,
     MIB,
     Cluster,
+    log_step,
     os,
-    print_progress,
     run_scenario,
     tandemlog,
     time,
@@ -45,7 +45,7 @@ async def run():
     wait_until(lambda: sum(map(cluster.is_running, range(3))) < 2, 20)
     exited_nodes = [node for node in range(3) if not cluster.is_running(node)]
     for node in exited_nodes:
-        print_progress(
+        log_step(
             f"node {node} exited with {cluster.processes[node].returncode}:",
             cluster.read_output(node).splitlines()[-1],
         )

@@ -15,7 +15,7 @@ from rig import (
     append_records,
     asyncio,
     count_outcomes,
-    print_progress,
+    log_step,
     run_scenario,
     tandemlog,
     wait_until,
@@ -32,7 +32,7 @@ async def run():
         try:
             await append_records(client, STREAMS, 150 if IS_CONTROL else 400)
         except tandemlog.TandemError as error:
-            print_progress("the writer stopped with", error.code.name)
+            log_step("the writer stopped with", error.code.name)
         if "--add-nodes" in sys.argv:
             cluster.start_nodes(3, 4)
             assert await asyncio.to_thread(
@@ -43,14 +43,14 @@ async def run():
             await asyncio.sleep(30)
         outcomes = await count_outcomes(client, STREAMS[:200])
     status = cluster.get_status()
-    print_progress(
+    log_step(
         [
             (node["replica_count"], node["disk"], node["log_bytes"] // MIB)
             for node in status["nodes"]
         ],
         "(replicas, disk, MiB)",
     )
-    print_progress(
+    log_step(
         "healthy:",
         status["healthy"],
         "state:",

@@ -18,7 +18,7 @@ from rig import (
     asyncio,
     enter_network_namespace,
     limit_bandwidth,
-    print_progress,
+    log_step,
     run_scenario,
     tandemlog,
     wait_until,
@@ -64,14 +64,14 @@ async def run():
     event = "replication.snapshot_installed"
     snapshot_count = sum(cluster.get_event_count(node, event) for node in other_nodes)
     assert IS_CONTROL or not snapshot_count, "a snapshot has arrived before the loss"
-    print_progress("status:", cluster.get_status(other_nodes[0]).get("summary"))
+    log_step("status:", cluster.get_status(other_nodes[0]).get("summary"))
     for command in (
         ["partition", "recover", "--lost", kept_address, "--accept-data-loss"],
         ["read", "other"],
     ):
         result = cluster.run_command(*command, "--timeout", "15", nodes=other_nodes)
         output = (result.stdout + result.stderr).strip()
-        print_progress(*command, "->", output)
+        log_step(*command, "->", output)
     return "acknowledged" not in result.stdout, f"the read gives: {output.splitlines()}"
 
 

@@ -14,7 +14,7 @@ from rig import (
     asyncio,
     collections,
     count_outcomes,
-    print_progress,
+    log_step,
     run_scenario,
     signal,
     tandemlog,
@@ -41,9 +41,7 @@ async def run():
     )
     unavailable = [partition for partition, members in replicas.items() if killed_ids <= members]
     live_nodes = [index for node_id, index in node_indexes.items() if node_id not in killed_ids]
-    print_progress(
-        "replicas", replicas, "killed", killed_ids, "unavailable partitions", unavailable
-    )
+    log_step("replicas", replicas, "killed", killed_ids, "unavailable partitions", unavailable)
 
     async with (
         tandemlog.connect(cluster.get_addresses(live_nodes), commit_timeout=5) as client,
@@ -92,7 +90,7 @@ async def run():
             await asyncio.sleep(0.1 if is_last_before_kill else 0.002)
             if is_last_before_kill:
                 cluster.signal_nodes(signal.SIGKILL, second_node)
-        print_progress("exchanges:", dict(collections.Counter(await asyncio.gather(*exchanges))))
+        log_step("exchanges:", dict(collections.Counter(await asyncio.gather(*exchanges))))
         await other_client.close()
         await asyncio.sleep(3)
         cluster.kill_nodes(second_node)
@@ -115,7 +113,7 @@ async def run():
             ]
         )
         outcomes = await count_outcomes(client, streams)
-        print_progress(
+        log_step(
             f"20 s after {written_mib} MiB in partition {healthy}: {retained_count} records "
             f"are not expired;",
             outcomes,
@@ -126,7 +124,7 @@ async def run():
             await client.trim(stream, (await client.stat(stream)).next_offset)
         await asyncio.sleep(20)
         final_outcomes = await count_outcomes(client, streams)
-        print_progress(
+        log_step(
             "20 s after trimming every record:",
             final_outcomes,
             "MiB used",

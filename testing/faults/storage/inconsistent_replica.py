@@ -8,7 +8,7 @@ must become healthy with every record.
 
 import sys
 
-from rig import IS_CONTROL, Cluster, asyncio, print_progress, run_scenario, wait_until
+from rig import IS_CONTROL, Cluster, asyncio, log_step, run_scenario, wait_until
 from stream_row import STREAM, append_text, delete_stream_row, find_leader
 
 
@@ -30,7 +30,7 @@ async def run():
         if not wait_until(lambda: "partition recover" in str(cluster.get_status(leader)), 30):
             return True, "status does not advise `partition recover`"
         result = cluster.run_command("partition", "recover", "--accept-data-loss")
-        print_progress(result.stdout + result.stderr)
+        log_step(result.stdout + result.stderr)
 
     is_healthy = bool(cluster.wait_healthy(leader, 30))
     exited_nodes = [node for node in range(3) if not cluster.is_running(node)]

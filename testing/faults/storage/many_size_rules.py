@@ -9,8 +9,8 @@ TEST_PARTITION_COUNT (default 48) and TEST_RULE_COUNT (default 500) scale the cl
 from rig import (
     IS_CONTROL,
     Cluster,
+    log_step,
     os,
-    print_progress,
     run_scenario,
     tandemlog,
     time,
@@ -32,7 +32,7 @@ async def run():
             await client.run_admin_command(
                 "retention", {"prefix": "t" if IS_CONTROL else f"t{tenant}/", "max_bytes": 10**10}
             )
-        print_progress("the rules are set")
+        log_step("the rules are set")
         deadline = time.monotonic() + int(os.environ.get("TEST_WAIT_SECONDS", 90))
         while time.monotonic() < deadline and all(map(cluster.is_running, range(3))):
             transaction = tandemlog.Transaction()
@@ -41,18 +41,18 @@ async def run():
                     f"t{tenant}/{record_count // RULE_COUNT % (2 * PARTITION_COUNT)}", "x"
                 )
             record_count += RULE_COUNT * (await try_commit(client, transaction, 10) == "committed")
-    print_progress(record_count, "records of one byte; the load has ended")
+    log_step(record_count, "records of one byte; the load has ended")
     wait_until(lambda: sum(map(cluster.is_running, range(3))) < 2, 30)
     exited_nodes = [node for node in range(3) if not cluster.is_running(node)]
     for node in exited_nodes:
-        print_progress(
+        log_step(
             f"node {node} exited with {cluster.processes[node].returncode}:",
             cluster.read_output(node).splitlines()[-1],
         )
     if exited_nodes:
         cluster.start_nodes(*exited_nodes)
         wait_until(lambda: sum(map(cluster.is_running, range(3))) < 2, 40)
-        print_progress(
+        log_step(
             "exited again after a restart without load:",
             [node for node in range(3) if not cluster.is_running(node)],
         )

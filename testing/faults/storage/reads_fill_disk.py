@@ -15,8 +15,8 @@ from rig import (
     Cluster,
     asyncio,
     count_outcomes,
+    log_step,
     os,
-    print_progress,
     run_scenario,
     shutil,
     tandemlog,
@@ -70,7 +70,7 @@ async def run():
                 break
         assert "DISK_FULL" in await count_outcomes(client, busy_streams)
         assert all(map(cluster.is_running, range(3)))
-        print_progress(
+        log_step(
             "commits get DISK_FULL, and the writer has stopped; status:",
             cluster.get_status()["summary"],
         )
@@ -86,7 +86,7 @@ async def run():
             await asyncio.sleep(2)
             if seconds >= report_time:
                 report_time += 60 if HAS_DEFAULT_RESERVE else 20
-                print_progress("free KiB:", list_free_kib())
+                log_step("free KiB:", list_free_kib())
             for node in range(3):
                 if not cluster.is_running(node):  # The systemd unit also restarts a node after 2 s.
                     cause = [
@@ -94,7 +94,7 @@ async def run():
                         for line in cluster.read_output(node).splitlines()
                         if "space left" in line
                     ][-1:]
-                    print_progress(
+                    log_step(
                         f"node {node} exited with {cluster.processes[node].returncode}:",
                         str(cause)[-130:],
                     )
@@ -105,7 +105,7 @@ async def run():
                     cluster.start_nodes(node)
         for reader in readers:
             reader.cancel()
-    print_progress("the reader has stopped; free KiB:", list_free_kib())
+    log_step("the reader has stopped; free KiB:", list_free_kib())
     time.sleep(3)
     cluster.start_nodes(*(node for node in range(3) if not cluster.is_running(node)))
     try:

@@ -13,8 +13,8 @@ from rig import (
     append_records,
     asyncio,
     count_outcomes,
+    log_step,
     os,
-    print_progress,
     run_scenario,
     tandemlog,
     wait_until,
@@ -40,11 +40,11 @@ async def run():
         await client.run_admin_command("retention", {"prefix": "", "max_bytes": RETAINED_MIB * MIB})
         await append_slowly(cluster, client, RETAINED_MIB)
         assert cluster.wait_healthy()
-        print_progress("MiB used of", DISK_MIB, cluster.list_used_mib())
+        log_step("MiB used of", DISK_MIB, cluster.list_used_mib())
         cluster.kill_nodes(2)
         await append_slowly(cluster, client, RETAINED_MIB + 96)
         await asyncio.sleep(8)
-        print_progress(
+        log_step(
             "before the node returns: MiB used",
             cluster.list_used_mib([0, 1]),
             await count_outcomes(client, STREAMS),
@@ -55,7 +55,7 @@ async def run():
             cluster.wait_healthy, 0, int(os.environ.get("TEST_WAIT_SECONDS", 60))
         )
         outcomes = await count_outcomes(client, STREAMS)
-        print_progress(
+        log_step(
             "afterwards: MiB used",
             cluster.list_used_mib(),
             "snapshots installed:",

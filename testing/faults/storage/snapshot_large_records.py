@@ -15,8 +15,8 @@ from rig import (
     append_records,
     asyncio,
     count_outcomes,
+    log_step,
     os,
-    print_progress,
     run_scenario,
     shutil,
     tandemlog,
@@ -62,7 +62,7 @@ async def run():
                     )
                 )
     assert all(map(cluster.is_running, range(2)))
-    print_progress("MiB used", cluster.list_used_mib())
+    log_step("MiB used", cluster.list_used_mib())
     if REPLACES_DISK:
         cluster.stop_nodes(2)
         shutil.rmtree(cluster.get_data_directory(2))
@@ -76,13 +76,11 @@ async def run():
     time.sleep(5)
     exited_nodes = [node for node in range(3) if not cluster.is_running(node)]
     for node in exited_nodes:
-        print_progress(
+        log_step(
             f"node {node} exited with {cluster.processes[node].returncode}:",
             cluster.read_output(node).splitlines()[-1],
         )
-    print_progress(
-        "snapshots installed:", cluster.get_event_count(2, "replication.snapshot_installed")
-    )
+    log_step("snapshots installed:", cluster.get_event_count(2, "replication.snapshot_installed"))
     assert is_finished, "the rebuild did not finish"
     return exited_nodes, f"nodes that exited during the rebuild of node 2: {exited_nodes}"
 

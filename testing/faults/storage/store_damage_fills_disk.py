@@ -14,7 +14,7 @@ from rig import (
     append_records,
     asyncio,
     count_outcomes,
-    print_progress,
+    log_step,
     run_scenario,
     tandemlog,
     wait_until,
@@ -48,7 +48,7 @@ async def run():
             40,
         )
         await append_records(client, STREAMS, DISK_MIB * (0.28 if IS_CONTROL else 0.58))
-        print_progress(
+        log_step(
             "MiB used of", DISK_MIB, cluster.list_used_mib(), await count_outcomes(client, STREAMS)
         )
 
@@ -62,7 +62,7 @@ async def run():
         await asyncio.to_thread(cluster.wait_ready, 2)
         is_healthy = await asyncio.to_thread(cluster.wait_healthy, 0, 45)
         outcomes = await count_outcomes(client, STREAMS)
-        print_progress(
+        log_step(
             "after the damage: MiB used",
             cluster.list_used_mib(),
             outcomes,
@@ -75,7 +75,7 @@ async def run():
         for stream in STREAMS:
             await client.trim(stream, (await client.stat(stream)).next_offset)
         await asyncio.sleep(20)
-        print_progress(
+        log_step(
             "after trimming every record: MiB used",
             cluster.list_used_mib(),
             await count_outcomes(client, STREAMS),
@@ -84,7 +84,7 @@ async def run():
         cluster.start_nodes(2)
         await asyncio.sleep(25)
         final_outcomes = await count_outcomes(client, STREAMS)
-        print_progress(
+        log_step(
             "after a restart of the node: MiB used",
             cluster.list_used_mib(),
             final_outcomes,

@@ -14,7 +14,7 @@ from rig import (
     Cluster,
     asyncio,
     count_outcomes,
-    print_progress,
+    log_step,
     run_scenario,
     tandemlog,
 )
@@ -78,7 +78,7 @@ async def run() -> tuple[bool, str]:
             if batch % 8 == 0:
                 peak_mib[tenth] = max(peak_mib[tenth], *cluster.list_used_mib())
             if tenth_batch == 0:
-                print_progress(f"{tenth} quotas written; MiB used:", cluster.list_used_mib())
+                log_step(f"{tenth} quotas written; MiB used:", cluster.list_used_mib())
                 if tenth == 2:
                     cluster.kill_nodes(2)
                 elif tenth == 3:

@@ -1,0 +1,41 @@
+"""Waits, progress output and the exit code of a case."""
+
+import os
+import signal
+import sys
+import time
+import traceback
+
+START_TIME = time.monotonic()
+
+
+def log_step(*parts):
+    print(f"[{time.monotonic() - START_TIME:6.1f}]", *parts, flush=True)
+
+
+def wait_until(predicate, timeout_seconds, interval=0.2):
+    """Returns the first true result of `predicate`, or else its last result."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := predicate()) and time.monotonic() < deadline:
+        time.sleep(interval)
+    return value
+
+
+def run_and_exit(scenario, clusters):
+    """Runs `scenario`, which returns whether the bug showed and a verdict of one line.
+
+    It then closes `clusters`, and exits with 0 if the behaviour was correct, 1 if the bug showed,
+    and 2 if the case could not be staged.
+    """
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        has_bug, verdict = scenario()
+        exit_code, verdict = int(bool(has_bug)), ("BUG: " if has_bug else "OK: ") + verdict
+    except (Exception, SystemExit, KeyboardInterrupt) as error:
+        traceback.print_exc()
+        exit_code, verdict = 2, f"NOT STAGED: {error!r}"
+    finally:
+        for cluster in clusters:
+            cluster.close()
+    print(verdict, flush=True)
+    os._exit(exit_code)
