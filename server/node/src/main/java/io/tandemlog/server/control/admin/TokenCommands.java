@@ -14,13 +14,13 @@ import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
-import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.security.Grant;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.server.kernel.security.TokenLifetime;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import io.tandemlog.server.kernel.security.TokenTable;
+import io.tandemlog.server.kernel.security.TokenVersions;
 import io.tandemlog.server.kernel.security.Tokens;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,7 +141,7 @@ public final class TokenCommands implements CommandHandler {
     if (millis < 1 || millis > MAX_LIFETIME_MILLIS) {
       throw CommandException.ofInvalid(
           "\"%s\" is %d, expected 1 to %d".formatted(EXPIRES_IN, millis, MAX_LIFETIME_MILLIS));
-    } else if (nowMicros == ClusterTime.UNKNOWN) {
+    } else if (nowMicros == TokenVersions.UNKNOWN_TIME) {
       throw CommandException.ofUnavailable("this node has not confirmed the cluster time yet");
     }
     return new TokenLifetime(nowMicros, TimeUnit.MILLISECONDS.toMicros(millis));

@@ -399,7 +399,7 @@ public final class LoopView implements ClusterView {
 
   public void confirmClusterTime() {
     isClockConfirmed = true;
-    tokenVersions.setConfirmedTime(time);
+    tokenVersions.setConfirmedTime(time::readMicros);
   }
 
   /** A split's parent or children can have replicas here while they are not in the map. */

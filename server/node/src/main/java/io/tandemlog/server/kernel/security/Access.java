@@ -7,7 +7,6 @@ import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
-import io.tandemlog.server.kernel.ClusterTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -309,7 +308,7 @@ public final class Access {
       return null;
     }
     long nowMicros = requireNonNull(versions).readClusterMicros();
-    if (nowMicros == ClusterTime.UNKNOWN) {
+    if (nowMicros == TokenVersions.UNKNOWN_TIME) {
       return TIME_UNCONFIRMED;
     }
     return token.lifetime().isExpiredAt(nowMicros) ? EXPIRED : null;

@@ -1,8 +1,7 @@
 package io.tandemlog.server.kernel.security;
 
-import io.tandemlog.server.kernel.ClusterTime;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
  * The metadata version of a node's tokens, and that of the latest revocation that it has heard of.
@@ -16,12 +15,14 @@ public final class TokenVersions {
   /** The token version of a request whose token is revoked. Every revocation has a higher one. */
   static final long REVOKED = 1;
 
+  public static final long UNKNOWN_TIME = 0;
+
   private final AtomicLong revocationVersion = new AtomicLong();
   private volatile long loadedVersion;
   private volatile boolean isFrozen;
   private volatile boolean isCutOff;
   private volatile boolean isUnverified;
-  private volatile @Nullable ClusterTime confirmedTime;
+  private volatile LongSupplier confirmedTime = () -> UNKNOWN_TIME;
 
   public long getRevocationVersion() {
     return revocationVersion.get();
@@ -66,14 +67,13 @@ public final class TokenVersions {
   }
 
   /** Supplies the time by which tokens expire, once it cannot be behind the cluster's. */
-  public void setConfirmedTime(ClusterTime time) {
+  public void setConfirmedTime(LongSupplier time) {
     confirmedTime = time;
   }
 
-  /** Returns {@link ClusterTime#UNKNOWN} before {@link #setConfirmedTime}. */
+  /** Returns {@link #UNKNOWN_TIME} before {@link #setConfirmedTime}. */
   public long readClusterMicros() {
-    ClusterTime time = confirmedTime;
-    return time == null ? ClusterTime.UNKNOWN : time.readMicros();
+    return confirmedTime.getAsLong();
   }
 
   long getLoadedVersion() {
