@@ -6,11 +6,13 @@ export type {
   ClientSettings,
   FollowOptions,
   PrefixFollowOptions,
+  ReadOptions,
 } from "./client.js";
 export { type ErrorCode, TandemError } from "./errors.js";
 export type { Follow } from "./follow.js";
 export type { GroupOptions } from "./group/context.js";
 export type { GroupMember } from "./group/member.js";
+export type { StreamLag, StreamSummary } from "./listing.js";
 export type { Position } from "./position.js";
 export type { PrefixFollow } from "./prefix-follow.js";
 export type { StreamRecord } from "./record.js";

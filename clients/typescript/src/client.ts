@@ -6,15 +6,35 @@ import { createTimeoutError, TandemError } from "./errors.js";
 import { Follow } from "./follow.js";
 import { GroupContext, type GroupOptions } from "./group/context.js";
 import { GroupMember } from "./group/member.js";
-import { checkName, checkRange, checkStreamName, checkTimeout } from "./limits.js";
+import {
+  checkLimit,
+  checkName,
+  checkPlacementKey,
+  checkPrefix,
+  checkRange,
+  checkStreamName,
+  checkTimeout,
+} from "./limits.js";
+import {
+  deleteStreams,
+  iteratePages,
+  listLags,
+  type StreamLag,
+  type StreamSummary,
+} from "./listing.js";
 import { type Position, parsePosition, StartKind } from "./position.js";
 import { PrefixFollow } from "./prefix-follow.js";
-import { RequestTable, readState, type StreamState } from "./requests.js";
+import { SnapshotReader } from "./read.js";
+import type { StreamRecord } from "./record.js";
+import { type RequestSender, RequestTable, readState, type StreamState } from "./requests.js";
 import { SubscriptionTable } from "./subscriptions.js";
 import { type AppendOptions, Transaction, type TransactionOptions } from "./transaction.js";
 import { isConfidential, isWebSocketAddress, type TransportOpener } from "./transport.js";
 import { WatchTable } from "./watches.js";
 import { FrameType, Writer } from "./wire.js";
+
+const MAX_READ_STREAMS = 100_000;
+const NO_LIMIT = Number.MAX_SAFE_INTEGER - 1;
 
 export interface ClientSettings {
   /** A token, or the cluster's secret. */
@@ -27,8 +47,12 @@ export interface ClientSettings {
   silenceTimeoutMs?: number;
   /** The limit of unfinished transactions; 64 MiB. */
   submissionBufferBytes?: number;
-  /** The limit of received records that one follow or prefix follow holds; 16 MiB. */
+  /** The limit of received records that one follow, prefix follow or read holds; 16 MiB. */
   followBufferBytes?: number;
+  /** With HOST:PORT addresses, keeps the connection at the leader of the streams with this key. */
+  placementKey?: string;
+  /** Fails a commit to a partition that is known to be unavailable, instead of waiting for it. */
+  failFast?: boolean;
 }
 
 export interface CallOptions {
@@ -44,6 +68,14 @@ export interface FollowOptions {
 export interface PrefixFollowOptions extends FollowOptions {
   /** Resumes these streams at their positions, and starts all others at "earliest". */
   positions?: Iterable<[stream: string, position: Position]>;
+}
+
+export interface ReadOptions extends CallOptions {
+  /** The default is "earliest". "last:N" counts back from `to`. */
+  from?: Position;
+  /** The read stops before this position. The default is "tail". */
+  to?: Position;
+  limitPerStream?: number;
 }
 
 /** All commits, follows and requests of a client share one connection. */
@@ -68,6 +100,8 @@ export class Client {
       silenceTimeoutMs = 2000,
       submissionBufferBytes = 64 << 20,
       followBufferBytes = 16 << 20,
+      placementKey,
+      failFast = false,
     } = settings;
     this.#timeoutMs = checkTimeout("timeoutMs", timeoutMs);
     checkTimeout("silenceTimeoutMs", silenceTimeoutMs);
@@ -85,12 +119,13 @@ export class Client {
       isAddressSafe,
       addresses,
       credential: credential.trim(),
+      placementKey: placementKey === undefined ? undefined : checkPlacementKey(placementKey),
       silenceTimeoutMs,
       openTransport,
     });
     const subscriptions = new SubscriptionTable(gateway);
     this.#gateway = gateway;
-    this.#commits = new CommitPipeline(gateway, submissionBufferBytes);
+    this.#commits = new CommitPipeline(gateway, submissionBufferBytes, failFast);
     this.#requests = new RequestTable(gateway);
     this.#watches = new WatchTable(gateway);
     this.#consumerContext = {
@@ -176,7 +211,7 @@ export class Client {
     { from, positions, headersOnly = false }: PrefixFollowOptions = {},
   ): PrefixFollow {
     this.#checkOpen();
-    if (prefix !== "") checkName("prefix", prefix);
+    checkPrefix(prefix);
     const start = parsePosition(from ?? "earliest");
     if (start.kind === StartKind.OFFSET || (positions && start.kind !== StartKind.EARLIEST)) {
       throw new RangeError(
@@ -206,9 +241,41 @@ export class Client {
   /** Joins the consumer group that runs `options.handler` for every stream with `prefix`. */
   consume(prefix: string, options: GroupOptions): GroupMember {
     this.#checkOpen();
-    if (prefix !== "") checkName("prefix", prefix);
+    checkPrefix(prefix);
     const context = new GroupContext(this, this.#consumerContext.subscriptions, prefix, options);
     return new GroupMember(context, this.#watches, prefix);
+  }
+
+  /** Yields one snapshot of `streams`, stream by stream, in bounded memory. */
+  read(streams: string | string[], options: ReadOptions = {}): AsyncGenerator<StreamRecord, void> {
+    const page = Array.from(new Set([streams].flat()), (name) => ({ name: checkStreamName(name) }));
+    checkLimit("stream count of a read", page.length, MAX_READ_STREAMS);
+    return this.#createReader(options).iterateRecords(page.length > 0 ? [page] : []);
+  }
+
+  /**
+   * Like `read`, for any number of streams whose names start with `prefix`, in byte order. It omits
+   * the records that are trimmed before their page of 10,000 streams is read.
+   */
+  readPrefix(prefix: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord, void> {
+    const pages = iteratePages(this.#createSender(options), checkPrefix(prefix));
+    return this.#createReader(options).iterateRecords(pages);
+  }
+
+  /** Yields one snapshot of the streams whose names start with `prefix`, in byte order. */
+  async *listStreams(prefix = "", options: CallOptions = {}): AsyncGenerator<StreamSummary, void> {
+    for await (const page of iteratePages(this.#createSender(options), checkPrefix(prefix)))
+      yield* page;
+  }
+
+  /** Returns the streams whose next offset is furthest above `cursor`, largest first. */
+  async listLags(
+    prefix: string,
+    cursor: string,
+    options: CallOptions & { limit?: number } = {},
+  ): Promise<StreamLag[]> {
+    const limit = checkRange("limit", options.limit ?? NO_LIMIT, 1);
+    return listLags(this.#createSender(options), checkPrefix(prefix), cursor, limit);
   }
 
   /** Returns the stream's current offsets, cursors and metadata. */
@@ -231,10 +298,41 @@ export class Client {
     return this.#changeStream(FrameType.DELETE, stream, [], options);
   }
 
+  /** Deletes the streams of one listing of `prefix`, not atomically, and returns their number. */
+  async deletePrefix(prefix: string, options: CallOptions = {}): Promise<number> {
+    const pages = iteratePages(this.#createSender(options), checkName("prefix", prefix));
+    return deleteStreams(pages, (stream) => this.delete(stream, options));
+  }
+
   /** Waits for the results or timeouts of the running calls, and then ends the follows. */
   async close(): Promise<void> {
     await Promise.allSettled(this.#runningCalls);
     this.#gateway.close(new TandemError("CLIENT_CLOSED", "the client is closed"));
+  }
+
+  #createSender(options: CallOptions): RequestSender {
+    return (type, body, readResult) =>
+      this.#runCall(options, (timeoutMs) =>
+        this.#requests.sendRequest(type, body, timeoutMs, readResult),
+      );
+  }
+
+  #createReader(options: ReadOptions): SnapshotReader {
+    const [start, end] = [
+      parsePosition(options.from ?? "earliest"),
+      parsePosition(options.to ?? "tail"),
+    ];
+    if (start.history || end.history) {
+      throw new RangeError(
+        `${start.history ? "from" : "to"} names a history, which only a follow checks`,
+      );
+    }
+    return new SnapshotReader(this.#gateway, this.#consumerContext, this.#createSender(options), {
+      start,
+      end,
+      limitPerStream: checkRange("limitPerStream", options.limitPerStream ?? NO_LIMIT, 0),
+      timeoutMs: checkTimeout("timeoutMs", options.timeoutMs ?? this.#timeoutMs),
+    });
   }
 
   #changeStream(

@@ -30,6 +30,7 @@ export class CommitPipeline implements ConnectionListener {
   /** Others can wait for these and fill the window meanwhile, so these do not wait for it. */
   readonly #retransmittingChains = new Set<SenderChain>();
   readonly #bufferLimitBytes: number;
+  readonly #failsFast: boolean;
   #bufferBytes = 0;
   readonly #writable = new ChangeSignal();
   #chargedBytes = 0;
@@ -37,7 +38,8 @@ export class CommitPipeline implements ConnectionListener {
   /** Set from a refusal by the whole gateway until it has answered every transmission. */
   #cutOffError: TandemError | undefined;
 
-  constructor(gateway: GatewayConnection, bufferLimitBytes: number) {
+  constructor(gateway: GatewayConnection, bufferLimitBytes: number, failsFast: boolean) {
+    this.#failsFast = failsFast;
     this.#gateway = gateway;
     this.#sequences = new SequenceTable(gateway);
     this.#bufferLimitBytes = bufferLimitBytes;
@@ -59,7 +61,7 @@ export class CommitPipeline implements ConnectionListener {
       }, timeoutMs);
       const onOutcome = (outcome: CommitOutcome) => {
         clearTimeout(timer);
-        commit.isReported = true;
+        commit.isReported ||= outcome === commit.outcome;
         if (outcome instanceof TandemError) reject(outcome);
         else resolve(outcome);
       };
@@ -233,14 +235,36 @@ export class CommitPipeline implements ConnectionListener {
       );
       return;
     }
-    if (chain.counts.aborted > 0) {
+    if (this.#shouldFailFast(error)) {
+      this.#finishCommit(commit, copyError(error, !commit.content.isKeyed));
+    } else if (chain.counts.aborted > 0) {
       // An abort that follows from an earlier one is progress towards renumbering.
       chain.window++;
+      chain.markAborted(commit);
     } else {
       chain.lastError = error;
       this.#suspendChain(chain);
+      chain.markAborted(commit);
     }
-    chain.markAborted(commit);
+  }
+
+  #shouldFailFast(error: TandemError): boolean {
+    return this.#failsFast && (error.code === "DISK_FULL" || error.condition === "outage");
+  }
+
+  /**
+   * Ends the calls of a chain that awaits the outcome of an unavailable partition. A transaction
+   * with a sequence stays in the chain, as after a timeout.
+   */
+  #failWaitingCalls(chain: SenderChain, cause: TandemError): void {
+    for (let commit = chain.head, next = commit?.next; commit; commit = next, next = commit?.next) {
+      if (commit.waiters.size === 0) continue;
+      if (commit.state === "unsent") {
+        this.#finishCommit(commit, copyError(cause, !commit.content.isKeyed));
+      } else {
+        notifyWaiters(commit, copyError(cause, false));
+      }
+    }
   }
 
   #onRefused(commit: PendingCommit, error: TandemError): void {
@@ -253,6 +277,7 @@ export class CommitPipeline implements ConnectionListener {
       if (error.code !== "ABORTED") commit.chain.lastError = error;
       commit.chain.window = 1;
       this.#scheduleResend(commit);
+      if (this.#shouldFailFast(error)) this.#failWaitingCalls(commit.chain, error);
     } else {
       this.#onAborted(commit, error);
     }
@@ -298,8 +323,7 @@ export class CommitPipeline implements ConnectionListener {
     }
     this.#bufferBytes -= getBufferBytes(commit.content);
     if (this.#bufferBytes < this.#bufferLimitBytes) this.#writable.notifyAll();
-    for (const waiter of commit.waiters) waiter(outcome);
-    commit.waiters.clear();
+    notifyWaiters(commit, outcome);
   }
 
   #enqueueChain(chain: SenderChain): void {
@@ -366,6 +390,11 @@ export class CommitPipeline implements ConnectionListener {
     this.#chargedBytes += commit.chargedBytes;
     return true;
   }
+}
+
+function notifyWaiters(commit: PendingCommit, outcome: CommitOutcome): void {
+  for (const waiter of commit.waiters) waiter(outcome);
+  commit.waiters.clear();
 }
 
 function getBufferBytes(content: EncodedTransaction): number {

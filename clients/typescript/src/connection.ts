@@ -1,11 +1,14 @@
 import { ClockReading, ClusterClock, getBackoffMs } from "./clock.js";
 import { TandemError } from "./errors.js";
+import { GatewayMoves } from "./moves.js";
 import { isWebSocketAddress, type Transport, type TransportOpener } from "./transport.js";
-import { FrameSplitter, FrameType, Reader, Writer } from "./wire.js";
+import { encodeUtf8, FrameSplitter, FrameType, Reader, Writer } from "./wire.js";
 
 const MAGIC = 0x544e444d;
 const PROTOCOL_VERSION = 2;
-const INCARNATION_TAG = 1;
+const [INCARNATION_TAG, PLACEMENT_KEY_TAG] = [1, 2];
+/** In HELLO, the client accepts MOVE. In WELCOME, it should move to the first address. */
+const MOVE_FEATURE = 1;
 const MAX_IDLE_MS = 1000;
 /** Silence is counted in checks, so that a pause of this process does not end the connection. */
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
@@ -25,14 +28,20 @@ export interface ConnectionListener {
 export interface ConnectionSettings {
   addresses: string[];
   credential: string;
+  placementKey: string | undefined;
   silenceTimeoutMs: number;
   /** Returns false if a connection to `address` would expose the credential. */
   isAddressSafe(address: string): boolean;
   openTransport: TransportOpener;
 }
 
-export function encodeHello(clusterId: bigint, credential: string, identity: Uint8Array): Writer {
-  const [features, role] = [0, 0];
+export function encodeHello(
+  clusterId: bigint,
+  credential: string,
+  identity: Uint8Array,
+  features = 0,
+): Writer {
+  const role = 0;
   return new Writer()
     .writeUint32(MAGIC)
     .writeVarints(PROTOCOL_VERSION, PROTOCOL_VERSION, features)
@@ -53,15 +62,16 @@ export class GatewayConnection {
   lastError: TandemError | undefined;
   closeReason: TandemError | undefined;
   address = "";
+  clusterId = 0n;
 
   readonly #settings: ConnectionSettings;
   readonly #identity = crypto.getRandomValues(new Uint8Array(16));
+  readonly #moves = new GatewayMoves();
   readonly #checkTimer: ReturnType<typeof setInterval>;
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
   #discoveredAddresses: string[] = [];
   #transport: Transport | undefined;
   #output: Writer | undefined;
-  #clusterId = 0n;
   #incarnationId = 0n;
   #clientId: bigint | undefined;
   #failureCount = 0;
@@ -114,6 +124,7 @@ export class GatewayConnection {
   leaveGateway(cause: TandemError): void {
     const wasReady = this.isReady;
     this.lastError = new TandemError(cause.code, `${this.address}: ${cause.message}`);
+    this.#moves.onConnectionFailed();
     this.#closeTransport(true);
     this.#reconnectTimer = setTimeout(
       () => this.#openNextAddress(),
@@ -149,7 +160,28 @@ export class GatewayConnection {
     const index = this.address
       ? addresses.indexOf(this.address) + 1
       : Math.floor(Math.random() * addresses.length);
-    this.address = addresses[index % addresses.length] ?? "";
+    this.#openAddress(addresses[index % addresses.length] ?? "");
+  }
+
+  /** Returns whether the client leaves for `address`, which leads its placement key. */
+  #tryMove(address: string | undefined): boolean {
+    if (!address || address === this.address || !this.#settings.isAddressSafe(address))
+      return false;
+    if (!this.#getPlacementKey() || !this.#moves.tryStartMove()) return false;
+    const wasReady = this.isReady;
+    this.#closeTransport(true);
+    this.#openAddress(address);
+    if (wasReady) for (const listener of this.listeners) listener.onDisconnected();
+    return true;
+  }
+
+  /** A client behind a WebSocket may be unable to reach the native address of the key's leader. */
+  #getPlacementKey(): string | undefined {
+    return isWebSocketAddress(this.address) ? undefined : this.#settings.placementKey;
+  }
+
+  #openAddress(address: string): void {
+    this.address = address;
     this.#silentCheckCount = 0;
     const splitter = new FrameSplitter();
     const transport: Transport = this.#settings.openTransport(this.address, {
@@ -168,13 +200,20 @@ export class GatewayConnection {
   }
 
   #sendHello(transport: Transport): void {
-    const hello = encodeHello(this.#clusterId, this.#settings.credential, this.#identity);
+    const placementKey = this.#getPlacementKey();
+    const hello = encodeHello(
+      this.clusterId,
+      this.#settings.credential,
+      this.#identity,
+      placementKey ? MOVE_FEATURE : 0,
+    );
     if (this.#incarnationId !== 0n) {
       hello.writeTaggedField(
         INCARNATION_TAG,
         new Writer().writeInt64(this.#incarnationId).getBytes(),
       );
     }
+    if (placementKey) hello.writeTaggedField(PLACEMENT_KEY_TAG, encodeUtf8(placementKey));
     this.#silentCheckCount = 0;
     this.#requestTimes = [];
     this.#recordRequest();
@@ -183,12 +222,13 @@ export class GatewayConnection {
   }
 
   #onData(frames: Iterable<Uint8Array>): void {
+    const transport = this.#transport;
     this.#silentCheckCount = 0;
     try {
       for (const frame of frames) {
         const reader = new Reader(frame);
         this.#onFrame(reader.readByte(), reader);
-        if (!this.#transport) return;
+        if (this.#transport !== transport) return;
       }
     } catch (error) {
       if (!(error instanceof TandemError)) throw error;
@@ -210,6 +250,8 @@ export class GatewayConnection {
       throw new TandemError("UNAVAILABLE", reason);
     } else if (!this.isReady) {
       if (type === FrameType.WELCOME) this.#onWelcome(reader);
+    } else if (type === FrameType.MOVE) {
+      this.#tryMove(reader.readString());
     } else {
       if (type === FrameType.PONG) {
         this.#failureCount = 0;
@@ -226,7 +268,7 @@ export class GatewayConnection {
   }
 
   #onWelcome(reader: Reader): void {
-    const [_version, _features, clusterId, _nodeId, clusterMicros, windowBytes] = [
+    const [_version, features, clusterId, _nodeId, clusterMicros, windowBytes] = [
       reader.readVarint(),
       reader.readVarint(),
       reader.readInt64(),
@@ -237,16 +279,18 @@ export class GatewayConnection {
     if (clusterId === 0n) {
       throw new TandemError("NOT_INITIALIZED", "the node is starting, or belongs to no cluster");
     }
-    this.#readAddresses(reader);
+    const [firstAddress] = this.#readAddresses(reader);
     const [clientId, incarnationId] = [reader.readInt64(), reader.readInt64()];
     if (
-      this.#clusterId !== 0n &&
-      (clusterId !== this.#clusterId || incarnationId !== this.#incarnationId)
+      this.clusterId !== 0n &&
+      (clusterId !== this.clusterId || incarnationId !== this.#incarnationId)
     ) {
       throw new TandemError("WRONG_CLUSTER", "the node belongs to another cluster, or to a copy");
     }
+    if (features & MOVE_FEATURE && this.#tryMove(firstAddress)) return;
+    this.#moves.onConnected();
     const isNewClientId = clientId !== this.#clientId;
-    [this.#clusterId, this.#incarnationId, this.#clientId] = [clusterId, incarnationId, clientId];
+    [this.clusterId, this.#incarnationId, this.#clientId] = [clusterId, incarnationId, clientId];
     this.commitWindowBytes = windowBytes;
     this.lastError = undefined;
     this.isReady = true;
@@ -255,15 +299,15 @@ export class GatewayConnection {
   }
 
   /** A node names native addresses, which a client behind a WebSocket may be unable to reach. */
-  #readAddresses(reader: Reader): void {
-    const addresses = reader
-      .readList(() => reader.readString())
-      .filter(this.#settings.isAddressSafe);
+  #readAddresses(reader: Reader): string[] {
+    const allAddresses = reader.readList(() => reader.readString());
+    const addresses = allAddresses.filter(this.#settings.isAddressSafe);
     if (addresses.length > 0 && !isWebSocketAddress(this.address)) {
       this.#discoveredAddresses = [...new Set([...addresses, ...this.#discoveredAddresses])]
         .slice(0, 64)
         .sort();
     }
+    return allAddresses;
   }
 
   #recordRequest(): void {

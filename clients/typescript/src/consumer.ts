@@ -12,8 +12,8 @@ const EVENT_OVERHEAD_BYTES = 512;
 
 export interface ConsumerContext {
   subscriptions: SubscriptionTable;
-  /** The client's open consumers. */
-  consumers: Set<Consumer>;
+  /** The client's open follows and reads. */
+  consumers: Set<{ close(error?: TandemError): void }>;
   bufferLimitBytes: number;
 }
 

@@ -44,6 +44,17 @@ export function checkName(kind: string, name: string): string {
   return name;
 }
 
+export function checkPrefix(prefix: string): string {
+  return prefix === "" ? prefix : checkName("prefix", prefix);
+}
+
+export function checkPlacementKey(key: string): string {
+  if (checkName("placementKey", key).includes("}"))
+    throw new RangeError(`placementKey is "${key}"; expected the key without its braces`);
+  checkLimit("placementKey length in bytes", encodeUtf8(key).length, MAX_NAME_BYTES - "{}".length);
+  return key;
+}
+
 export function checkStreamName(name: string): string {
   if (checkName("stream name", name).startsWith("$")) {
     throw new TandemError(

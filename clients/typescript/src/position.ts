@@ -1,8 +1,11 @@
 import { checkName, checkRange } from "./limits.js";
 import { Reader, Writer } from "./wire.js";
 
-/** An offset, a record's `nextPosition`, "earliest", "tail", "last:N", "cursor:NAME" or "time:MICROSECONDS". */
-export type Position = number | string;
+/**
+ * An offset, a date, a record's `nextPosition`, "earliest", "tail", "last:N", "cursor:NAME", or
+ * "time:" with a time such as 2027-01-08T10:00:00Z, -10m or a record's timestamp.
+ */
+export type Position = number | string | Date;
 
 export const StartKind = { OFFSET: 0, EARLIEST: 1, TAIL: 2, LAST: 3, CURSOR: 4, TIME: 5 } as const;
 
@@ -31,6 +34,8 @@ export interface Start {
 
 /** The histories of release 0.2.0 have a cluster id, and then only the end of a branch. */
 const UNSTAMPED_HISTORY_BYTES = [9, 17];
+
+const UNIT_MS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
 
 export function readStamp(reader: Reader): Stamp {
   return {
@@ -68,6 +73,9 @@ export function formatPosition(offset: number, history: History): string {
 export function parsePosition(position: Position): Start {
   if (typeof position === "number")
     return { kind: StartKind.OFFSET, value: checkRange("position", position, 0) };
+  if (position instanceof Date) return createTimeStart(1000 * position.getTime());
+  if (position.startsWith("time:"))
+    return createTimeStart(parseTime(position.slice("time:".length)));
   if (position === "earliest") return { kind: StartKind.EARLIEST, value: 0 };
   if (position === "tail") return { kind: StartKind.TAIL, value: 0 };
   if (position.startsWith("cursor:")) {
@@ -78,15 +86,39 @@ export function parsePosition(position: Position): Start {
     };
   }
   const [, label, digits, history] =
-    /^(last:|time:)?(\d+)(?:@((?:[0-9a-fA-F]{2})+))?$/.exec(position) ?? [];
+    /^(last:)?(\d+)(?:@((?:[0-9a-fA-F]{2})+))?$/.exec(position) ?? [];
   if (digits === undefined || (label && history)) {
     throw new RangeError(
-      `position is "${position}"; expected OFFSET, OFFSET@HISTORY, earliest, tail, last:N, cursor:NAME or time:MICROSECONDS`,
+      `position is "${position}"; expected OFFSET, OFFSET@HISTORY, earliest, tail, last:N, cursor:NAME or time:TIME`,
     );
   }
   const value = checkRange("position", Number(digits), 0);
-  if (label) return { kind: label === "last:" ? StartKind.LAST : StartKind.TIME, value };
+  if (label) return { kind: StartKind.LAST, value };
   return { kind: StartKind.OFFSET, value, history: history ? parseHistory(history) : undefined };
+}
+
+function createTimeStart(micros: number): Start {
+  // A number holds microseconds exactly until the year 2255, and no record has a later time.
+  const value = Math.min(Math.max(0, micros), Number.MAX_SAFE_INTEGER - 1);
+  return { kind: StartKind.TIME, value: checkRange("time in microseconds", value, 0) };
+}
+
+/** Returns microseconds since 1970. */
+function parseTime(text: string): number {
+  // Fewer digits would be a year, or seconds or milliseconds since 1970.
+  if (/^(0|\d{16,18})$/.test(text)) return Number(text);
+  const [, count, unit] = /^-(\d{1,9})(ms|s|m|h|d)$/.exec(text) ?? [];
+  if (unit) return 1000 * (Date.now() - Number(count) * UNIT_MS[unit as keyof typeof UNIT_MS]);
+  const [, date, time, seconds = "", fraction = "", zone] =
+    /^(\d{4}-\d\d-\d\d)(T\d\d:\d\d)(?:(:\d\d)(?:\.(\d{1,9}))?)?(Z|[+-]\d\d:\d\d)$/.exec(text) ?? [];
+  const millis = Date.parse(`${date}${time}${seconds}${zone}`);
+  // Date.parse accepts day 31 in every month.
+  if (!date || Number.isNaN(millis) || !new Date(date).toISOString().startsWith(date)) {
+    throw new RangeError(
+      `time "${text}" is not like 2027-01-08T10:00:00Z, -10m (with ms, s, m, h or d), or a record's timestamp in microseconds`,
+    );
+  }
+  return 1000 * millis + Number(fraction.padEnd(6, "0").slice(0, 6));
 }
 
 function parseHistory(text: string): History {

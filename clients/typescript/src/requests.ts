@@ -34,6 +34,12 @@ export function readState(reader: Reader): StreamState {
   };
 }
 
+export type RequestSender = <T>(
+  type: number,
+  body: Writer,
+  readResult: (reader: Reader) => T,
+) => Promise<T>;
+
 interface PendingRequest {
   type: number;
   body: Uint8Array;
@@ -145,5 +151,6 @@ export class RequestTable implements ConnectionListener {
 
 /** `failedCount` is the number of transmissions that are known to have had no effect. */
 function isOutcomeKnown(request: PendingRequest, failedCount: number): boolean {
-  return request.type === FrameType.STAT || request.transmissionCount <= failedCount;
+  const isReadOnly = request.type === FrameType.STAT || request.type === FrameType.LIST_STREAMS;
+  return isReadOnly || request.transmissionCount <= failedCount;
 }

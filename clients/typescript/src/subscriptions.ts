@@ -16,6 +16,7 @@ import { FrameType, type Reader, Writer } from "./wire.js";
 const [HEADERS_ONLY_FLAG, RESUMED_FLAG, CAUGHT_UP_FLAG, STARTING_FLAG, ENDS_AT_EXPIRY_FLAG] = [
   1, 2, 4, 16, 128,
 ];
+const [SNAPSHOT_FLAG, PREFETCH_FLAG, CONTINUED_READ_FLAG] = [8, 32, 64];
 const HISTORY_TAG = 1;
 const RECORD_WINDOW = 1024;
 const CONNECTION_WINDOW_BYTES = 4 << 20;
@@ -33,6 +34,8 @@ export interface SubscriptionOwner {
   readonly endsAtExpiry: boolean;
   /** The byte credit of each of its follows. */
   readonly byteWindow: number;
+  /** Set for a follow that belongs to a read. It gets credit only up to the end of `history`. */
+  readonly snapshot?: { readonly history: History; isPrefetch: boolean; isContinued: boolean };
   /** Returns false if it has no room for a record. It then opens `subscription` again later. */
   admitRecord(subscription: Subscription): boolean;
   /** `onTaken` returns the credit of a record. */
@@ -74,6 +77,14 @@ interface OpenFollow {
   /** What the application has taken since the last FOLLOW_CREDIT. */
   takenCount: number;
   takenBytes: number;
+  /** The records of a read that have had no credit yet. */
+  ungrantedCount: number;
+}
+
+function grantRecords(follow: OpenFollow, maxCount: number): number {
+  const count = Math.min(maxCount, follow.ungrantedCount);
+  follow.ungrantedCount -= count;
+  return count;
 }
 
 /**
@@ -208,7 +219,11 @@ export class SubscriptionTable implements ConnectionListener {
     ) {
       this.#gateway.sendFrame(
         FrameType.FOLLOW_CREDIT,
-        new Writer().writeVarints(follow.id, follow.takenCount, follow.takenBytes),
+        new Writer().writeVarints(
+          follow.id,
+          grantRecords(follow, follow.takenCount),
+          follow.takenBytes,
+        ),
       );
       follow.takenCount = follow.takenBytes = 0;
       follow.subscription.isStarting = false;
@@ -245,12 +260,25 @@ export class SubscriptionTable implements ConnectionListener {
     let flags =
       (owner.isHeadersOnly ? HEADERS_ONLY_FLAG : 0) |
       (owner.endsAtExpiry ? ENDS_AT_EXPIRY_FLAG : 0);
-    if (subscription.hasCaughtUp) flags |= RESUMED_FLAG | CAUGHT_UP_FLAG;
+    const snapshot = owner.snapshot;
+    if (snapshot) {
+      flags |= RESUMED_FLAG | SNAPSHOT_FLAG | (snapshot.isPrefetch ? PREFETCH_FLAG : 0);
+      flags |= snapshot.isContinued ? CONTINUED_READ_FLAG : 0;
+    } else if (subscription.hasCaughtUp) flags |= RESUMED_FLAG | CAUGHT_UP_FLAG;
     else if (subscription.history)
       flags |= RESUMED_FLAG | (subscription.isStarting ? STARTING_FLAG : 0);
     const id = this.#freeIds.pop() ?? this.#nextId++;
-    subscription.openFollow = { id, subscription, isAnswered: false, takenCount: 0, takenBytes: 0 };
-    this.#followsById.set(id, subscription.openFollow);
+    const ungrantedCount = (snapshot?.history.endOffset ?? Number.POSITIVE_INFINITY) - start.value;
+    const follow = {
+      id,
+      subscription,
+      isAnswered: false,
+      takenCount: 0,
+      takenBytes: 0,
+      ungrantedCount,
+    };
+    subscription.openFollow = follow;
+    this.#followsById.set(id, follow);
     const body = new Writer()
       .writeVarints(id)
       .writeString(subscription.stream)
@@ -258,8 +286,9 @@ export class SubscriptionTable implements ConnectionListener {
       .writeByte(start.kind)
       .writeVarints(start.value)
       .writeString(start.cursor ?? "")
-      .writeVarints(RECORD_WINDOW, owner.byteWindow);
-    if (start.history) body.writeTaggedField(HISTORY_TAG, encodeHistory(start.history));
+      .writeVarints(grantRecords(follow, RECORD_WINDOW), owner.byteWindow);
+    const history = snapshot?.history ?? start.history;
+    if (history) body.writeTaggedField(HISTORY_TAG, encodeHistory(history));
     this.#gateway.sendFrame(FrameType.FOLLOW_OPEN, body);
   }
 

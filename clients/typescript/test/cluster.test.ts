@@ -1,6 +1,12 @@
 import assert from "node:assert/strict";
 import { after, before, describe, type TestContext, test } from "node:test";
-import { type Client, type ClientSettings, connect, Transaction } from "../src/node.js";
+import {
+  type Client,
+  type ClientSettings,
+  connect,
+  type ReadOptions,
+  Transaction,
+} from "../src/node.js";
 import { ChromiumPage, HAS_CHROMIUM } from "./chromium.js";
 import { LocalCluster, runTandem } from "./local-cluster.js";
 import { TcpProxy } from "./proxy.js";
@@ -25,10 +31,14 @@ async function createClient(
 }
 
 /** Returns a client whose only address is a proxy in front of a node's WebSocket. */
-async function createProxiedClient(context: TestContext): Promise<[Client, TcpProxy]> {
+async function createProxiedClient(
+  context: TestContext,
+  settings: ClientSettings = {},
+): Promise<[Client, TcpProxy]> {
   const proxy = await TcpProxy.start(Number(new URL(cluster.webSocketAddresses[0] ?? "").port));
   const client = await createClient(context, `ws://127.0.0.1:${proxy.port}`, {
     silenceTimeoutMs: 60_000,
+    ...settings,
   });
   context.after(() => proxy.close());
   return [client, proxy];
@@ -259,6 +269,89 @@ test("follows a prefix from the tail, resumes it, and reports a trim", async (co
     if (received.length === 4) break;
   }
   assert.deepEqual(received.sort(), ["a2", "b2", "c0", "job/b OFFSET_TRIMMED"]);
+});
+
+test("reads between positions and times, lists lags, and deletes a prefix", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  const times: string[] = [];
+  for (const text of ["0", "1", "2"]) {
+    const transaction = new Transaction().append("timed/a", text).append("timed/b", text);
+    times.push(`time:${(await client.commit(transaction.append("timed", text))).timestamp}`);
+  }
+  await client.commit(new Transaction().setCursor("timed/a", "c", 2).trim("timed/b", 1));
+  const readTexts = async (options: ReadOptions) =>
+    (await takeTexts(client.readPrefix("timed/", options))).join("");
+  assert.equal(await readTexts({}), "01212");
+  assert.equal(await readTexts({ from: times[1], to: times[2] }), "11");
+  assert.equal(await readTexts({ from: "last:1", to: times[2] }), "11");
+  assert.equal(await readTexts({ from: "time:-1d", limitPerStream: 1 }), "01");
+  assert.equal(await readTexts({ from: new Date(Date.now() + 86_400_000) }), "");
+  await assert.rejects(readTexts({ from: "cursor:c" }), {
+    code: "OFFSET_TRIMMED",
+    stream: "timed/b",
+  });
+  const records = await takeRecords(client.read(["timed/b", "timed/a", "timed/b"], { from: 2 }), 9);
+  assert.deepEqual(
+    records.map((record) => record.stream),
+    ["timed/b", "timed/a"],
+  );
+  assert.equal(
+    records[0]?.nextPosition,
+    (await takeRecords(client.follow("timed/b"), 2))[1]?.nextPosition,
+  );
+  assert.deepEqual(await client.listLags("timed/", "c"), [
+    { stream: "timed/b", nextOffset: 3, cursor: 0n, lag: 3n },
+    { stream: "timed/a", nextOffset: 3, cursor: 2n, lag: 1n },
+  ]);
+  await assert.rejects(client.deletePrefix(""), { code: "INVALID_REQUEST" });
+  assert.equal(await client.deletePrefix("timed/"), 2);
+  const summaries = [];
+  for await (const summary of client.listStreams("timed")) summaries.push(summary);
+  assert.deepEqual(summaries, [{ name: "timed", firstOffset: 0, nextOffset: 3 }]);
+});
+
+test("reads several pages of a prefix at one timestamp", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  const streams = createRange(10_500).map((index) => `pages/${`${index}`.padStart(5, "0")}`);
+  const appendToAll = (names: string[]) =>
+    client.commit(
+      names.reduce((transaction, name) => transaction.append(name, name), new Transaction()),
+    );
+  await Promise.all(
+    createRange(21).map((index) => appendToAll(streams.slice(500 * index, 500 * index + 500))),
+  );
+  const texts: string[] = [];
+  for await (const record of client.readPrefix("pages/")) {
+    if (texts.push(record.text) === 1) await appendToAll(["pages/10499", "pages/new"]);
+  }
+  assert.deepEqual(texts, streams);
+  const [largest] = await client.listLags("pages/", "c", { limit: 1 });
+  assert.equal(largest?.stream, "pages/10499");
+});
+
+test("reads beyond its buffer and credit through reconnects, and fails at a close", async (context) => {
+  const [client, proxy] = await createProxiedClient(context, { followBufferBytes: 100_000 });
+  const expected: string[] = [];
+  for (const [index, recordCount] of [3, 2500, 1, 200, 1500, 7].entries()) {
+    const texts = createRange(recordCount).map((offset) => `${index} ${offset}`.padEnd(1000));
+    expected.push(...texts);
+    await client.commit(
+      texts.reduce(
+        (transaction, text) => transaction.append(`long/${index}`, text),
+        new Transaction(),
+      ),
+    );
+  }
+  const texts: string[] = [];
+  for await (const record of client.readPrefix("long/")) {
+    if (texts.push(record.text) === 1) await client.append("long/4", "late");
+    if (texts.length % 1000 === 0) proxy.resetConnections();
+  }
+  assert.deepEqual(texts, expected);
+  const records = client.readPrefix("long/");
+  await records.next();
+  await client.close();
+  await assert.rejects(records.next(), { code: "CLIENT_CLOSED" });
 });
 
 test("refuses commits while its buffer is full, and after a close", async (context) => {

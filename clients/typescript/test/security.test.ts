@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { connect } from "../src/node.js";
 import { isConfidential } from "../src/transport.js";
 import { LocalCluster, runTandem } from "./local-cluster.js";
+import { createRange, takeTexts } from "./records.js";
 
 test("a token works within its scope until it is revoked", async (context) => {
   const directory = mkdtempSync(join(tmpdir(), "tandem-"));
@@ -31,6 +32,8 @@ test("a token works within its scope until it is revoked", async (context) => {
     "a",
     "--allow",
     "append,read,sender:team/",
+    "--max-follows",
+    "4",
     ...options,
   ]);
   const tls = { ca: readFileSync(caFile) };
@@ -46,6 +49,9 @@ test("a token works within its scope until it is revoked", async (context) => {
   assert.deepEqual((await client.append("team/1", "x")).offsets, [0]);
   await assert.rejects(client.append("other/1", "x"), { code: "PERMISSION_DENIED" });
   await assert.rejects(client.followPrefix("other/").waitOpened(), { code: "PERMISSION_DENIED" });
+  const streams = createRange(30).map((index) => `team/read/${10 + index}`);
+  await Promise.all(streams.map((stream) => client.append(stream, stream)));
+  assert.deepEqual(await takeTexts(client.readPrefix("team/read/")), streams);
   const follow = client.follow("team/1", { from: "tail" });
   await follow.waitOpened();
   await runTandem(["token", "revoke", "a", ...options]);

@@ -1,0 +1,162 @@
+/** Placement keys and failing fast, against a scripted gateway. */
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type ClientSettings } from "../src/client.js";
+import { ERROR_CODES } from "../src/errors.js";
+import { parsePosition } from "../src/position.js";
+import { Transaction } from "../src/transaction.js";
+import type { Transport, TransportHandler } from "../src/transport.js";
+import { decodeUtf8, FrameSplitter, FrameType, Reader, Writer } from "../src/wire.js";
+
+const [COMMITTED, REFUSED] = [0, 4];
+const UNREACHABLE_ADDRESS = "unreachable:1";
+
+/** Every address but UNREACHABLE_ADDRESS is a node, and each WELCOME assigns `leaderAddress`. */
+class FakeCluster {
+  readonly dialedAddresses: string[] = [];
+  lastHello = "";
+  commitCount = 0;
+  commitMode: "commit" | "refuse" | "ignore" = "commit";
+  handler: TransportHandler | undefined;
+
+  constructor(readonly leaderAddress = "first:1") {}
+
+  async connectClient(context: TestContext, settings: ClientSettings): Promise<Client> {
+    const client = await Client.connect("first:1", settings, this.#openTransport, false);
+    context.after(() => client.close());
+    return client;
+  }
+
+  sendFrame(type: number, body: Writer): void {
+    const handler = this.handler;
+    setImmediate(() => handler?.onData(new Writer().writeFrame(type, body).getBytes()));
+  }
+
+  readonly #openTransport = (address: string, handler: TransportHandler): Transport => {
+    const splitter = new FrameSplitter();
+    this.dialedAddresses.push(address);
+    this.handler = handler;
+    setImmediate(() =>
+      address === UNREACHABLE_ADDRESS ? handler.onClosed("refused") : handler.onOpen(),
+    );
+    return {
+      send: (bytes) => {
+        for (const frame of splitter.splitFrames(bytes)) this.#answerFrame(new Reader(frame));
+      },
+      close() {},
+    };
+  };
+
+  #answerFrame(reader: Reader): void {
+    const [type, clusterMicros] = [reader.readByte(), 1000 * Date.now()];
+    if (type === FrameType.HELLO) {
+      this.lastHello = decodeUtf8(reader.bytes);
+      const welcome = new Writer()
+        .writeVarints(2, 1)
+        .writeInt64(77)
+        .writeVarints(0)
+        .writeInt64(clusterMicros);
+      welcome
+        .writeVarints(1 << 20, 1)
+        .writeString(this.leaderAddress)
+        .writeInt64(5)
+        .writeInt64(0);
+      this.sendFrame(FrameType.WELCOME, welcome);
+    } else if (type === FrameType.PING) {
+      this.sendFrame(FrameType.PONG, new Writer().writeInt64(clusterMicros));
+    } else if (type === FrameType.COMMIT) {
+      this.commitCount++;
+      const result = new Writer().writeVarints(reader.readVarint());
+      if (this.commitMode === "commit") {
+        result.writeByte(COMMITTED).writeInt64(clusterMicros).writeVarints(1, 0);
+      } else {
+        result.writeByte(REFUSED).writeVarints(ERROR_CODES.indexOf("UNAVAILABLE"));
+        result.writeString("no leader").writeString("").writeString("outage").writeInt64(3);
+      }
+      if (this.commitMode !== "ignore") this.sendFrame(FrameType.COMMIT_RESULT, result);
+    }
+  }
+}
+
+async function waitUntil(condition: () => boolean): Promise<void> {
+  while (!condition()) await sleep(1);
+}
+
+test("moves to the leader of its placement key, and only with a key", async (context) => {
+  const cluster = new FakeCluster("leader:1");
+  assert.equal((await cluster.connectClient(context, {})).gatewayAddress, "first:1");
+  const client = await cluster.connectClient(context, { placementKey: "k4" });
+  assert.equal(client.gatewayAddress, "leader:1");
+  assert.ok(cluster.lastHello.endsWith("\x02\x02k4"));
+  cluster.commitMode = "ignore";
+  const result = client.append("a{k4}", "x");
+  await waitUntil(() => cluster.commitCount === 1);
+  cluster.commitMode = "commit";
+  cluster.sendFrame(FrameType.MOVE, new Writer().writeString("successor:1"));
+  assert.deepEqual([(await result).offsets, client.gatewayAddress], [[0], "successor:1"]);
+  await assert.rejects(cluster.connectClient(context, { placementKey: "{k4}" }), /braces/);
+});
+
+test("stays at a reachable node if it cannot reach its key's leader", async (context) => {
+  const cluster = new FakeCluster(UNREACHABLE_ADDRESS);
+  await cluster.connectClient(context, { placementKey: "k4" });
+  assert.deepEqual(cluster.dialedAddresses, ["first:1", UNREACHABLE_ADDRESS, "first:1"]);
+});
+
+test("fails at once in an outage only with failFast, and its sender goes on", async (context) => {
+  for (const failFast of [false, true]) {
+    const cluster = new FakeCluster();
+    const client = await cluster.connectClient(context, { failFast });
+    cluster.commitMode = "refuse";
+    const result = client.append("a", "0");
+    if (failFast) await assert.rejects(result, { code: "UNAVAILABLE", isOutcomeKnown: true });
+    else await waitUntil(() => cluster.commitCount > 2);
+    cluster.commitMode = "commit";
+    await Promise.all([failFast || result, client.append("a", "1")]);
+    if (failFast) assert.equal(cluster.commitCount, 2);
+  }
+});
+
+test("keeps a transaction that was in flight when the outage began", async (context) => {
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, { failFast: true });
+  const transaction = new Transaction().append("a", "0");
+  cluster.commitMode = "ignore";
+  const result = client.commit(transaction);
+  await waitUntil(() => cluster.commitCount === 1);
+  cluster.commitMode = "refuse";
+  cluster.handler?.onClosed("reset");
+  await assert.rejects(result, { code: "UNAVAILABLE", isOutcomeKnown: false });
+  await assert.rejects(client.append("a", "1"), { code: "UNAVAILABLE", isOutcomeKnown: true });
+  cluster.commitMode = "commit";
+  assert.deepEqual((await client.commit(transaction)).offsets, [0]);
+});
+
+test("parses the times of the command line", () => {
+  const micros = 1000 * Date.UTC(2027, 0, 8, 10);
+  const parseTime = (text: string) => parsePosition(`time:${text}`).value;
+  assert.deepEqual(
+    [
+      "2027-01-08T10:00:00Z",
+      "2027-01-08T12:00+02:00",
+      "2027-01-08T10:00:00.0001239Z",
+      `${micros}`,
+      "-999999d",
+    ].map(parseTime),
+    [micros, micros, micros + 123, micros, 0],
+  );
+  const [earliestMs, relativeMs] = [Date.now() - 600_000, parseTime("-10m") / 1000];
+  assert.ok(earliestMs <= relativeMs && relativeMs <= Date.now() - 600_000);
+  for (const text of [
+    "",
+    "2027",
+    "1799402400",
+    "10m",
+    "2027-01-08T10:00:00",
+    "2027-02-30T10:00Z",
+    "2027-13-01T10:00Z",
+  ])
+    assert.throws(() => parseTime(text), /is not like/);
+  assert.throws(() => parsePosition(new Date(Number.NaN)), RangeError);
+});
