@@ -108,6 +108,10 @@ async def test_prefix_is_read_by_time_and_ranked_by_lag(client, monkeypatch):
     with client.follow("timed/a", times[2]) as follow:
         assert (await anext(follow)).text == "2"
     assert await client.list_lags("timed/", "c", limit=2) == [("timed/c", 4, 0), ("timed/b", 3, 0)]
+    await client.commit(Transaction().append("timed", "other"))
+    assert await client.delete_prefix("timed/") == len(streams)
+    assert [summary.name async for summary in client.list_streams("timed")] == ["timed"]
+    await assert_error(client.delete_prefix(""), ErrorCode.INVALID_REQUEST)
 
 
 async def test_final_failure_does_not_abort_a_pipelined_condition(client):

@@ -1,14 +1,19 @@
 """Lists streams, page by page, as one snapshot."""
 
+import asyncio
 from collections import deque
+from collections.abc import Awaitable, Callable, Iterator
 
 from . import _wire as wire
 from ._iterators import ResumableIterator, ResumableRequest
+from ._limits import MAX_LIST_PAGE_STREAMS, MAX_REQUESTS_PER_CONNECTION
 from ._requests import RequestTable, read_stream_page
 from ._wire import encode_string, encode_varint
+from .errors import ErrorCode, TandemError
 from .values import StreamSummary
 
 _NEW_SNAPSHOT = bytes(16)
+_DELETES_IN_FLIGHT = MAX_REQUESTS_PER_CONNECTION // 2
 
 
 class StreamPages:
@@ -48,3 +53,32 @@ class StreamListing(ResumableIterator[StreamSummary]):
 
     def _release_resources(self) -> None:
         self._request.cancel()
+
+
+async def delete_streams(
+    requests: RequestTable, prefix: str, delete_stream: Callable[[str], Awaitable[object]]
+) -> int:
+    """Returns the number of deleted streams. After an error it starts no further delete."""
+    errors: list[TandemError] = []
+
+    async def run_worker(summaries: Iterator[StreamSummary]) -> int:
+        count = 0
+        while not errors and (summary := next(summaries, None)):
+            try:
+                await delete_stream(summary.name)
+                count += 1
+            except TandemError as error:
+                # With this code, the stream has expired since the listing.
+                if error.code != ErrorCode.STREAM_NOT_FOUND:
+                    errors.append(error)
+        return count
+
+    pages = StreamPages(requests, prefix, "", MAX_LIST_PAGE_STREAMS)
+    deleted_count = 0
+    while pages.has_more:
+        page = await pages.request_page()
+        workers = map(run_worker, [iter(page)] * min(len(page), _DELETES_IN_FLIGHT))
+        deleted_count += sum(await asyncio.gather(*workers))
+        if errors:
+            raise errors[0]
+    return deleted_count

@@ -12,7 +12,7 @@ from ._core import ClientCore
 from ._group import GROUP_STREAM_PREFIX, GroupSettings, InputHandler
 from ._iterators import ResumableIterator
 from ._limits import check_limit, check_range, check_timeout, encode_stream_name
-from ._listing import StreamListing
+from ._listing import StreamListing, delete_streams
 from ._reads import ReadQuery, SnapshotReader
 from ._requests import read_state
 from ._snapshots import NamedSnapshots, PrefixSnapshots, list_lags
@@ -269,6 +269,11 @@ class Client:
     async def delete(self, stream: str) -> StreamState:
         body = _encode_stream(stream)
         return await self._core.requests.run_request(wire.DELETE, body, read_state)
+
+    async def delete_prefix(self, prefix: str) -> int:
+        """Deletes the streams of one listing of `prefix`, not atomically. Returns their number."""
+        limits.encode_name("prefix", prefix)
+        return await delete_streams(self._core.requests, prefix, self.delete)
 
     async def explain(self, stream: str) -> Any:
         """Returns the decoded JSON of `tandem explain`."""

@@ -236,6 +236,14 @@ final class DefaultClient implements TandemClient {
   }
 
   @Override
+  public CompletableFuture<Long> deletePrefix(String prefix) {
+    if (prefix.isEmpty()) {
+      throw new IllegalArgumentException("prefix is empty, which would delete every stream");
+    }
+    return PrefixScan.deleteStreams(this, prefix);
+  }
+
+  @Override
   public CompletableFuture<String> explain(String stream) {
     return requests.explain(stream);
   }

@@ -87,6 +87,16 @@ final class PrefixScan<T> {
         .start();
   }
 
+  static CompletableFuture<Long> deleteStreams(TandemClient client, String prefix) {
+    AtomicLong deletedCount = new AtomicLong();
+    return new PrefixScan<>(
+            client,
+            prefix,
+            page -> new PageDeletion(client, page, deletedCount).start(),
+            deletedCount::get)
+        .start();
+  }
+
   private CompletableFuture<T> start() {
     var unused = result.whenComplete((value, error) -> cancelOperation());
     visitPage(client.listPage(prefix, "", Limits.MAX_LIST_PAGE_STREAMS, ListingSnapshot.NEW));

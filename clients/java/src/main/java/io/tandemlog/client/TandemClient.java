@@ -216,6 +216,13 @@ public interface TandemClient extends AutoCloseable {
   /** Deletes {@code stream} permanently. */
   CompletableFuture<StreamState> delete(String stream);
 
+  /**
+   * Deletes the streams of one listing of {@code prefix}, not atomically, and returns their number.
+   *
+   * @throws IllegalArgumentException if {@code prefix} is empty
+   */
+  CompletableFuture<Long> deletePrefix(String prefix);
+
   /** Returns a JSON description of the stream's partition, pending transactions and followers. */
   CompletableFuture<String> explain(String stream);
 

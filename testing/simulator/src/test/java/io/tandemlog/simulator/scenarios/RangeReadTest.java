@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamLag;
+import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Limits;
@@ -102,6 +103,10 @@ class RangeReadTest {
     assertThat(streams).hasSize(streamCount).isSorted().doesNotHaveDuplicates();
     assertThat(cluster.waitFor(client.listLags("p/", "c", 2)))
         .containsExactly(new StreamLag("p/10000", 1, -10_000), new StreamLag("p/09500", 1, -9500));
+    assertThat(cluster.waitFor(client.deletePrefix("p/"))).isEqualTo(streamCount + 1);
+    assertThat(cluster.waitFor(client.deletePrefix("p/"))).isZero();
+    assertThat(cluster.waitFor(client.listStreams("", "", 10)))
+        .containsExactly(new StreamSummary("other", 0, streamCount / 500));
   }
 
   private List<Long> readOffsets(Position start, Position end) {
