@@ -25,16 +25,20 @@ from local_cluster import LocalCluster
 from tandemlog import Client, Transaction, connect
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[3]
+
+
+def create_java_command(main_class: str, class_directory: str = "") -> list[str]:
+    """Returns a command for PROJECT_DIRECTORY, with the build's jars on the class path."""
+    script = (
+        'source bin/find-jdk.sh && source bin/build.sh && exec "$JAVA_HOME/bin/java"'
+        ' --enable-native-access=ALL-UNNAMED -cp "$(build_project "$PWD")/lib/*${0:+:$0}" "$@"'
+    )
+    return ["bash", "-c", script, class_directory, main_class]
+
+
 HOST_COMMANDS = {
     "python": [sys.executable, "clients/python/examples/agent_host.py"],
-    "java": [
-        "bash",
-        "-c",
-        'source bin/find-jdk.sh && source bin/build.sh && exec "$JAVA_HOME/bin/java"'
-        ' --enable-native-access=ALL-UNNAMED -cp "$(build_project "$PWD")/lib/*"'
-        ' io.tandemlog.examples.AgentHost "$@"',
-        "AgentHost",
-    ],
+    "java": create_java_command("io.tandemlog.examples.AgentHost"),
     # bin/build-typescript compiles it.
     "typescript": ["node", "clients/typescript/dist/examples/agent-host.js"],
 }
