@@ -89,6 +89,7 @@ public final class HttpServer implements AutoCloseable {
                 intervalSeconds,
                 TimeUnit.SECONDS);
     http.port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    server.getNode().setHttpPort(http.port);
     LOGGER.info(
         "serving {} on {}",
         server.getTls() == null ? "HTTP" : "HTTPS",

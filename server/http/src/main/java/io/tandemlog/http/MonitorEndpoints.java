@@ -6,8 +6,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tandemlog.http.metrics.NodeSample;
 import io.tandemlog.http.metrics.PrometheusExport;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Authenticator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -40,7 +42,22 @@ final class MonitorEndpoints {
   static void sendStatus(HttpCall call) {
     respondIfPermitted(
         call,
-        () -> call.sendJsonWhenDone(call.getBridgedClient().getClient().admin("status", "{}")));
+        () ->
+            call.sendJsonWhenDone(
+                call.getBridgedClient()
+                    .getClient()
+                    .admin("status", formatStatusArguments(call.getQuery()))));
+  }
+
+  /** The command checks the ranges, and has the defaults. */
+  private static String formatStatusArguments(Parameters query) {
+    JsonObject arguments = new JsonObject().put("activity", query.getBoolean("activity"));
+    for (String name : List.of("history_s", "limit")) {
+      if (query.hasValue(name)) {
+        arguments.put(name, query.getLong(name, 0, 1, Integer.MAX_VALUE));
+      }
+    }
+    return arguments.toString();
   }
 
   static void sendNode(HttpCall call) {

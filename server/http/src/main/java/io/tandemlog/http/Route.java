@@ -58,9 +58,15 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           Map.entry(
               "/rejoined",
               new Route(HEALTH_CHECK_METHODS, ClientUse.NONE, MonitorEndpoints::sendRejoined)),
-          Map.entry("/", createFileRoute("status.html", "text/html; charset=utf-8")),
-          Map.entry("/status.js", createFileRoute("status.js", "text/javascript; charset=utf-8")),
-          Map.entry("/status.css", createFileRoute("status.css", "text/css; charset=utf-8")),
+          Map.entry("/", createFileRoute("page/status.html", "text/html; charset=utf-8")),
+          Map.entry("/status.css", createFileRoute("page/status.css", "text/css; charset=utf-8")),
+          createScriptEntry("status.js"),
+          createScriptEntry("api.js"),
+          createScriptEntry("dom.js"),
+          createScriptEntry("chart.js"),
+          createScriptEntry("cluster.js"),
+          createScriptEntry("streams.js"),
+          createScriptEntry("live.js"),
           Map.entry("/openapi.yaml", createFileRoute("openapi.yaml", "application/yaml")));
 
   static Route find(String path) {
@@ -76,6 +82,11 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
 
   static Set<String> getPaths() {
     return ROUTES_BY_PATH.keySet();
+  }
+
+  private static Map.Entry<String, Route> createScriptEntry(String fileName) {
+    return Map.entry(
+        "/" + fileName, createFileRoute("page/" + fileName, "text/javascript; charset=utf-8"));
   }
 
   private static Route createFileRoute(String fileName, String contentType) {

@@ -218,6 +218,10 @@ paths:
     get:
       operationId: getClusterStatus
       summary: Get the document of "tandem status --json"
+      parameters:
+        - { name: activity, in: query, description: "Adds the traffic history, the busiest streams, the slowest follows, splits and backups.", schema: { type: boolean } }
+        - { name: history_s, in: query, schema: { type: integer, minimum: 1, maximum: 600, default: 10 } }
+        - { name: limit, in: query, description: The most streams and follows., schema: { type: integer, minimum: 1, maximum: 100, default: 10 } }
       responses: *document
   /v1/node:
     get:

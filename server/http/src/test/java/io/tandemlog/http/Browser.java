@@ -110,13 +110,25 @@ final class Browser implements AutoCloseable {
         Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", colorScheme))));
   }
 
-  /** Writes target/screenshots/NAME.png. */
+  void pressKey(String key, int keyCode) throws InterruptedException {
+    for (String type : List.of("keyDown", "keyUp")) {
+      callMethod(
+          "Input.dispatchKeyEvent",
+          Map.of("type", type, "key", key, "windowsVirtualKeyCode", keyCode));
+    }
+  }
+
+  /** Writes the whole page to target/screenshots/NAME.png. */
   void saveScreenshot(String name) throws Exception {
+    evaluate("scrollTo(0, 0)");
     Path file = Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png");
     Files.write(
         file,
         Base64.getDecoder()
-            .decode(callMethod("Page.captureScreenshot", Map.of()).path("data").asString()));
+            .decode(
+                callMethod("Page.captureScreenshot", Map.of("captureBeyondViewport", true))
+                    .path("data")
+                    .asString()));
   }
 
   @Override

@@ -68,7 +68,7 @@ class BrowserTest {
     appendToEveryStream(cluster, 0);
     appendToEveryStream(cluster, 1);
     waitForCount(browser, "record", STREAM_COUNT);
-    browser.waitForText("#slow-counts", "40,000 / 0");
+    browser.waitForText("#follow-counts", "40,000 stalled, 0 catching up");
     assertThat(browser.evaluate("counts.record").asInt()).isEqualTo(STREAM_COUNT);
 
     browser.evaluate("socket.close(); openSocket({ offsets: nextOffsets, credit: 0 })");

@@ -86,6 +86,8 @@ final class BackupAttempt {
   BackupRequest.Builder createRequest() {
     return BackupRequest.newBuilder()
         .setBackupId(header.getId())
+        .setDoneBytes(doneBytes)
+        .setTotalBytes(totalBytes)
         .setTimestamp(header.getTimestamp());
   }
 

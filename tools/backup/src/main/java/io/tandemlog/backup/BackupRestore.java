@@ -220,6 +220,8 @@ public final class BackupRestore {
   private BackupRequest.Builder createRequest() {
     return BackupRequest.newBuilder()
         .setBackupId(manifest.getId())
+        .setDoneBytes(doneBytes)
+        .setTotalBytes(totalBytes)
         .setTimestamp(manifest.getTimestamp());
   }
 }

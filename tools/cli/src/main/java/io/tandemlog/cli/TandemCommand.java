@@ -9,6 +9,7 @@ import io.tandemlog.cli.admin.PlacementKeysCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
 import io.tandemlog.cli.admin.TokenCommand;
+import io.tandemlog.cli.admin.TopCommand;
 import io.tandemlog.cli.backup.BackupCommand;
 import io.tandemlog.cli.commit.AppendCommand;
 import io.tandemlog.cli.commit.CommitCommand;
@@ -73,6 +74,7 @@ public final class TandemCommand {
           StatCommand.class,
           StreamsCommand.class,
           LagCommand.class,
+          TopCommand.class,
           ExplainCommand.class,
           TrimCommand.class,
           DeleteCommand.class,

@@ -14,6 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,6 +101,27 @@ class StreamCommandsTest {
         .containsExactly(
             "{\"stream\":\"timed/b\",\"next_offset\":2,\"cursor\":0,\"lag\":2}",
             "{\"stream\":\"timed/a\",\"next_offset\":1,\"cursor\":0,\"lag\":1}");
+  }
+
+  @Test
+  void topListsTheBusiestStream() {
+    List<String> arguments = new ArrayList<>(List.of("append"));
+    IntStream.range(0, 500).forEach(_ -> arguments.addAll(List.of("top/busy", "x")));
+    try (ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          load.scheduleWithFixedDelay(
+              () -> cluster.runSuccessfully(arguments.toArray(String[]::new)),
+              0,
+              100,
+              TimeUnit.MILLISECONDS);
+      assertThat(cluster.runSuccessfully("top", "--json", "--limit", "100").getLines())
+          .anyMatch(
+              line ->
+                  line.matches(
+                      "\\{\"stream\":\"top/busy\",\"records_per_s\":[1-9].*\"leader\":[1-9]}"));
+    }
+    assertThat(cluster.runCommand("top", "--limit", "101").assertExitCode(2).error())
+        .contains("1 to 100");
   }
 
   @Test

@@ -62,6 +62,8 @@ import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.Release;
 import io.tandemlog.server.kernel.Windows;
+import io.tandemlog.server.kernel.activity.ActivityScope;
+import io.tandemlog.server.kernel.schema.ActivityReport;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.StateMachine;
@@ -548,7 +550,11 @@ public final class ControlPlane {
             });
   }
 
-  private void collectReport(Consumer<NodeReport> consumer) {
+  private void collectReport(ActivityScope scope, Consumer<NodeReport> consumer) {
+    replicas.collectActivity(scope, activity -> completeReport(activity, consumer));
+  }
+
+  private void completeReport(ActivityReport activity, Consumer<NodeReport> consumer) {
     NodeStorage storage = services.storage();
     String disk =
         progress.isDiskStalled()
@@ -588,7 +594,8 @@ public final class ControlPlane {
                         slowNodeDetector.getOwnDelay().cpuWaitPercent(),
                         slowNodeDetector.isSlow(),
                         requester.hasRejoined()),
-                    Release.VERSION)));
+                    Release.VERSION,
+                    activity)));
   }
 
   private final class SessionEvents implements Messenger.Listener, LinkListener {

@@ -1,5 +1,6 @@
 package io.tandemlog.server.kernel;
 
+import io.tandemlog.server.kernel.activity.ActivityMeter;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
 
@@ -14,7 +15,8 @@ public record LoopContext(
     MemoryPool memory,
     BulkWork bulkWork,
     LargeReadQueue largeReads,
-    ReadPacer readPacer) {
+    ReadPacer readPacer,
+    ActivityMeter activity) {
 
   public LoopContext(
       NodeLoop loop,
@@ -35,6 +37,7 @@ public record LoopContext(
         memory,
         new BulkWork(loop),
         new LargeReadQueue(loop, memory, largeReadBytes),
-        new ReadPacer(loop));
+        new ReadPacer(loop),
+        new ActivityMeter(loop::getNanos, () -> cluster.getClusterMicros()));
   }
 }

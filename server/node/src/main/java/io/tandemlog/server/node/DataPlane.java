@@ -16,6 +16,8 @@ import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.kernel.activity.ActivityScope;
+import io.tandemlog.server.kernel.schema.ActivityReport;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.StreamName;
@@ -46,6 +48,7 @@ public final class DataPlane implements PartitionMetrics {
   private final RecentTrims recentTrims;
   private @Nullable PartitionHost partitions;
   private @Nullable UpstreamRequests upstream;
+  private @Nullable ActivityReporter activityReporter;
 
   public DataPlane(
       NodeLoop loop,
@@ -87,7 +90,9 @@ public final class DataPlane implements PartitionMetrics {
             recentTrims,
             followMemory.getLeaderBudget());
     partitions.start();
-    new BackupService(context, partitions, backupCalls).registerHandlers();
+    BackupService backups = new BackupService(context, partitions, backupCalls);
+    backups.registerHandlers();
+    activityReporter = new ActivityReporter(context, gateway, backups);
     return partitions;
   }
 
@@ -183,6 +188,11 @@ public final class DataPlane implements PartitionMetrics {
   public boolean isRestoring(int partitionId) {
     PartitionState state = findState(partitionId);
     return state != null && state.getRestore().isBlocking();
+  }
+
+  @Override
+  public ActivityReport createActivityReport(ActivityScope scope) {
+    return requireNonNull(activityReporter).createReport(scope);
   }
 
   /** Returns the submit time below which a partition's replica here has forgotten all ids. */

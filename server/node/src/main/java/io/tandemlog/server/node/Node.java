@@ -94,6 +94,7 @@ public final class Node {
   private @Nullable Scrubber scrubber;
   private @Nullable Cleaner cleaner;
   private int nodeId;
+  private volatile int httpPort;
   private int openLoopCount;
   private boolean isStopping;
 
@@ -237,6 +238,11 @@ public final class Node {
     return memory;
   }
 
+  /** Sets the port to which the status pages of other nodes link. May be called on any thread. */
+  public void setHttpPort(int port) {
+    httpPort = port;
+  }
+
   /** The caller checks rights; see {@code Access.checkCommand}. */
   public AdminService getAdminService() {
     return (command, argumentsJson, reply) ->
@@ -377,7 +383,8 @@ public final class Node {
         this::getScrubStatus,
         this::getErasureStatus,
         followMemory::getFreeBytes,
-        cpuWaitShare);
+        cpuWaitShare,
+        () -> httpPort);
   }
 
   /** Joins {@code cluster}, or founds a new one if that is {@link ClusterIdentity#NONE}. */

@@ -13,8 +13,10 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
+import io.tandemlog.server.control.status.ActivityDocument;
 import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.control.status.ReportScope;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.StatusDocument;
 import io.tandemlog.server.control.status.StatusEvaluator;
@@ -23,6 +25,7 @@ import io.tandemlog.server.control.status.StopCheck;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.security.Access;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -44,9 +47,14 @@ public final class MemberCommands implements CommandHandler {
   private final StatusCollector collector;
   private final BooleanSupplier majorityTest;
 
-  // Concurrent callers of status pass the same query, and so share one rendered document.
-  private final Supplier<StatusEvaluator> statusQuery = createStatusQuery(false);
-  private final Supplier<StatusEvaluator> countersQuery = createStatusQuery(true);
+  /** Concurrent callers with equal queries share one rendered document. */
+  private record StatusQuery(MemberCommands commands, ReportScope scope, Access access)
+      implements Supplier<StatusEvaluator> {
+    @Override
+    public StatusEvaluator get() {
+      return commands.createStatusEvaluator(scope, access);
+    }
+  }
 
   public MemberCommands(
       TokenCommands tokens,
@@ -87,9 +95,11 @@ public final class MemberCommands implements CommandHandler {
     }
     switch (command) {
       case "status" -> {
-        boolean includesCounters = arguments.getBoolean("counters");
-        collector.collectStatus(
-            reply, includesCounters, includesCounters ? countersQuery : statusQuery);
+        ReportScope scope =
+            ReportScope.parseArguments(arguments, metadata.getMetadata().nodes().size());
+        // Only the activity depends on the credential.
+        Access access = scope.activity().isEmpty() ? Access.FULL : reply.getAccess();
+        collector.collectStatus(reply, scope, new StatusQuery(this, scope, access));
       }
       case "drain" -> {
         NodeState state =
@@ -188,19 +198,23 @@ public final class MemberCommands implements CommandHandler {
     }
   }
 
-  private Supplier<StatusEvaluator> createStatusQuery(boolean includesCounters) {
-    return () -> {
-      Problem ownProblem = joinCommands.barrier().findProblem();
-      Function<NodeRecord, String> addressFinder = nodes.admission().snapshotAddresses();
-      return status ->
-          Action.ofResult(
-              StatusDocument.describeCluster(
-                  status,
-                  joinCommands.services().cluster(),
-                  localNodeId,
-                  ownProblem,
-                  addressFinder,
-                  includesCounters));
+  private StatusEvaluator createStatusEvaluator(ReportScope scope, Access access) {
+    Problem ownProblem = joinCommands.barrier().findProblem();
+    Function<NodeRecord, String> addressFinder = nodes.admission().snapshotAddresses();
+    return status -> {
+      JsonObject document =
+          StatusDocument.describeCluster(
+              status,
+              joinCommands.services().cluster(),
+              localNodeId,
+              ownProblem,
+              addressFinder,
+              scope.includesCounters());
+      if (!scope.activity().isEmpty()) {
+        document.put(
+            "activity", ActivityDocument.describeActivity(status, scope.activity(), access));
+      }
+      return Action.ofResult(document);
     };
   }
 

@@ -11,6 +11,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.control.status.ClusterStatus;
 import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.control.status.ReportScope;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.StatusEvaluator.Action;
 import io.tandemlog.server.kernel.AdminService;
@@ -192,7 +193,7 @@ public final class TokenCommands implements CommandHandler {
     void poll() {
       collector.collectStatus(
           reply,
-          false,
+          ReportScope.BASIC,
           () -> {
             boolean isLate = context.getNanos() - deadlineNanos >= 0;
             return status -> advanceChange(status, isLate);

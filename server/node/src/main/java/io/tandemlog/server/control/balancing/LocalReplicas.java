@@ -9,10 +9,14 @@ import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.activity.ActivityReports;
+import io.tandemlog.server.kernel.activity.ActivityScope;
+import io.tandemlog.server.kernel.schema.ActivityReport;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicationListener;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +176,28 @@ public final class LocalReplicas {
           done.run();
         },
         () -> consumer.accept(total));
+  }
+
+  /**
+   * Passes the sum of the loops' activity to {@code consumer}, at once if {@code scope} is empty.
+   */
+  public void collectActivity(ActivityScope scope, Consumer<ActivityReport> consumer) {
+    if (scope.isEmpty()) {
+      consumer.accept(ActivityReport.getDefaultInstance());
+      return;
+    }
+    List<ActivityReport> reports = new ArrayList<>();
+    visitManagers(
+        (manager, done) -> {
+          ActivityReport report = manager.createActivityReport(scope);
+          services.getControlLoop().execute(() -> reports.add(report));
+          done.run();
+        },
+        () ->
+            consumer.accept(
+                ActivityReports.sumReports(reports, scope.streamCount())
+                    .setHttpPort(services.httpPort().getAsInt())
+                    .build()));
   }
 
   /** Starts the transfers that are due, without waiting for the loops' next ticks. */

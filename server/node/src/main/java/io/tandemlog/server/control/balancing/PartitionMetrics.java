@@ -1,6 +1,8 @@
 package io.tandemlog.server.control.balancing;
 
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.kernel.activity.ActivityScope;
+import io.tandemlog.server.kernel.schema.ActivityReport;
 
 /**
  * The figures of one loop's partitions that the control plane reports and balances by. Called on
@@ -20,4 +22,7 @@ public interface PartitionMetrics {
 
   /** Returns whether a restore of a backup has started in the partition, and not finished. */
   boolean isRestoring(int partitionId);
+
+  /** Returns the recent traffic of the loop's leaders and of its gateway. */
+  ActivityReport createActivityReport(ActivityScope scope);
 }

@@ -12,6 +12,8 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.TimelineStatus;
+import io.tandemlog.server.kernel.activity.ActivityScope;
+import io.tandemlog.server.kernel.schema.ActivityReport;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -171,6 +173,10 @@ public final class ReplicaManager {
     counters.addTo(counts);
     timelines.values().removeIf(TimelineStatus.VERIFIED::equals);
     return new NodeReport.LoopPart(replicas, counts, timelines, splits.copyObstacles());
+  }
+
+  ActivityReport createActivityReport(ActivityScope scope) {
+    return partitionMetrics.createActivityReport(scope);
   }
 
   private void onTick() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.kernel.AdminService;
 import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -53,7 +54,10 @@ public final class JsonObject {
     return object;
   }
 
-  /** {@code value} is null, a string, a boolean, an integer, an object, or a list of those. */
+  /**
+   * {@code value} is null, a string, a boolean, an integer, a BigDecimal, an object, or a list of
+   * those.
+   */
   public JsonObject put(String name, @Nullable Object value) {
     fields.put(name, value);
     return this;
@@ -152,6 +156,7 @@ public final class JsonObject {
     switch (value) {
       case null -> generator.writeNull();
       case Boolean flag -> generator.writeBoolean(flag);
+      case BigDecimal decimal -> generator.writeNumber(decimal);
       case Number number -> generator.writeNumber(number.longValue());
       case Collection<?> elements -> {
         generator.writeStartArray();

@@ -15,6 +15,10 @@ public record Problem(Severity severity, String cause, String nextStep) {
     UNAVAILABLE
   }
 
+  public boolean isUnavailable() {
+    return severity == Severity.UNAVAILABLE;
+  }
+
   public static Problem ofDegraded(String cause, String nextStep) {
     return new Problem(Severity.DEGRADED, cause, nextStep);
   }

@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  * @param startId a random number, never 0, that tells this start of the node from all others
  * @param authenticator knows the tokens, and what this node presents to other nodes
  * @param cpuWaitShare the share of the demand for processors that has waited since the last call
+ * @param httpPort 0 without HTTP
  */
 public record NodeServices(
     List<? extends NodeLoop> loops,
@@ -33,7 +35,8 @@ public record NodeServices(
     Supplier<ScrubStatus> scrubStatus,
     Supplier<ErasureStatus> erasureStatus,
     LongSupplier freeFollowBytes,
-    DoubleSupplier cpuWaitShare) {
+    DoubleSupplier cpuWaitShare,
+    IntSupplier httpPort) {
 
   public NodeLoop getControlLoop() {
     return loops.getFirst();

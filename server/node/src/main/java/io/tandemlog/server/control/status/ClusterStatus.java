@@ -48,16 +48,24 @@ public final class ClusterStatus {
     return committedMetadata.partitions().listPendingSplits();
   }
 
+  int countSplitReplicas(PartitionSplit split) {
+    return committedMetadata.getPlacement(split.parentId()).target().size();
+  }
+
+  /** Returns the hosts of a pending split's parent that have not created both children. */
+  List<Integer> findNodesWithoutChildren(PartitionSplit split) {
+    return committedMetadata
+        .getPlacement(split.parentId())
+        .target()
+        .intStream()
+        .filter(id -> !hasChildren(split, id, replica -> replica.getLastEntry().index() > 0))
+        .boxed()
+        .toList();
+  }
+
   /** Returns what a pending split waits for. */
   public String describeSplitObstacle(PartitionSplit split) {
-    List<Integer> missingIds =
-        committedMetadata
-            .getPlacement(split.parentId())
-            .target()
-            .intStream()
-            .filter(id -> !hasChildren(split, id, replica -> replica.getLastEntry().index() > 0))
-            .boxed()
-            .toList();
+    List<Integer> missingIds = findNodesWithoutChildren(split);
     NodeReport leader = reports.get(getLeader(split.parentId()));
     List<Integer> fullIds =
         missingIds.stream()

@@ -5,9 +5,11 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.disk.DiskReport;
 import io.tandemlog.server.kernel.ErasureStatus;
+import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.Windows;
+import io.tandemlog.server.kernel.schema.ActivityReport;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  * @param isServing whether the node had opened its replicas before it listed them
  * @param unroutedCount the groups for which the node knows no leader
  * @param disk {@code ok}, {@code nearly_full} or {@code stalled}
+ * @param activity empty unless the request's scope has it
  */
 public record NodeReport(
     long metadataVersion,
@@ -41,7 +44,8 @@ public record NodeReport(
     Windows windowSettings,
     boolean areTokensUnverified,
     DelayReport delay,
-    String releaseVersion) {
+    String releaseVersion,
+    ActivityReport activity) {
 
   public static final String DISK_STALLED = "stalled";
   public static final String DISK_NEARLY_FULL = "nearly_full";
@@ -114,7 +118,8 @@ public record NodeReport(
         new Windows(Wire.readVarint(input), Wire.readVarint(input)),
         input.readBoolean(),
         DelayReport.read(input),
-        Wire.readString(input));
+        Wire.readString(input),
+        Protos.parse(ActivityReport.parser(), Wire.readBytes(input), 0));
   }
 
   private static List<String> readStrings(ByteBuf input) {
@@ -169,5 +174,6 @@ public record NodeReport(
     output.writeBoolean(areTokensUnverified);
     delay.write(output);
     Wire.writeString(output, releaseVersion);
+    Wire.writeBytes(output, activity.toByteArray());
   }
 }

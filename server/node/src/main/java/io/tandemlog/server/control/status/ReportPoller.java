@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
+import io.tandemlog.server.kernel.activity.ActivityScope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -38,16 +40,16 @@ final class ReportPoller {
   private final Map<Long, Poll> pollsByNumber = new TreeMap<>();
   private long nextNumber;
 
-  private record Request(long pollNumber, boolean includesCounters) {
+  private record Request(long pollNumber, ReportScope scope) {
     static final MessageType<Request> TYPE =
         MessageType.of(MessageId.STATUS_REQUEST, Lane.CONTROL, Request::read, Request::write);
 
     private static Request read(ByteBuf input) {
-      return new Request(input.readLong(), input.readBoolean());
+      return new Request(input.readLong(), ReportScope.read(input));
     }
 
     private void write(ByteBuf output) {
-      output.writeLong(pollNumber).writeBoolean(includesCounters);
+      scope.write(output.writeLong(pollNumber));
     }
   }
 
@@ -118,9 +120,11 @@ final class ReportPoller {
     }
   }
 
-  /** {@code reporter} passes this node's report to its argument, on loop 0. */
+  /** {@code reporter} passes this node's report to its second argument, on loop 0. */
   ReportPoller(
-      ControlContext context, ProbeService probes, Consumer<Consumer<NodeReport>> reporter) {
+      ControlContext context,
+      ProbeService probes,
+      BiConsumer<ActivityScope, Consumer<NodeReport>> reporter) {
     this.context = context;
     this.probes = probes;
     // A relay's answer to an earlier process of this node must match no poll.
@@ -130,11 +134,12 @@ final class ReportPoller {
         Request.TYPE,
         (sourceId, _, request) ->
             reporter.accept(
+                request.scope.activity(),
                 report ->
                     context.sendMessage(
                         sourceId,
                         Answer.TYPE,
-                        new Answer(request.pollNumber, report, request.includesCounters))));
+                        new Answer(request.pollNumber, report, request.scope.includesCounters()))));
     messenger.register(
         Answer.TYPE,
         (sourceId, _, answer) ->
@@ -151,10 +156,10 @@ final class ReportPoller {
    */
   void pollReports(
       Collection<Integer> nodeIds,
-      boolean includesCounters,
+      ReportScope scope,
       long timeoutNanos,
       Consumer<Map<Integer, NodeReport>> consumer) {
-    Poll poll = new Poll(new Request(nextNumber++, includesCounters), consumer);
+    Poll poll = new Poll(new Request(nextNumber++, scope), consumer);
     pollsByNumber.put(poll.request.pollNumber, poll);
     nodeIds.stream().filter(probes::isUp).forEach(poll.awaitedIds::set);
     IntList upIds = IntArrayList.toList(poll.awaitedIds.stream());
@@ -207,7 +212,7 @@ final class ReportPoller {
   private void onRelayRequest(int sourceId, RelayRequest relay) {
     pollReports(
         relay.nodeIds,
-        relay.request.includesCounters,
+        relay.request.scope,
         RELAY_TIMEOUT_NANOS,
         reports ->
             context.sendMessage(

@@ -6,8 +6,10 @@ import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.kernel.AdminService;
+import io.tandemlog.server.kernel.activity.ActivityScope;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,34 +31,37 @@ public final class StatusCollector {
   private StatusRound nextRound = new StatusRound();
   private boolean isRoundRunning;
 
-  /** {@code reporter} passes this node's report to its argument, on loop 0. */
+  /** {@code reporter} passes this node's report to its second argument, on loop 0. */
   public StatusCollector(
       ControlContext context,
       MetadataService metadata,
       ProbeService probes,
-      Consumer<Consumer<NodeReport>> reporter) {
+      BiConsumer<ActivityScope, Consumer<NodeReport>> reporter) {
     this.context = context;
     this.metadata = metadata;
     this.probes = probes;
     poller = new ReportPoller(context, probes, reporter);
   }
 
-  /** Has a worker run {@code evaluator} on the next round's reports, which may lack counters. */
+  /**
+   * Has a worker run {@code evaluator} on the next round's reports, which may lack their optional
+   * parts.
+   */
   public void collectStatus(AdminService.Reply reply, StatusEvaluator evaluator) {
-    collectStatus(reply, false, () -> evaluator);
+    collectStatus(reply, ReportScope.BASIC, () -> evaluator);
   }
 
   /**
    * Calls {@code query} on the loop when the next round ends, so that it can copy the loop's state.
-   * Callers that pass the same {@code query} share one evaluation.
+   * Callers that pass an equal {@code query} share one evaluation.
    */
   public void collectStatus(
-      AdminService.Reply reply, boolean includesCounters, Supplier<StatusEvaluator> query) {
+      AdminService.Reply reply, ReportScope scope, Supplier<StatusEvaluator> query) {
     if (nextRound.getCallerCount() >= MAX_WAITER_COUNT) {
       throw new CommandException(
           ErrorCode.OVERLOADED, MAX_WAITER_COUNT + " status requests are already waiting");
     }
-    nextRound.addCaller(reply, includesCounters, query);
+    nextRound.addCaller(reply, scope, query);
     startRound();
   }
 
@@ -73,7 +78,7 @@ public final class StatusCollector {
     isRoundRunning = true;
     poller.pollReports(
         metadata.getMetadata().nodes().keySet(),
-        round.includesCounters(),
+        round.getScope(),
         (long) (ROUND_TIMEOUT_NANOS * probes.getSlowdown()),
         reports -> evaluateRound(round, reports));
   }

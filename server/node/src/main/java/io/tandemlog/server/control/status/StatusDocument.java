@@ -54,9 +54,11 @@ public final class StatusDocument {
     int[] replicaCounts = new int[metadata.nextNodeId()];
     long inDoubtCount = 0;
     for (Placement placement : metadata.listPartitionPlacements()) {
+      Problem problem = health.findGroupProblem(placement);
       JsonObject partition =
           describePartition(status, placement)
-              .put("healthy", health.findGroupProblem(placement) == null);
+              .put("healthy", problem == null)
+              .put("available", problem == null || !problem.isUnavailable());
       inDoubtCount += partition.getLong("in_doubt");
       partitions.add(partition);
       placement.streamHosts().forEach(nodeId -> replicaCounts[nodeId]++);

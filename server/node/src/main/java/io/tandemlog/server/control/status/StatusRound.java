@@ -16,20 +16,20 @@ final class StatusRound {
 
   private final Map<Supplier<StatusEvaluator>, List<Reply>> repliesByQuery = new LinkedHashMap<>();
   private int callerCount;
-  private boolean includesCounters;
+  private ReportScope scope = ReportScope.BASIC;
 
-  void addCaller(Reply reply, boolean needsCounters, Supplier<StatusEvaluator> query) {
+  void addCaller(Reply reply, ReportScope callerScope, Supplier<StatusEvaluator> query) {
     repliesByQuery.computeIfAbsent(query, _ -> new ArrayList<>()).add(reply);
     callerCount++;
-    includesCounters |= needsCounters;
+    scope = scope.union(callerScope);
   }
 
   int getCallerCount() {
     return callerCount;
   }
 
-  boolean includesCounters() {
-    return includesCounters;
+  ReportScope getScope() {
+    return scope;
   }
 
   /** Evaluates each query once, on a worker. {@code reports} must not change after this call. */

@@ -221,6 +221,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       }
       if (status == CommitStatus.COMMITTED) {
         budget.recordCommit(transaction, nowNanos);
+        context.activity().recordCommit(transaction.arrivalNanos(), nowNanos);
       }
       beginResult(sequence).writeBytes(body);
       output.endFrame();

@@ -176,6 +176,10 @@ final class BackupExporter {
     return null;
   }
 
+  boolean hasPin(long backupId) {
+    return pins.keySet().stream().anyMatch(id -> id.backupId == backupId);
+  }
+
   void releasePin(PinId id) {
     CheckpointPin pin = pins.remove(id);
     if (pin != null) {

@@ -12,11 +12,16 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Protos;
+import io.tandemlog.server.kernel.schema.BackupActivity;
 import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.api.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,11 @@ public final class BackupService {
   private final Host host;
   private final BackupExporter exporter;
   private final BackupImporter importer;
+
+  /** By backup id. An entry is removed after its backup's last pin on this loop. */
+  private final Map<Long, StatedProgress> exportProgress = new TreeMap<>();
+
+  private @Nullable StatedProgress importProgress;
 
   /** The partitions of the loop. */
   public interface Host {
@@ -57,6 +67,32 @@ public final class BackupService {
             callLeader(responder, partitionId, call -> importer.logPart(call, part)));
   }
 
+  /** Returns the backups with a pin on this loop, and the latest restore, which may have ended. */
+  public List<BackupActivity> listActivities() {
+    long nowNanos = context.loop().getNanos();
+    removeEndedExports();
+    List<BackupActivity> activities = new ArrayList<>();
+    exportProgress.values().forEach(each -> activities.add(each.toActivity(nowNanos).build()));
+    if (importProgress != null) {
+      activities.add(importProgress.toActivity(nowNanos).setIsRestore(true).build());
+    }
+    return activities;
+  }
+
+  private void recordProgress(BackupRequest request) {
+    StatedProgress progress = StatedProgress.fromRequest(request, context.loop().getNanos());
+    if (request.hasImportObject() || request.hasSetRestoreStage()) {
+      importProgress = progress;
+    } else {
+      removeEndedExports();
+      exportProgress.put(progress.backupId(), progress);
+    }
+  }
+
+  private void removeEndedExports() {
+    exportProgress.keySet().removeIf(backupId -> !exporter.hasPin(backupId));
+  }
+
   private interface CallHandler<M> {
     void handleCall(CallResponder responder, int partitionId, M body);
   }
@@ -81,6 +117,7 @@ public final class BackupService {
     long backupId = request.getBackupId();
     long timestamp = request.getTimestamp();
     BackupExporter.PinId pinId = new BackupExporter.PinId(backupId, partitionId);
+    recordProgress(request);
     switch (request.getCallCase()) {
       case DESCRIBE_CLUSTER -> responder.sendResult(describeCluster());
       case PIN_CHECKPOINT ->

@@ -103,6 +103,7 @@ public final class LivePublisher {
 
   public void publishRecord(Stream stream, long offset, long timestamp, long position, int length) {
     state.countLeaderRecord();
+    context.activity().recordPublication(stream.getBytes(), length);
     for (int i = 0; i < stream.getSubscriberCount(); i++) {
       int nodeId = stream.getSubscriberNode(i);
       if (deferIfCongested(stream, nodeId)) {

@@ -44,6 +44,7 @@ class RecordMoverTest {
                 null,
                 null,
                 null,
+                null,
                 null));
 
     mover.appendCopy(
