@@ -199,6 +199,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Every HTTP commit needs an idempotency key](decisions/http-commits-need-keys.md) | Current |
 | [Where the results of a waiting HTTP batch are kept](decisions/http-batch-results.md) | Current |
 | [Order holds within one HTTP request](decisions/order-of-http-requests.md) | Current |
+| [A status page for the whole cluster](decisions/cluster-status-page.md) | Current |
 | [The data commands](decisions/command-line.md) | Current |
 
 ### Security
