@@ -31,8 +31,8 @@ export class Chart {
   #selectedTimeMs = null;
 
   /** Each of `series` has the `field` of a point, and a function `formatLabel` of its value. */
-  constructor(panel, series, formatAxisValue) {
-    Object.assign(this, { series, formatAxisValue });
+  constructor(panel, series, formatAxisValue, minLimit) {
+    Object.assign(this, { series, formatAxisValue, minLimit });
     const createSpans = (length) => Array.from({ length }, () => createElement("span"));
     this.labels = series.map((_, index) => createElement("span", "", `series-${index}`));
     this.timeLabel = createElement("span", "", "muted");
@@ -72,7 +72,8 @@ export class Chart {
   showPoints(points, intervalMs) {
     this.#points = points;
     this.#intervalMs = intervalMs;
-    const limit = roundUpLimit(Math.max(1, ...points.flatMap((point) => this.series.map(({ field }) => point[field]))));
+    const values = points.flatMap((point) => this.series.map(({ field }) => point[field]));
+    const limit = roundUpLimit(Math.max(this.minLimit, ...values));
     this.series.forEach(({ field }, index) => this.paths[index].setAttribute("d", this.#formatPath(field, limit)));
     const { startMs, spanMs } = this.#getTimeRange();
     [0, 0.5, 1].forEach((fraction, index) => {

@@ -22,11 +22,11 @@ const charts = [
   new Chart(getElement("rate-chart"), [
     { field: "commits_per_s", formatLabel: (rate) => `${formatRate(rate)} commits/s` },
     { field: "records_per_s", formatLabel: (rate) => `${formatRate(rate)} records/s` },
-  ], COMPACT_FORMAT.format),
+  ], COMPACT_FORMAT.format, 2),
   new Chart(getElement("latency-chart"), [
     { field: "p99_micros", formatLabel: (micros) => `p99 ${formatLatency(micros)}` },
     { field: "p50_micros", formatLabel: (micros) => `p50 ${formatLatency(micros)}` },
-  ], formatLatency),
+  ], formatLatency, 2000),
 ];
 
 let history = [];
@@ -45,15 +45,15 @@ function showShare(id, count, totalCount, severity) {
 
 function showTraffic(activity) {
   // Earlier points are kept as they are, because a node that has since failed has counted in them.
-  const lastTimeMs = history.at(-1)?.time_ms ?? -Infinity;
-  history.push(...(activity?.history ?? []).filter((point) => point.time_ms > lastTimeMs));
+  const pointsByTime = new Map([...activity?.history ?? [], ...history].map((point) => [point.time_ms, point]));
+  history = [...pointsByTime.values()].sort((first, second) => first.time_ms - second.time_ms);
   history = history.filter((point) => history.at(-1).time_ms - point.time_ms < 1000 * HISTORY_SECONDS);
   charts.forEach((chart) => chart.showPoints(history, 1000 * activity?.interval_s));
   const point = activity?.history.at(-1);
-  setText(getElement("commit-rate"), point ? formatRate(point.commits_per_s) : "–");
+  setText(getElement("commit-rate"), point ? formatRate(point.commits_per_s) : "–", "");
   setText(getElement("record-rate"),
     point ? `${formatRate(point.records_per_s)} records/s, ${formatBytes(point.bytes_per_s)}/s` : "");
-  setText(getElement("latency"), formatLatency(point?.p99_micros));
+  setText(getElement("latency"), formatLatency(point?.p99_micros), "");
   setText(getElement("median-latency"), point?.p50_micros ? `p50 ${formatLatency(point.p50_micros)}` : "");
 }
 

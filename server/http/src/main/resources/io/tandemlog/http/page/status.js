@@ -21,6 +21,7 @@ let pollIntervalMs = MIN_POLL_INTERVAL_MS;
 let pollTimer;
 let pollNumber = 0;
 let updateTimeMs = null;
+let answeredRequestTimeMs = 0;
 let isChangingToken = false;
 
 function showHealth(label, severity, summary = "", details = []) {
@@ -110,13 +111,15 @@ async function showUnavailability(message) {
 }
 
 async function fetchAndShowStatus() {
-  const missingSeconds = Math.ceil((Date.now() - (updateTimeMs ?? 0)) / 1000) + 2;
+  const requestTimeMs = Date.now();
+  const missingSeconds = Math.ceil((requestTimeMs - answeredRequestTimeMs) / 1000) + 2;
   const query = { activity: true, history_s: Math.max(1, Math.min(HISTORY_SECONDS, missingSeconds)) };
   const silenceTimer = setTimeout(showSilence, SILENCE_TIMEOUT_MS, "It may be paused, overloaded or unreachable.");
   const result = await fetchLines("v1/status", { query }).catch((error) => error);
   clearTimeout(silenceTimer);
   if (isAborted(result)) return;
   if (Array.isArray(result)) {
+    answeredRequestTimeMs = requestTimeMs;
     showStatus(result[0]);
   } else if (result.status === undefined) {
     return showSilence(`The request failed: ${result.message}.`);

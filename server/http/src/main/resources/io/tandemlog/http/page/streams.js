@@ -103,6 +103,7 @@ function showLags(lags, note, className = "note") {
 async function runScan(isRequested) {
   const number = ++scanNumber;
   nextScanMs = Infinity;
+  if (isRequested || !getElement("lag-note").textContent) showLags([], "Scanning…");
   try {
     const { lags, note, isRepeated } = await scanLags(lagQuery, isRequested);
     if (number !== scanNumber) return;
@@ -134,6 +135,5 @@ export function resetStreams() {
 lagForm.onsubmit = (event) => {
   event.preventDefault();
   lagQuery = { prefix: getElement("lag-prefix").value, cursor: getElement("lag-cursor").value };
-  showLags([], "Scanning…");
   runScan(true);
 };
