@@ -281,8 +281,9 @@ class StatusPageTest {
         """
         [...document.querySelectorAll("%s")].filter((element) =>
           element.getBoundingClientRect().right > innerWidth || element.scrollWidth > element.clientWidth + 1
-            && element.clientWidth > 0).map((element) => element.textContent)""";
-    assertThat(browser.evaluate(script.formatted(selector))).isEmpty();
+            && element.clientWidth > 0).map((element) => element.textContent)"""
+            .formatted(selector);
+    assertThat(browser.evaluate(script)).isEmpty();
   }
 
   private String getText(String selector) throws InterruptedException {

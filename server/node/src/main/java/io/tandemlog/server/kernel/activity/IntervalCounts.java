@@ -88,7 +88,7 @@ public final class IntervalCounts {
   }
 
   private static long getStartMicros(int bucket) {
-    long mantissa = SUB_BUCKET_COUNT + bucket % SUB_BUCKET_COUNT;
+    long mantissa = (long) SUB_BUCKET_COUNT + bucket % SUB_BUCKET_COUNT;
     return mantissa << (bucket / SUB_BUCKET_COUNT + MIN_EXPONENT - SUB_BUCKET_BITS);
   }
 }

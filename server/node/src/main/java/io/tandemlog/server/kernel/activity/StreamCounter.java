@@ -20,6 +20,7 @@ final class StreamCounter {
 
   private long totalRecordCount;
 
+  @SuppressWarnings("UndefinedEquals") // The strategy compares the contents of the arrays.
   private final Map<byte[], Counts> countsByName =
       new Object2ObjectOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
 

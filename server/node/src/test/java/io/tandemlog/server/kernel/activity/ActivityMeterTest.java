@@ -78,7 +78,7 @@ class ActivityMeterTest {
   void quantilesOfASumCoverEveryNode() {
     Random random = new Random(1);
     for (int round = 0; round < 200; round++) {
-      long fastMicros = 100 + random.nextInt(10_000);
+      long fastMicros = 100L + random.nextInt(10_000);
       long slowMicros = fastMicros * (2 + random.nextInt(1000));
       IntervalCounts sum = new IntervalCounts(0);
       sum.addInterval(createInterval(fastMicros, 98));
