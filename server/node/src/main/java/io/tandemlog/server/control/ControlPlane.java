@@ -372,6 +372,7 @@ public final class ControlPlane {
     views.publishUpdate(view -> view.setMetadata(current));
 
     context.loop().getCycle().setNodeCount(current.nodes().size());
+    slowNodeDetector.setToleranceFactor(context.loop().getCycle().getLengthFactor());
     probes.onMetadataChanged(current);
     clock.onMetadataChanged(current);
     replicas.reconcileReplicas();

@@ -97,6 +97,11 @@ public final class Cycle {
             Math.clamp((long) (messageWeight / WEIGHT_PER_LENGTH_FACTOR), 1, MAX_LENGTH_FACTOR));
   }
 
+  /** Returns by how much the full intervals exceed their settings in a cluster of this size. */
+  public int getLengthFactor() {
+    return lengthFactor;
+  }
+
   /** Counts applied transactions, because a node that only follows gets many in one message. */
   public void countTransactions(int count) {
     transactionCount.add(count);

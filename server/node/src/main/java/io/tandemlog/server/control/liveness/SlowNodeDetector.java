@@ -101,12 +101,23 @@ public final class SlowNodeDetector {
 
   private boolean wasAvailable;
 
+  /** Multiplies every margin, and the time for which a node must exceed it. */
+  private int toleranceFactor = 1;
+
   /** {@code zoneFinder} returns a node's zone, or null if the node is no member. */
   public SlowNodeDetector(
       int localNodeId, IntFunction<@Nullable String> zoneFinder, IntPredicate reachabilityTest) {
     this.zoneFinder = zoneFinder;
     this.reachabilityTest = reachabilityTest;
     this.localNodeId = localNodeId;
+  }
+
+  /**
+   * Sets the length factor of the nodes' cycle. Commits then take that much longer, the
+   * measurements vary more, and a handover costs a packet to each of many nodes.
+   */
+  public void setToleranceFactor(int toleranceFactor) {
+    this.toleranceFactor = toleranceFactor;
   }
 
   public boolean isSlow() {
@@ -192,33 +203,34 @@ public final class SlowNodeDetector {
     medianCpuWaitPercent = computeMedian(clusterDelays, NodeDelay::cpuWaitPercent);
     updateStarvation(ownDelay.cpuWaitPercent() - medianCpuWaitPercent, nowNanos);
     boolean isNearBaseline =
-        ownDelay.delayMicros() <= FAST_FACTOR * baselineMicros + FAST_MARGIN_MICROS;
+        ownDelay.delayMicros()
+            <= FAST_FACTOR * baselineMicros + toleranceFactor * FAST_MARGIN_MICROS;
     boolean isAboveLimit = exceedsLimit(ownDelay.delayMicros(), baselineMicros);
     // A baseline that rises like this is an overload, which has reached this node first.
     if (slowTickCount == 0 || exceedsLimit(baselineMicros, firstBaselineMicros)) {
       slowTickCount = 0;
       firstBaselineMicros = baselineMicros;
     }
-    slowTickCount = isAboveLimit ? Math.min(slowTickCount + 1, SLOW_TICK_COUNT) : 0;
+    int requiredTickCount = toleranceFactor * SLOW_TICK_COUNT;
+    slowTickCount = isAboveLimit ? Math.min(slowTickCount + 1, requiredTickCount) : 0;
     fastTickCount = isNearBaseline ? Math.min(fastTickCount + 1, FAST_TICK_COUNT) : 0;
     wasAvailable |= ownDelay.isAvailable();
     // A starved node accumulates a backlog, which a second of waiting would double.
-    updateState(slowTickCount == SLOW_TICK_COUNT || (isStarved && isAboveLimit), nowNanos);
+    updateState(slowTickCount == requiredTickCount || (isStarved && isAboveLimit), nowNanos);
   }
 
   private void updateStarvation(int excessPercent, long nowNanos) {
+    int marginPercent = toleranceFactor * STARVED_MARGIN_PERCENT;
     starvedTickCount =
-        excessPercent > STARVED_MARGIN_PERCENT
-            ? Math.min(starvedTickCount + 1, STARVED_TICK_COUNT)
-            : 0;
-    isStarved = excessPercent > STARVED_MARGIN_PERCENT / (isStarved ? 2 : 1);
+        excessPercent > marginPercent ? Math.min(starvedTickCount + 1, STARVED_TICK_COUNT) : 0;
+    isStarved = excessPercent > marginPercent / (isStarved ? 2 : 1);
     if (isStarved) {
       lastStarvedNanos = nowNanos;
     }
   }
 
-  private static boolean exceedsLimit(int delayMicros, int referenceMicros) {
-    return delayMicros > SLOW_FACTOR * referenceMicros + SLOW_MARGIN_MICROS;
+  private boolean exceedsLimit(int delayMicros, int referenceMicros) {
+    return delayMicros > SLOW_FACTOR * referenceMicros + toleranceFactor * SLOW_MARGIN_MICROS;
   }
 
   private void updateState(boolean hasHighDelay, long nowNanos) {

@@ -1,0 +1,37 @@
+package io.tandemlog.server.control.liveness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlowNodeDetectorTest {
+  /** The other nodes have a delay of 10 ms and a CPU wait of 15%. A tick is 100 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    // A high CPU wait alone
+    "1, 10, 50, 100, true",
+    "4, 10, 50, 100, false",
+    // A moderate delay
+    "1, 35, 15, 100, true",
+    "4, 35, 15, 100, false",
+    // A high delay for 2 s, and for 4 s
+    "1, 100, 50, 20, true",
+    "4, 100, 50, 20, false",
+    "4, 100, 50, 40, true"
+  })
+  void toleranceFactorMultipliesMarginsAndDurations(
+      int toleranceFactor, int delayMillis, int cpuWaitPercent, int tickCount, boolean isSlow) {
+    SlowNodeDetector detector = new SlowNodeDetector(1, _ -> "a", _ -> true);
+    detector.setToleranceFactor(toleranceFactor);
+    for (int nodeId = 2; nodeId <= 20; nodeId++) {
+      detector.recordDelay(nodeId, new NodeDelay(10_000, 12, 15, true));
+    }
+    for (int tick = 0; tick < tickCount; tick++) {
+      detector.onTick(
+          new NodeDelay(1000 * delayMillis, 12, cpuWaitPercent, true),
+          tick * PeerMonitor.INTERVAL_NANOS);
+    }
+    assertThat(detector.isSlow()).isEqualTo(isSlow);
+  }
+}
