@@ -61,11 +61,13 @@ public final class ClusterAdmin {
 
   public List<String> choosePlacementKeys(int count, Duration timeout)
       throws IOException, InterruptedException {
-    return runCommand("placement-keys", "{\"count\":" + count + "}", timeout)
-        .path("keys")
-        .valueStream()
-        .map(JsonNode::asString)
-        .toList();
+    List<String> keys =
+        runCommand("placement-keys", "{\"count\":" + count + "}", timeout)
+            .path("keys")
+            .valueStream()
+            .map(JsonNode::asString)
+            .toList();
+    return PlacementKeyOrder.sortByLeader(keys, runCommand("status", "{}", timeout));
   }
 
   /** Completes once every partition of {@code streams} has a leader, or the request times out. */
