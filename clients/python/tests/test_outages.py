@@ -2,7 +2,7 @@
 
 from assertions import assert_error
 from fake_gateway import encode_error, wait_until
-from tandemlog import ErrorCode, _retries
+from tandemlog import ErrorCode, Transaction, _retries
 from tandemlog import _wire as wire
 from tandemlog._commits import ABORTED, REFUSED, RESEND
 from test_commits import assert_nothing_sent, commit_texts, create_transaction, describe_commits
@@ -74,3 +74,22 @@ async def test_full_disk_leaves_half_of_the_buffer(cluster, create_client, monke
     assert not any(future.done() for future in futures[:18])
     for future in futures[20:38]:
         await assert_error(future, ErrorCode.DISK_FULL)
+
+
+async def test_quota_refusal_is_retried_and_then_drops_a_keyed_transaction(cluster, create_client):
+    client = await create_client()
+    refusal = encode_error(ErrorCode.QUOTA_EXCEEDED)
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, refusal)
+    transaction = Transaction(idempotency_key="k").append("a", "x")
+    future = client.commit(transaction, timeout=0.5)
+    error = await assert_error(future, ErrorCode.QUOTA_EXCEEDED, is_outcome_known=False)
+    assert error.is_retryable
+    cluster.on_commit = cluster.commits.put_nowait
+    await assert_nothing_sent(cluster, client)
+
+
+async def test_fail_fast_ends_a_commit_over_quota(cluster, create_client):
+    client = await create_client(fail_fast=True)
+    (future,) = commit_texts(client, "a")
+    (await cluster.take_commits(1))[0].answer(REFUSED, encode_error(ErrorCode.QUOTA_EXCEEDED))
+    await assert_error(future, ErrorCode.QUOTA_EXCEEDED)

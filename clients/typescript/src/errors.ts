@@ -85,5 +85,7 @@ export function createTimeoutError(
   const outcome = isOutcomeKnown ? "" : ", and may still take effect";
   const suffix = cause ? `; the last error was ${cause.code}: ${cause.message}` : "";
   const message = `${operation} did not finish in ${timeoutMs} ms${outcome}${suffix}`;
-  return new TandemError("TIMEOUT", message, { isOutcomeKnown });
+  return cause?.code === "QUOTA_EXCEEDED"
+    ? new TandemError(cause.code, message, { ...cause, isOutcomeKnown })
+    : new TandemError("TIMEOUT", message, { isOutcomeKnown });
 }

@@ -10,7 +10,7 @@ import { isConfidential } from "../src/transport.js";
 import { LocalCluster, runTandem } from "./local-cluster.js";
 import { createRange, takeTexts } from "./records.js";
 
-test("a token works within its scope until it is revoked", async (context) => {
+test("a token works within its scope and its quota until it is revoked", async (context) => {
   const directory = mkdtempSync(join(tmpdir(), "tandem-"));
   const secretFile = join(directory, "secret");
   writeFileSync(secretFile, randomBytes(32).toString("hex"), { mode: 0o600 });
@@ -48,6 +48,13 @@ test("a token works within its scope until it is revoked", async (context) => {
   context.after(() => client.close());
   assert.deepEqual((await client.append("team/1", "x")).offsets, [0]);
   await assert.rejects(client.append("other/1", "x"), { code: "PERMISSION_DENIED" });
+  await runTandem(["quota", "set", "--prefix", "team/slow", "--write-rate", "1B", ...options]);
+  await client.append("team/slow", "x".repeat(1000));
+  await assert.rejects(client.append("team/slow", "x", { timeoutMs: 500 }), {
+    code: "QUOTA_EXCEEDED",
+    isRetryable: true,
+    stream: "team/slow",
+  });
   await assert.rejects(client.followPrefix("other/").waitOpened(), { code: "PERMISSION_DENIED" });
   const streams = createRange(30).map((index) => `team/read/${10 + index}`);
   await Promise.all(streams.map((stream) => client.append(stream, stream)));

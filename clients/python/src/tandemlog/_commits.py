@@ -26,6 +26,7 @@ _COMMITS_PER_TURN = 32
 # The actual value of a refusal that concerns no particular partition.
 _WHOLE_GATEWAY = -1
 # The condition of a refusal for a partition that has no leader, and elects none.
+_QUOTA_DEADLINE_MARGIN_SECONDS = 0.1
 _OUTAGE_CONDITION = "outage"
 
 
@@ -338,10 +339,14 @@ class CommitPipeline:
             chain.last_error = error
             self._retries.suspend_chain(chain, error)
         chain.mark_aborted(commit)
+        if error.code == ErrorCode.QUOTA_EXCEEDED and commit.state == UNSENT:
+            # A call this close to its deadline ends now, and not during the next attempt.
+            self._deadlines.expire_early(commit, _QUOTA_DEADLINE_MARGIN_SECONDS)
 
     def _should_fail_fast(self, error: TandemError) -> bool:
         return self._fails_fast and (
-            error.code == ErrorCode.DISK_FULL or error.condition == _OUTAGE_CONDITION
+            error.code in (ErrorCode.DISK_FULL, ErrorCode.QUOTA_EXCEEDED)
+            or error.condition == _OUTAGE_CONDITION
         )
 
     def _fail_waiting_commit(self, commit: PendingCommit, cause: TandemError) -> None:
@@ -506,7 +511,9 @@ class CommitPipeline:
         error = commit.create_abandon_error(TandemError(code, message))
         # While it has a sequence, its successors can be in flight, and cannot be dropped with it.
         can_drop = commit.state == UNSENT or not commit.content.keeps_position()
-        if error.is_outcome_known and not commit.waiters and can_drop:
+        # A keyed transaction would otherwise be written after its caller has seen the refusal.
+        is_over_quota = code == ErrorCode.QUOTA_EXCEEDED and commit.state == UNSENT
+        if (error.is_outcome_known or is_over_quota) and not commit.waiters and can_drop:
             commit.waiters = expired
             self._drop_commit(commit, error)
             self._queue_to_send(commit.chain)

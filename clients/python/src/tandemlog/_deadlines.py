@@ -43,6 +43,15 @@ class CommitDeadlines:
             return
         self._schedule_wake(deadline)
 
+    def expire_early(self, commit: PendingCommit, margin_seconds: float) -> None:
+        """Ends the calls of `commit` whose deadlines are at most `margin_seconds` ahead."""
+        self._expire_calls(commit, self._loop.time() + margin_seconds)
+
+    def _expire_calls(self, commit: PendingCommit, now: float) -> None:
+        if expired := [waiter for waiter in commit.waiters if waiter.deadline <= now]:
+            commit.waiters = [waiter for waiter in commit.waiters if waiter.deadline > now]
+            self._on_expired(commit, expired)
+
     def _schedule_wake(self, wake_time: float) -> None:
         if wake_time < self._wake_time:
             self._wake_time = wake_time
@@ -57,9 +66,7 @@ class CommitDeadlines:
             self._scan_commits(now)
         while self._queue and self._queue[0][0] <= now:
             _, _, commit = heapq.heappop(self._queue)
-            if expired := [waiter for waiter in commit.waiters if waiter.deadline <= now]:
-                commit.waiters = [waiter for waiter in commit.waiters if waiter.deadline > now]
-                self._on_expired(commit, expired)
+            self._expire_calls(commit, now)
         self._wake_time = math.inf
         self._schedule_wake(self._queue[0][0] if self._queue else self._scan_time)
 

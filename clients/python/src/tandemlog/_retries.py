@@ -102,7 +102,7 @@ class RetryScheduler:
         if cause is not None:
             self.outage_chains.remove_chain(chain)
         if cause is not None and cause != new_cause:
-            is_overload = cause[0] == ErrorCode.OVERLOADED
+            is_overload = cause[0] in (ErrorCode.OVERLOADED, ErrorCode.QUOTA_EXCEEDED)
             count = _RELEASES_PER_SUCCESS_UNDER_OVERLOAD if is_overload else _RELEASES_PER_SUCCESS
             self._release_chains(cause, count)
 

@@ -35,6 +35,7 @@ class ErrorCode(IntEnum):
     STREAM_NOT_FOUND = 22
     RECORD_DAMAGED = 23
     STREAM_CLOSED = 24
+    QUOTA_EXCEEDED = 25
 
     @classmethod
     def _missing_(cls, value: object) -> ErrorCode:
@@ -54,6 +55,7 @@ _RETRYABLE_CODES = frozenset(
         ErrorCode.ABORTED,
         ErrorCode.CONFLICT,
         ErrorCode.TIMEOUT,
+        ErrorCode.QUOTA_EXCEEDED,
     }
 )
 

@@ -37,6 +37,8 @@ public enum ErrorCode {
   RECORD_DAMAGED(23, false),
   /** The stream takes no further record. A follow ends with it after the last one. */
   STREAM_CLOSED(24, false),
+  /** A prefix of the transaction's streams has reached a limit on its rate or its stored bytes. */
+  QUOTA_EXCEEDED(25, true),
   /** A code that this version does not know. */
   UNKNOWN(0, false);
 

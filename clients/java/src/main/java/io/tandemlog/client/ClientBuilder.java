@@ -181,9 +181,9 @@ public final class ClientBuilder {
   }
 
   /**
-   * With true, a commit to a partition that is known to accept no writes fails at once, retryably,
-   * and its sender's later commits go on. It is off by default because a retry is then stored after
-   * those; turn it on if a sender must not wait for one receiver (see
+   * With true, a commit that a quota refuses, or whose partition is known to accept no writes,
+   * fails at once, retryably, and its sender's later commits go on. It is off by default because a
+   * retry is then stored after those; turn it on if a sender must not wait for one receiver (see
    * journal/decisions/outage-containment.md).
    */
   public ClientBuilder failFast(boolean failsFast) {

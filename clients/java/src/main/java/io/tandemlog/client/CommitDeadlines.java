@@ -87,7 +87,8 @@ final class CommitDeadlines {
     }
   }
 
-  private void expireWaiters(PendingCommit commit, long nowNanos) {
+  /** Ends the calls whose deadlines are at or before {@code nowNanos}. */
+  void expireWaiters(PendingCommit commit, long nowNanos) {
     Waiter waiter = commit.waiters;
     Waiter expired = null;
     commit.waiters = null;

@@ -28,6 +28,11 @@ final class CommitPipeline {
   private static final int COMMITS_PER_TURN = 32;
   private static final int PIPELINING_SENDER_COUNT = 16;
 
+  /**
+   * A call this close to its deadline ends at a quota's refusal, and not during the next attempt.
+   */
+  private static final long QUOTA_DEADLINE_MARGIN_NANOS = 100_000_000;
+
   /** The actual value of a refusal that concerns no particular partition. */
   private static final long WHOLE_GATEWAY = -1;
 
@@ -112,7 +117,7 @@ final class CommitPipeline {
     if (commit.chain == null) {
       commit.isErrorUnreported = false;
       notifyWaiters(commit, commit.error);
-    } else if (commit.chain.isBackingOff && shouldFailFast(commit.chain.lastError)) {
+    } else if (commit.chain.isBackingOff && shouldFailFast(commit, commit.chain.lastError)) {
       failWaitingCommit(commit, requireNonNull(commit.chain.lastError));
     } else {
       deadlines.startTimeout(commit, waiter);
@@ -265,8 +270,10 @@ final class CommitPipeline {
     }
     chain.resetWindow();
     resend(chain, commit, error);
-    if (shouldFailFast(error)) {
-      listCommits(chain).forEach(waiting -> failWaitingCommit(waiting, error));
+    if (shouldFailFast(commit, error)) {
+      listCommits(chain).stream()
+          .filter(waiting -> shouldFailFast(waiting, error))
+          .forEach(waiting -> failWaitingCommit(waiting, error));
     }
   }
 
@@ -314,7 +321,7 @@ final class CommitPipeline {
           commit, new TandemException(error, commit.isFailureProvenBy(error.code()), null));
       return;
     }
-    if (shouldFailFast(error)) {
+    if (shouldFailFast(commit, error)) {
       finishWithAnswer(commit, new TandemException(error, !commit.content.isKeyed, null));
       return;
     }
@@ -326,9 +333,15 @@ final class CommitPipeline {
       retries.backOff(chain, error);
     }
     chain.markAborted(commit);
+    if (error.code() == ErrorCode.QUOTA_EXCEEDED && commit.state == State.UNSENT) {
+      deadlines.expireWaiters(commit, loop.getNanos() + QUOTA_DEADLINE_MARGIN_NANOS);
+    }
   }
 
-  private boolean shouldFailFast(@Nullable ErrorDetail error) {
+  private boolean shouldFailFast(PendingCommit commit, @Nullable ErrorDetail error) {
+    if (error != null && error.code() == ErrorCode.QUOTA_EXCEEDED) {
+      return failsFast || (commit.content.series != null && commit.content.series.stopsAtQuota);
+    }
     return failsFast
         && error != null
         && (error.code() == ErrorCode.DISK_FULL
@@ -576,7 +589,10 @@ final class CommitPipeline {
     return commits;
   }
 
-  /** Reports "failed" and drops the transaction, or reports "unknown" and keeps it in its chain. */
+  /**
+   * Reports "failed" and drops the transaction, or reports "unknown" and keeps it in its chain. It
+   * also drops a keyed one that a quota refuses, which would otherwise be written after that error.
+   */
   private void onDeadline(PendingCommit commit, Waiter expired) {
     SenderChain chain = requireNonNull(commit.chain);
     ErrorDetail cause = gateway.isReady() ? chain.lastError : gateway.getLastError();
@@ -585,7 +601,7 @@ final class CommitPipeline {
     ErrorCode code = cause != null && cause.code().isRetryable() ? cause.code() : ErrorCode.TIMEOUT;
     TandemException error = commit.createAbandonError(ErrorDetail.of(code, message + suffix));
     // While it has a sequence, its successors can be in flight, and cannot be dropped with it.
-    if (error.isOutcomeKnown()
+    if ((error.isOutcomeKnown() || (code == ErrorCode.QUOTA_EXCEEDED && !commit.mayCommit()))
         && commit.waiters == null
         && (commit.state == State.UNSENT || !commit.content.keepsPosition())) {
       commit.waiters = expired;

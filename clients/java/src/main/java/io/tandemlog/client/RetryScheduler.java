@@ -125,6 +125,13 @@ final class RetryScheduler {
         && getAgeNanos(failureQueues.iterator().next()) >= BACKLOG_NANOS;
   }
 
+  /**
+   * Returns whether {@code code} stands for a capacity that a burst of retries would exceed again.
+   */
+  static boolean isContended(@Nullable ErrorCode code) {
+    return code == ErrorCode.OVERLOADED || code == ErrorCode.QUOTA_EXCEEDED;
+  }
+
   private long getAgeNanos(WaitQueue queue) {
     return context.loop.getNanos() - queue.startNanos;
   }
@@ -146,7 +153,7 @@ final class RetryScheduler {
       chain.leaveOutageChains();
     }
     if (cause != null && !cause.equals(newCause)) {
-      boolean isOverload = cause.code() == ErrorCode.OVERLOADED;
+      boolean isOverload = isContended(cause.code());
       release(cause, isOverload ? RELEASES_PER_SUCCESS_UNDER_OVERLOAD : RELEASES_PER_SUCCESS);
     }
   }

@@ -220,7 +220,7 @@ final class SenderChain {
   void recordAnswer() {
     growWindow();
     ErrorCode cause = lastError == null ? null : lastError.code();
-    if (failureCount > 0 && cause != ErrorCode.CONFLICT && cause != ErrorCode.OVERLOADED) {
+    if (failureCount > 0 && cause != ErrorCode.CONFLICT && !RetryScheduler.isContended(cause)) {
       window = Math.max(window, RESUMED_WINDOW);
     }
   }

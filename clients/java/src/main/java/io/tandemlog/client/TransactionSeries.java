@@ -10,6 +10,7 @@ package io.tandemlog.client;
  */
 public final class TransactionSeries {
   final String sender;
+  final boolean stopsAtQuota;
 
   /** Whether a {@code commit} call was refused. That affects only the later calls. */
   volatile boolean hasRefusal;
@@ -18,7 +19,15 @@ public final class TransactionSeries {
   volatile boolean hasAbandoned;
 
   public TransactionSeries(String sender) {
+    this(sender, false);
+  }
+
+  /**
+   * With {@code stopsAtQuota}, a transaction that a quota refuses fails at once instead of waiting.
+   */
+  public TransactionSeries(String sender, boolean stopsAtQuota) {
     this.sender = sender;
+    this.stopsAtQuota = stopsAtQuota;
   }
 
   /** Starts a transaction of this series. Its position is that of its {@code commit} call. */

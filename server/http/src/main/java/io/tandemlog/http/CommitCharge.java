@@ -2,7 +2,6 @@ package io.tandemlog.http;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
-import io.tandemlog.http.bridge.Quota;
 import io.tandemlog.protocol.Limits;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,22 +14,22 @@ final class CommitCharge {
   /** Each wait leaves a timer of this duration in the client, which cannot cancel it. */
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Quota quota;
+  private final TokenShares shares;
+  private final String credential;
   private final TandemClient client;
 
   /** The part of the charge that belongs to no submitted transaction. */
   private long unassignedBytes;
 
-  CommitCharge(Quota quota, TandemClient client) {
-    this.quota = quota;
+  CommitCharge(TokenShares shares, String credential, TandemClient client) {
+    this.shares = shares;
+    this.credential = credential;
     this.client = client;
   }
 
   void acquire(int bodyBytes, int transactionCount) {
     long byteCount = bodyBytes + (long) transactionCount * Limits.COMMIT_OVERHEAD_BYTES;
-    if (!quota.tryAcquire(byteCount)) {
-      throw new HttpError(quota.createError());
-    }
+    shares.acquire(credential, byteCount);
     unassignedBytes = byteCount;
   }
 
@@ -53,12 +52,12 @@ final class CommitCharge {
                   return;
                 }
               }
-              quota.release(byteCount);
+              shares.release(credential, byteCount);
             });
   }
 
   /** Called once, after the request's last submission. */
   void release() {
-    quota.release(unassignedBytes);
+    shares.release(credential, unassignedBytes);
   }
 }

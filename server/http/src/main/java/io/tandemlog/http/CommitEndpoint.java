@@ -37,6 +37,11 @@ final class CommitEndpoint {
   private final CommitCharge charge;
   private final boolean mayPrecedePause;
 
+  /**
+   * Lines wait for a quota, because each repeat would spend it on the lines that have committed.
+   */
+  private final boolean isBatch;
+
   /** A line that the client gives up stops its sender's later lines, and no other request's. */
   private final Map<String, TransactionSeries> seriesBySender = new HashMap<>();
 
@@ -52,8 +57,13 @@ final class CommitEndpoint {
         .seenTimestamp()
         .raiseTo(query.getLong(SeenTimestamp.PARAMETER, 0, 0, Long.MAX_VALUE));
     body = call.getBody();
+    isBatch = hasJsonLines(call.request);
     mayPrecedePause = call.services.pauses().mayPrecedePause(call.startNanos);
-    charge = new CommitCharge(call.services.commitBytes(), client);
+    charge =
+        new CommitCharge(
+            call.services.commitShares(),
+            RequestChecks.findCredential(call.request.headers()),
+            client);
   }
 
   static void commit(HttpCall call) {
@@ -63,7 +73,7 @@ final class CommitEndpoint {
     running.beginRequest();
     call.addEndListener(running::endRequest);
     try {
-      if (!hasJsonLines(call.request)) {
+      if (!endpoint.isBatch) {
         endpoint.charge.acquire(endpoint.body.readableBytes(), 1);
         call.respondWhenDone(
             endpoint.submit(0, endpoint.body.writerIndex(), key),
@@ -152,7 +162,10 @@ final class CommitEndpoint {
       Transaction transaction =
           TransactionParser.parseBuilder(body.array(), textIndex, endIndex - textIndex, key)
               .buildInSeries(
-                  sender -> seriesBySender.computeIfAbsent(sender, TransactionSeries::new));
+                  sender ->
+                      seriesBySender.computeIfAbsent(
+                          sender,
+                          _ -> new TransactionSeries(sender, /* stopsAtQuota= */ !isBatch)));
       if (!transaction.hasIdempotencyKey()) {
         return refuseTransaction(
             HttpError.ofInvalidRequest(

@@ -114,6 +114,12 @@ final class HttpCall {
     }
   }
 
+  /** Event streams and WebSockets have their own limit, so that they block no read or commit. */
+  void countAsViewer(String credential) {
+    services.viewers().acquire(credential, 1);
+    addEndListener(() -> services.viewers().release(credential, 1));
+  }
+
   boolean isViewer() {
     return requireNonNull(route).clientUse() == Route.ClientUse.VIEWER;
   }
@@ -124,7 +130,7 @@ final class HttpCall {
             RequestChecks.findCredential(request.headers()),
             path.equals(CommitEndpoint.PATH) && getQuery().getBoolean(CommitEndpoint.FAIL_FAST));
     if (isViewer()) {
-      services.viewers().admitCall(this, caller.credential());
+      countAsViewer(caller.credential());
       client = connection.pool.acquireForViewer(caller);
     } else {
       client = connection.pool.acquire(caller, isRead);
@@ -510,7 +516,8 @@ final class HttpCall {
     }
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-    } else if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+    } else if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+        || response.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
       headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
     HttpUtil.setKeepAlive(response, isKeepAlive);

@@ -65,6 +65,7 @@ final class HttpError extends RuntimeException {
           HttpResponseStatus.GONE;
       case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case KEY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+      case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case TIMEOUT, EXPIRED -> HttpResponseStatus.GATEWAY_TIMEOUT;
       default ->
           code.isRetryable()

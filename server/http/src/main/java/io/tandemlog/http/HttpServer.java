@@ -207,7 +207,7 @@ public final class HttpServer implements AutoCloseable {
                       services.sharedClients(),
                       services.largeRecordBytes(),
                       services.seenTimestamp().micros,
-                      services.commitBytes(),
+                      services.commitShares().quota,
                       services.settings().compression()));
       TlsContexts tls = services.server().getTls();
       if (tls != null) {

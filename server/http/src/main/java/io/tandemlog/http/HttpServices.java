@@ -16,16 +16,19 @@ record HttpServices(
     SeenTimestamp seenTimestamp,
     PauseDetector pauses,
     Quota connections,
-    Viewers viewers,
+    TokenShares viewers,
     UnsentOutputs viewerOutputs,
     Quota clients,
     Quota sharedClients,
     Quota requestBytes,
-    Quota commitBytes,
+    TokenShares commitShares,
     Quota largeRecordBytes,
     Quota follows) {
   /** The estimated heap of an HTTP follow, beside what the gateway counts for it. */
   private static final int FOLLOW_HEAP_BYTES = 512;
+
+  /** The heap of an idle event stream or WebSocket, in this server and in the gateway. */
+  private static final int VIEWER_HEAP_BYTES = 16 << 10;
 
   static HttpServices create(Server server, HttpSettings settings) {
     MemoryPool pool = server.getNode().getMemoryPool();
@@ -48,12 +51,12 @@ record HttpServices(
         new SeenTimestamp(server),
         new PauseDetector(),
         new Quota("connections", connectionLimit),
-        new Viewers(new Quota("viewers", viewerLimit, pool, Viewers.HEAP_BYTES)),
+        new TokenShares(new Quota("viewers", viewerLimit, pool, VIEWER_HEAP_BYTES)),
         new UnsentOutputs(new Quota("viewer_output_bytes", settings.getViewerOutputBudgetBytes())),
         new Quota("clients", settings.maxClientCount()),
         new Quota("shared_clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes(), pool, 1),
-        new Quota("commit_bytes", settings.getRequestBudgetBytes(), pool, 2),
+        new TokenShares(new Quota("commit_bytes", settings.getRequestBudgetBytes(), pool, 2)),
         new Quota("large_record_bytes", settings.getLargeRecordBudgetBytes()),
         new Quota("follows", settings.getMaxFollowCount(), pool, FOLLOW_HEAP_BYTES));
   }
@@ -72,7 +75,7 @@ record HttpServices(
         clients,
         sharedClients,
         requestBytes,
-        commitBytes,
+        commitShares.quota,
         largeRecordBytes,
         follows);
   }

@@ -27,7 +27,7 @@ paths:
           schema: { type: integer, minimum: 1, maximum: 600000, default: 30000 }
         - name: fail_fast
           in: query
-          description: Answers UNAVAILABLE or DISK_FULL at once if a partition of the transaction accepts no writes.
+          description: Answers UNAVAILABLE or DISK_FULL at once if a partition of the transaction accepts no writes, and QUOTA_EXCEEDED at once also for JSON lines.
           schema: { type: boolean, default: false }
       requestBody:
         required: true

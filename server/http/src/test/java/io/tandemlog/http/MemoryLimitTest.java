@@ -132,7 +132,7 @@ class MemoryLimitTest {
       for (int index = 0; index < 30; index++) {
         sockets.add(cluster.sendRaw(request));
         int pendingBytes = sockets.size() * (pendingLine.length() + Limits.COMMIT_OVERHEAD_BYTES);
-        waitUntil(() -> cluster.getServices().commitBytes().getUsedAmount() == pendingBytes);
+        waitUntil(() -> cluster.getServices().commitShares().quota.getUsedAmount() == pendingBytes);
         waitUntil(() -> cluster.getServices().requestBytes().getUsedAmount() < 500_000);
       }
       assertThat(measureLiveHeapBytes() - startBytes).isLessThan(15 << 20);
@@ -162,7 +162,7 @@ class MemoryLimitTest {
       try (var _ = three.sendRaw(formatWaitingBatch(body.toString()))) {
         waitUntil(
             () ->
-                services.commitBytes().getUsedAmount()
+                services.commitShares().quota.getUsedAmount()
                     == waitingLine.length() + Limits.COMMIT_OVERHEAD_BYTES);
         assertThat(three.send("/v1/stat?stream=" + healthyStream, null).body())
             .contains("\"next_offset\":" + lineCount);

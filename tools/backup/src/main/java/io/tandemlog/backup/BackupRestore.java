@@ -105,6 +105,7 @@ public final class BackupRestore {
         .thenCompose(_ -> callLeaders(createRequest().setReadRestore(true)))
         .thenRun(this::checkTotals)
         .thenCompose(_ -> rules.restoreRules(manifest, cluster.getHasArchive()))
+        .thenCompose(_ -> rules.restoreQuotas(manifest))
         .thenApply(_ -> true);
   }
 

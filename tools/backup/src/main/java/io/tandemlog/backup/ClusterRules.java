@@ -11,12 +11,13 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Copies the cluster's retention rules and key window to a manifest and back, through its ordinary
- * commands.
+ * Copies the cluster's retention rules, quotas and key window to a manifest and back, through its
+ * ordinary commands.
  */
 record ClusterRules(BackupContext context) {
   private static final String RETENTION = "retention";
   private static final String ARCHIVE_AFTER = "archive_after_s";
+  private static final String QUOTA = "quota";
   private static final String WINDOWS = "windows";
   private static final String KEY_WINDOW = "key_window_ms";
 
@@ -26,7 +27,32 @@ record ClusterRules(BackupContext context) {
             rules ->
                 manifest.toBuilder()
                     .addAllRetentionRules(rules.stream().map(JsonNode::toString).toList())
+                    .build())
+        .thenCompose(this::addQuotas);
+  }
+
+  private CompletableFuture<BackupManifest> addQuotas(BackupManifest manifest) {
+    return context
+        .runCommand(QUOTA, JsonMapper.shared().createObjectNode())
+        .thenApply(
+            result ->
+                manifest.toBuilder()
+                    .addAllQuotas(
+                        result
+                            .path("quotas")
+                            .valueStream()
+                            .map(quota -> quota.asObject().without("usage").toString())
+                            .toList())
                     .build());
+  }
+
+  CompletableFuture<?> restoreQuotas(BackupManifest manifest) {
+    return TaskPool.runForEach(
+        manifest.getQuotasList(),
+        1,
+        quota ->
+            context.runCommand(
+                QUOTA, JsonMapper.shared().readTree(quota).asObject().put("literal_prefix", true)));
   }
 
   /** Fails if the cluster has a rule that the backup lacks, which could trim restored records. */

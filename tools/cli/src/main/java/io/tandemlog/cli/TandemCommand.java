@@ -6,6 +6,7 @@ import io.tandemlog.cli.admin.ClusterCommand;
 import io.tandemlog.cli.admin.NodeCommand;
 import io.tandemlog.cli.admin.PartitionCommand;
 import io.tandemlog.cli.admin.PlacementKeysCommand;
+import io.tandemlog.cli.admin.QuotaCommand;
 import io.tandemlog.cli.admin.RetentionCommand;
 import io.tandemlog.cli.admin.StatusCommand;
 import io.tandemlog.cli.admin.TokenCommand;
@@ -79,6 +80,7 @@ public final class TandemCommand {
           TrimCommand.class,
           DeleteCommand.class,
           RetentionCommand.class,
+          QuotaCommand.class,
           PlacementKeysCommand.class,
 
           // Administration

@@ -26,6 +26,7 @@ import io.tandemlog.server.control.controller.ControllerService;
 import io.tandemlog.server.control.controller.ControllerStorage;
 import io.tandemlog.server.control.controller.MetadataFreshness;
 import io.tandemlog.server.control.controller.MovePermit;
+import io.tandemlog.server.control.controller.QuotaReporter;
 import io.tandemlog.server.control.controller.RestoredTokenVerifier;
 import io.tandemlog.server.control.controller.RetentionService;
 import io.tandemlog.server.control.controller.SplitComparison;
@@ -107,6 +108,7 @@ public final class ControlPlane {
   private final LeadershipRequester requester;
   private final ControllerService controller;
   private final RetentionService retention;
+  private final QuotaReporter quotas;
   private final WindowService windows;
   private final SplitComparison splitComparison;
   private final RestoredTokenVerifier tokenVerifier;
@@ -200,6 +202,7 @@ public final class ControlPlane {
             views.views().getFirst(), services.loops().size(), slowNodeDetector);
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
+    quotas = new QuotaReporter(context, routes, views);
     windows = new WindowService(context, windowSettings, metadata, controller);
     splitComparison = new SplitComparison(context, routes, controller);
     MetadataFreshness freshness = new MetadataFreshness(context, routes, metadata, controller);
@@ -375,6 +378,7 @@ public final class ControlPlane {
     slowNodeDetector.setToleranceFactor(context.loop().getCycle().getLengthFactor());
     probes.onMetadataChanged(current);
     clock.onMetadataChanged(current);
+    quotas.onPolicyChanged(current.retention());
     replicas.reconcileReplicas();
     updatePeers();
     onReachabilityChanged();

@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.NodeAddresses;
+import io.tandemlog.server.kernel.quota.QuotaTable;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public interface ClusterView {
   /** Returns this node's copy of the retention policy. By itself it permits no trim. */
   default RetentionPolicy getRetentionPolicy() {
     return RetentionPolicy.EMPTY;
+  }
+
+  /** Returns this node's accounts of the quotas. */
+  default QuotaTable getQuotas() {
+    return QuotaTable.EMPTY;
   }
 
   /** Returns this node's durable copy of the key and retry windows. */

@@ -105,6 +105,11 @@ public enum MessageId {
   RETENTION_REPORT(111, Scope.CONTROL_LOOP),
   RETENTION_PERMIT(112, Scope.EVERY_LOOP),
 
+  // Quotas.
+  CHANGE_QUOTA(113, Scope.CONTROL_LOOP),
+  QUOTA_REPORT(114, Scope.CONTROL_LOOP),
+  QUOTA_BALANCES(115, Scope.CONTROL_LOOP),
+
   // Backups, restores and the archive.
   BACKUP_CALL(120, Scope.EVERY_LOOP),
   BACKUP_REPLY(121, Scope.EVERY_LOOP),

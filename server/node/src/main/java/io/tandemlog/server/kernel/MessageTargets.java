@@ -19,7 +19,11 @@ public final class MessageTargets {
 
   /** Reads the index of the loop that a message's answer goes to. */
   public static int readLoopIndex(ByteBuf input) {
-    return Objects.checkIndex(input.readByte(), Integer.SIZE - 1);
+    return checkLoopIndex(input.readByte());
+  }
+
+  public static int checkLoopIndex(int loopIndex) {
+    return Objects.checkIndex(loopIndex, Integer.SIZE - 1);
   }
 
   /** Returns the target that delivers one message to each loop in {@code loopMask}. */

@@ -17,6 +17,18 @@ public interface PolicyStore {
   /** Tries to commit {@code replacement}, unless the policy differs from {@code expected}. */
   void replacePolicy(RetentionPolicy expected, RetentionPolicy replacement);
 
+  /**
+   * Called before the partitions measure the stored bytes of the quotas of {@code policy}. Returns
+   * the receiver of the totals.
+   */
+  StoredBytesListener startMeasurement(RetentionPolicy policy);
+
+  /** Receives the result of one measurement. */
+  interface StoredBytesListener {
+    /** {@code totalBytes} is by quota. Unless {@code isComplete}, it lacks some partitions. */
+    void onMeasured(long[] totalBytes, boolean isComplete);
+  }
+
   /** Tries to commit {@code replacement}, unless the rule differs from {@code expected}. */
   void replaceHashRule(HashRule expected, HashRule replacement);
 }

@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.quota.QuotaRule;
 import io.tandemlog.server.kernel.schema.RetentionPolicyProto;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,31 +11,33 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of the cluster's retention rules, as the controller commits it.
+ * One immutable version of the cluster's retention rules and quotas, as the controller commits it.
  *
- * @param version rises with each command that sets or removes a rule
+ * @param version rises with each command that sets or removes a rule or a quota
  * @param rules in order of prefix
  * @param supersededRules the rules of earlier versions that would trim records which {@code rules}
  *     keep. They count as enforced until every partition has confirmed {@code version}.
  * @param recentChangeIds the ids of the last commands, so that a repeated one is not applied again
+ * @param quotas in {@link QuotaRule#PREFIX_ORDER}
  */
 public record RetentionPolicy(
     long version,
     List<RetentionRule> rules,
     List<RetentionRule> supersededRules,
-    List<Long> recentChangeIds) {
+    List<Long> recentChangeIds,
+    List<QuotaRule> quotas) {
   /** The policy of a new cluster. */
   public static final RetentionPolicy EMPTY = ofRules(List.of());
 
   /** The policy in metadata of release 0.1.0, whose rules are still in partition 0. */
   public static final RetentionPolicy UNMIGRATED =
-      new RetentionPolicy(0, List.of(), List.of(), List.of());
+      new RetentionPolicy(0, List.of(), List.of(), List.of(), List.of());
 
   private static final int MAX_RECENT_CHANGES = 128;
 
   /** Returns the first version of a policy. */
   public static RetentionPolicy ofRules(List<RetentionRule> rules) {
-    return new RetentionPolicy(1, rules, List.of(), List.of());
+    return new RetentionPolicy(1, rules, List.of(), List.of(), List.of());
   }
 
   public static RetentionPolicy fromProto(RetentionPolicyProto proto) {
@@ -42,7 +45,8 @@ public record RetentionPolicy(
         proto.getVersion(),
         proto.getRulesList().stream().map(RetentionRule::fromProto).toList(),
         proto.getSupersededRulesList().stream().map(RetentionRule::fromProto).toList(),
-        List.copyOf(proto.getRecentChangeIdsList()));
+        List.copyOf(proto.getRecentChangeIdsList()),
+        proto.getQuotasList().stream().map(QuotaRule::fromProto).toList());
   }
 
   public RetentionPolicyProto toProto() {
@@ -51,6 +55,7 @@ public record RetentionPolicy(
         .addAllRules(rules.stream().map(RetentionRule::toProto).toList())
         .addAllSupersededRules(supersededRules.stream().map(RetentionRule::toProto).toList())
         .addAllRecentChangeIds(recentChangeIds)
+        .addAllQuotas(quotas.stream().map(QuotaRule::toProto).toList())
         .build();
   }
 
@@ -94,7 +99,29 @@ public record RetentionPolicy(
       }
     }
     return new RetentionPolicy(
-        version + 1, List.copyOf(newRules), List.copyOf(superseded), recentChangeIds);
+        version + 1, List.copyOf(newRules), List.copyOf(superseded), recentChangeIds, quotas);
+  }
+
+  /** Returns the quota for exactly {@code prefix}. */
+  public @Nullable QuotaRule findQuota(String prefix) {
+    return quotas.stream().filter(quota -> quota.prefix().equals(prefix)).findFirst().orElse(null);
+  }
+
+  public boolean hasStoredQuota() {
+    return quotas.stream().anyMatch(quota -> quota.maxStoredBytes() > 0);
+  }
+
+  /**
+   * Returns the next version, with {@code quota}. One without a limit removes that of its prefix.
+   */
+  public RetentionPolicy withQuota(QuotaRule quota) {
+    List<QuotaRule> newQuotas =
+        Stream.concat(
+                quotas.stream().filter(other -> !other.prefix().equals(quota.prefix())),
+                Stream.of(quota).filter(QuotaRule::hasLimit))
+            .sorted(QuotaRule.PREFIX_ORDER)
+            .toList();
+    return new RetentionPolicy(version + 1, rules, supersededRules, recentChangeIds, newQuotas);
   }
 
   /**
@@ -111,7 +138,8 @@ public record RetentionPolicy(
         Math.max(version, selected.version) + 1,
         selected.rules,
         selected.supersededRules,
-        selected.recentChangeIds);
+        selected.recentChangeIds,
+        selected.quotas);
   }
 
   /** Returns this version with a record of the command that created it. */
@@ -120,12 +148,12 @@ public record RetentionPolicy(
         Stream.concat(Stream.of(changeId), recentChangeIds.stream())
             .limit(MAX_RECENT_CHANGES)
             .toList();
-    return new RetentionPolicy(version, rules, supersededRules, changeIds);
+    return new RetentionPolicy(version, rules, supersededRules, changeIds, quotas);
   }
 
   /** Returns this version once every partition has confirmed it. */
   public RetentionPolicy toConfirmed() {
-    return new RetentionPolicy(version, rules, List.of(), recentChangeIds);
+    return new RetentionPolicy(version, rules, List.of(), recentChangeIds, quotas);
   }
 
   public static List<RetentionRule> readRules(ByteBuf input) {

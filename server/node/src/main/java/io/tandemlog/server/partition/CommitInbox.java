@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.DeferredTask;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.messages.operation.CommitProtocol;
@@ -10,6 +11,7 @@ import io.tandemlog.server.partition.commit.AttemptPrefetcher;
 import io.tandemlog.server.partition.state.StreamCache;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the PREPAREs and the votes for one loop's partitions, and handles them in batches whose
@@ -40,6 +42,7 @@ final class CommitInbox implements Messenger.Listener {
       Prepare prepare,
       long seenTimestamp,
       long tokenVersion,
+      @Nullable ErrorDetail refusal,
       ByteBuf buffer,
       int payloadIndex) {}
 
@@ -78,6 +81,7 @@ final class CommitInbox implements Messenger.Listener {
             view.getPrepare(),
             view.getSeenTimestamp(),
             view.getTokenVersion(),
+            view.getRefusal(),
             payload,
             payload.readerIndex()));
     if (prepares.size() == AttemptPrefetcher.BATCH_SIZE) {
@@ -124,6 +128,7 @@ final class CommitInbox implements Messenger.Listener {
                 queued.prepare,
                 queued.seenTimestamp,
                 queued.tokenVersion,
+                queued.refusal,
                 buffer);
         buffer.setIndex(readerIndex, writerIndex);
       }

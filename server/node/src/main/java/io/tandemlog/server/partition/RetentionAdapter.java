@@ -72,6 +72,11 @@ record RetentionAdapter(
   }
 
   @Override
+  public RecentRecords createRecentScan() {
+    return state.createRecentScan();
+  }
+
+  @Override
   public boolean isCheckpointPending() {
     return state.hasUnstoredRecordsOrTrims();
   }

@@ -55,7 +55,7 @@ final class RecoveryCounters {
   private static final Map<String, List<String>> SUFFIXES_BY_PREFIX =
       Map.of(
           "commit.refused_by_gateway.",
-              List.of("ABORTED", "DISK_FULL", "OVERLOADED", "UNAVAILABLE"),
+              List.of("ABORTED", "DISK_FULL", "OVERLOADED", "QUOTA_EXCEEDED", "UNAVAILABLE"),
           "commit.refused_by_leader.", REFUSAL_CODES,
           "connection.evicted.",
               List.of("input_limit", "input_stalled", "output_limit", "output_stalled"));

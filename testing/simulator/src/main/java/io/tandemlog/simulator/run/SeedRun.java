@@ -27,6 +27,7 @@ import io.tandemlog.simulator.workload.GroupWorkload;
 import io.tandemlog.simulator.workload.LifeCycleWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
 import io.tandemlog.simulator.workload.PrefixWorkload;
+import io.tandemlog.simulator.workload.QuotaWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
 import io.tandemlog.simulator.workload.Workload;
 import io.tandemlog.simulator.workload.WorkloadSettings;
@@ -167,6 +168,10 @@ public final class SeedRun {
         workloadSettings.features().contains(WorkloadSettings.Feature.RETENTION_CHANGES)
             ? RetentionWorkload.startWorkload(cluster, counts)
             : null;
+    QuotaWorkload quotas =
+        workloadSettings.features().contains(WorkloadSettings.Feature.QUOTAS)
+            ? QuotaWorkload.startWorkload(cluster)
+            : null;
     AgentWorkload agent =
         workloadSettings.features().contains(WorkloadSettings.Feature.AGENTS)
             ? AgentWorkload.startWorkload(cluster, counts)
@@ -213,6 +218,9 @@ public final class SeedRun {
     if (retention != null) {
       retention.stop();
     }
+    if (quotas != null) {
+      quotas.stop();
+    }
     if (agent != null) {
       agent.stop();
     }
@@ -232,6 +240,9 @@ public final class SeedRun {
     try {
       cluster.waitUntilNoProblem(injector::findPendingMembershipChange);
       cluster.waitUntilReplicated();
+      if (quotas != null) {
+        quotas.waitUntilLifted();
+      }
       cluster.waitUntilNoProblem(workload::findPendingCall);
       workload.issueProbes();
       cluster.waitUntilNoProblem(workload::findPendingCall);
@@ -253,6 +264,9 @@ public final class SeedRun {
     }
     if (retention != null) {
       retention.finish();
+    }
+    if (quotas != null) {
+      quotas.finish();
     }
     if (agent != null) {
       agent.finish();

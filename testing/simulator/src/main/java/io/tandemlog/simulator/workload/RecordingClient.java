@@ -152,6 +152,7 @@ public final class RecordingClient {
   /** Only such an error passes a node's refusal on. A drop's error has the client's message. */
   private static boolean hasFailedFast(TandemException error) {
     return error.getCondition().equals(ErrorDetail.OUTAGE_CONDITION)
+        || (error.getCode() == ErrorCode.QUOTA_EXCEEDED && error.getMessage().startsWith("prefix "))
         || (error.getCode() == ErrorCode.DISK_FULL && error.getMessage().startsWith("partition "));
   }
 

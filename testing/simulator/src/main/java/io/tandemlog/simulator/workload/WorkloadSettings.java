@@ -77,7 +77,10 @@ public record WorkloadSettings(
     /** Most streams and clients have one of a few placement keys. */
     PLACEMENT_KEYS(35),
     /** Half of the clients use zstd, and so repeat the keys and read the records of the others. */
-    COMPRESSION(60);
+    COMPRESSION(60),
+
+    /** Changing quotas refuse a part of the commits. */
+    QUOTAS(20);
 
     private final int percent;
 

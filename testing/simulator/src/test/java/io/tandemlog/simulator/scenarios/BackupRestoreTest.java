@@ -236,6 +236,19 @@ class BackupRestoreTest extends BackupFixture {
   }
 
   @Test
+  void quotasAreRestoredAndCountTheRestoredRecords() {
+    cluster.waitFor(
+        client.admin("quota", "{\"prefix\":\"s-\",\"record_rate\":7,\"max_stored\":100}"));
+    steps.runToEnd(startRestore());
+    restored.runFor(10 * SECOND);
+
+    assertThat(cluster.waitFor(newClient.admin("quota", "{}")))
+        .contains("\"prefix\":\"s-\",\"write_rate\":0,\"record_rate\":7,\"max_stored\":100,");
+    assertThat(restored.awaitError(newClient.commit(Scenario.appendToAll("x", "s-0").build())))
+        .hasMessageContaining("quota of 100 stored bytes");
+  }
+
+  @Test
   void keysOutliveAShorterWindowOfTheNewCluster() {
     cluster.waitFor(
         newClient.admin("windows", "{\"key_window_ms\":5000,\"retry_window_ms\":2000}"));

@@ -108,7 +108,8 @@ public final class MemberCommands implements CommandHandler {
       }
       case TokenCommands.CREATE, TokenCommands.REVOKE, TokenCommands.CONFIRM, TokenCommands.LIST ->
           tokens.executeCommand(command, arguments, reply);
-      case RetentionCommand.NAME -> retention.executeCommand(command, arguments, reply);
+      case RetentionCommand.NAME, QuotaCall.COMMAND ->
+          retention.executeCommand(command, arguments, reply);
       case WindowsCommand.NAME -> windows.executeCommand(command, arguments, reply);
       case SplitCommand.NAME -> {
         int partitionId = SplitCommand.parsePartitionId(arguments);
@@ -167,7 +168,7 @@ public final class MemberCommands implements CommandHandler {
               "unknown command \""
                   + command
                   + "\"; expected init, status, drain, remove, safe-to-stop, trust-disk, recover, split, upgrade,"
-                  + " placement-keys, retention, windows or token.*");
+                  + " placement-keys, retention, quota, windows or token.*");
     }
   }
 
@@ -175,7 +176,8 @@ public final class MemberCommands implements CommandHandler {
   private static boolean requiresMajority(String command, JsonObject arguments) {
     return switch (command) {
       case TokenCommands.CREATE, TokenCommands.CONFIRM, SplitCommand.NAME, "drain" -> true;
-      case RetentionCommand.NAME, WindowsCommand.NAME -> !arguments.getNames().isEmpty();
+      case RetentionCommand.NAME, QuotaCall.COMMAND, WindowsCommand.NAME ->
+          !arguments.getNames().isEmpty();
       default -> false;
     };
   }

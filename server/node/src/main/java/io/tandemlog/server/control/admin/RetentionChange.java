@@ -1,12 +1,7 @@
 package io.tandemlog.server.control.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tandemlog.protocol.ErrorDetail;
-import io.tandemlog.protocol.Names;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
-import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
 import java.util.ArrayList;
@@ -19,22 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The validated arguments of a {@code retention} command that sets or removes a rule. */
 final class RetentionChange {
-  /** The argument that identifies the repeated calls of one command. */
-  static final String CHANGE_ID = "change_id";
-
   private static final Set<String> FIELDS =
-      Set.of(
-          "prefix",
-          "literal_prefix",
-          "remove",
-          "replace",
-          "max_age_s",
-          "max_bytes",
-          "max_stream_bytes",
-          "max_idle_s",
-          "archive_after_s",
-          CHANGE_ID,
-          AdminService.BASE_VERSION);
+      Set.of("max_age_s", "max_bytes", "max_stream_bytes", "max_idle_s", "archive_after_s");
 
   /** A smaller size limit was probably meant in a larger unit than bytes. */
   private static final long MIN_USUAL_BYTES = 10_000;
@@ -76,22 +57,13 @@ final class RetentionChange {
 
   /** Throws {@link CommandException} if the arguments are invalid. */
   RetentionChange(JsonObject arguments, boolean hasArchive) {
-    for (String field : arguments.getNames()) {
-      if (!FIELDS.contains(field)) {
-        throw CommandException.ofInvalid("retention has no argument \"" + field + "\"");
-      }
-    }
-    prefix = parsePrefix(arguments);
+    PolicyArguments.checkNames(arguments, RetentionCommand.NAME, FIELDS);
+    prefix = PolicyArguments.parsePrefix(arguments);
     isPrefixLiteral = arguments.getBoolean("literal_prefix");
     isRemoval = arguments.getBoolean("remove");
     for (Limit limit : Limit.values()) {
-      Object value = arguments.get(limit.field);
-      if (value instanceof Long count && count >= 0) {
-        givenLimits.put(limit, count);
-      } else if (value != null) {
-        throw CommandException.ofInvalid(
-            limit.field + " must be a non-negative integer, not " + value);
-      }
+      PolicyArguments.findLimit(arguments, limit.field)
+          .ifPresent(value -> givenLimits.put(limit, value));
     }
     if (!hasArchive && givenLimits.getOrDefault(Limit.ARCHIVE_AFTER, 0L) > 0) {
       throw CommandException.ofInvalid(
@@ -112,12 +84,8 @@ final class RetentionChange {
    */
   @Nullable RetentionRule computeRule(RetentionPolicy policy) {
     RetentionRule oldRule = policy.findRule(prefix);
-    if (prefix.contains("*") && !isPrefixLiteral && !(isRemoval && oldRule != null)) {
-      throw CommandException.ofInvalid(
-          ("prefix \"%s\" contains '*', which is not a wildcard: a rule applies to every name that"
-                  + " starts with its prefix, such as \"%s\". To match a '*' in names, add"
-                  + " --literal-prefix (\"literal_prefix\": true)")
-              .formatted(prefix, prefix.substring(0, prefix.indexOf('*'))));
+    if (!isPrefixLiteral && !(isRemoval && oldRule != null)) {
+      PolicyArguments.checkNoWildcard(prefix);
     }
     if (isRemoval) {
       return null;
@@ -153,21 +121,5 @@ final class RetentionChange {
 
   private long computeLimit(Limit limit, @Nullable RetentionRule oldRule) {
     return givenLimits.getOrDefault(limit, isReplacement ? 0 : limit.getValue(oldRule));
-  }
-
-  private static String parsePrefix(JsonObject arguments) {
-    if (!(arguments.get("prefix") instanceof String prefix)) {
-      throw CommandException.ofInvalid(
-          "prefix must be a string; an empty one matches every stream");
-    }
-    if (!UTF_8.newEncoder().canEncode(prefix)) {
-      throw CommandException.ofInvalid(
-          "prefix has an unpaired surrogate, so it is not valid UTF-8");
-    }
-    ErrorDetail error = prefix.isEmpty() ? null : Names.checkName("prefix", prefix.getBytes(UTF_8));
-    if (error != null) {
-      throw new CommandException(error.code(), error.message());
-    }
-    return prefix;
   }
 }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.CommandHandler;
 import io.tandemlog.server.control.command.JsonObject;
@@ -10,23 +12,18 @@ import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The administrative command {@code retention}. With a {@code prefix} it changes that rule, and
  * succeeds once no partition can trim what the new rules keep. Without arguments it changes
- * nothing. It returns every rule that can trim a record.
+ * nothing. It returns every rule that can trim a record. This class also starts each {@link
+ * QuotaCall}.
  */
 public final class RetentionCommand implements CommandHandler {
   static final String NAME = "retention";
 
   private static final int MAX_RULE_COUNT = 1000;
-  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  /** A JSON parser that uses doubles keeps an integer up to this value exact. */
-  private static final long MAX_CHANGE_ID = 1L << 53;
 
   private final ControlContext context;
   private final RetentionService service;
@@ -38,7 +35,11 @@ public final class RetentionCommand implements CommandHandler {
 
   @Override
   public void executeCommand(String command, JsonObject arguments, AdminService.Reply reply) {
-    new Call(arguments, reply).fetchPolicy();
+    PolicyCall call =
+        command.equals(NAME)
+            ? new Call(arguments, reply)
+            : new QuotaCall(context, service, arguments, reply);
+    call.fetchPolicy();
   }
 
   private static String describePolicy(RetentionPolicy policy, List<String> changeNotices) {
@@ -76,90 +77,43 @@ public final class RetentionCommand implements CommandHandler {
     return json;
   }
 
-  /**
-   * Reads the policy until it shows the command's effect. The client repeats it after a timeout.
-   */
-  private final class Call {
-    private final JsonObject arguments;
-    private final AdminService.Reply reply;
+  private final class Call extends PolicyCall {
     private final @Nullable RetentionChange change;
-    private final long baseVersion;
-    private final long changeId;
-    private final long deadlineNanos = context.getNanos() + TIMEOUT_NANOS;
 
     Call(JsonObject arguments, AdminService.Reply reply) {
-      this.arguments = arguments;
-      this.reply = reply;
+      super(context, service, arguments, reply);
       change =
           arguments.getNames().isEmpty()
               ? null
               : new RetentionChange(arguments, context.loop().getArchive() != null);
-      boolean isFirstCall = arguments.get(RetentionChange.CHANGE_ID) == null;
-      baseVersion = isFirstCall ? 0 : arguments.getBaseVersion();
-      changeId =
-          isFirstCall
-              ? context.loop().getRandom().nextLong(MAX_CHANGE_ID)
-              : arguments.getLong(RetentionChange.CHANGE_ID);
     }
 
-    void fetchPolicy() {
-      service.fetchPolicy(
-          deadlineNanos, policy -> CommandException.runStep(reply, () -> onPolicy(policy)));
-    }
-
-    private void onPolicy(@Nullable RetentionPolicy policy) {
-      if (policy == null) {
-        throw CommandException.ofUnavailable(
-            "the controller, which holds the retention rules, does not answer; it may have no leader");
-      } else if (!policy.isMigrated()) {
-        fetchAgain(
-            "the retention rules of release 0.1.0 are in partition 0, which does not answer");
-      } else if (change == null) {
-        reply.succeed(describePolicy(policy, List.of()));
-      } else {
-        advanceChange(change, policy);
-      }
-    }
-
-    /**
-     * A change commits a new version even if the rule is the same, which invalidates the base
-     * version of every earlier command.
-     */
-    private void advanceChange(RetentionChange requested, RetentionPolicy policy) {
-      if (policy.recentChangeIds().contains(changeId)) {
-        if (policy.isConfirmed()) {
-          reply.succeed(describePolicy(policy, requested.listNotices(policy)));
-        } else {
-          fetchAgain(
-              "the change is committed, but a partition has not confirmed that it has stopped"
-                  + " trimming under the earlier rules; it may have no leader");
-        }
-        return;
-      }
-
-      RetentionRule rule = requested.computeRule(policy);
+    @Override
+    Runnable planChange(RetentionPolicy policy) {
+      RetentionRule rule = requireNonNull(change).computeRule(policy);
+      String prefix = change.prefix;
       if (rule != null
-          && policy.findRule(requested.prefix) == null
+          && policy.findRule(prefix) == null
           && policy.rules().size() >= MAX_RULE_COUNT) {
         throw CommandException.ofInvalid(
             "the cluster has %d retention rules, and the limit is %d"
                 .formatted(policy.rules().size(), MAX_RULE_COUNT));
-      } else if (baseVersion != policy.version()) {
-        arguments
-            .put(RetentionChange.CHANGE_ID, changeId)
-            .put(AdminService.BASE_VERSION, policy.version());
-        reply.requestRepeat(arguments.toString());
-      } else {
-        service.requestChange(baseVersion, changeId, requested.prefix, rule);
-        fetchAgain("the controller has not committed the change of the retention rule yet");
       }
+      return () -> service.requestChange(baseVersion, changeId, prefix, rule);
     }
 
-    private void fetchAgain(String timeoutMessage) {
-      if (context.getNanos() - deadlineNanos >= 0) {
-        throw CommandException.ofUnavailable(timeoutMessage);
-      }
-      context.loop().schedule(POLL_NANOS, this::fetchPolicy);
+    @Override
+    @Nullable String findPendingEffect(RetentionPolicy policy) {
+      return policy.isConfirmed()
+          ? null
+          : "the change is committed, but a partition has not confirmed that it has stopped"
+              + " trimming under the earlier rules; it may have no leader";
+    }
+
+    @Override
+    String describeResult(RetentionService.PolicyAnswer answer) {
+      RetentionPolicy policy = answer.policy();
+      return describePolicy(policy, change == null ? List.of() : change.listNotices(policy));
     }
   }
 }

@@ -14,15 +14,24 @@ import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.kernel.quota.QuotaRule;
+import io.tandemlog.server.kernel.schema.QuotaReportProto;
+import io.tandemlog.server.kernel.schema.QuotaRuleProto;
 import io.tandemlog.server.kernel.schema.RetentionPolicyProto;
 import io.tandemlog.server.kernel.schema.RetentionRuleProto;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Lets any node read and change the retention policy at the controller's leader. */
+/**
+ * Lets any node read and change the retention rules and the quotas at the controller's leader, and
+ * keeps the {@link QuotaLedger} there.
+ */
 public final class RetentionService implements PolicyStore {
   /** Asks for the policy. The body is a token, which the answer repeats. */
   private static final MessageType<Long> READ_RETENTION =
@@ -33,22 +42,45 @@ public final class RetentionService implements PolicyStore {
   private final ControlContext context;
   private final RouteTable routes;
   private final ControllerService controller;
-  private final Map<Long, Consumer<@Nullable RetentionPolicy>> readers = new HashMap<>();
+  private final Map<Long, Consumer<@Nullable PolicyAnswer>> readers = new HashMap<>();
+  private QuotaLedger ledger = new QuotaLedger();
+  private @Nullable Controller ledgerLeader;
 
-  private record PolicyAnswer(long token, RetentionPolicy policy) {
+  /** {@code usages} has one element for each quota of {@code policy}. */
+  public record PolicyAnswer(long token, RetentionPolicy policy, List<QuotaUsage> usages) {
     static final MessageType<PolicyAnswer> TYPE =
         MessageType.of(
             MessageId.RETENTION_POLICY, Lane.CONTROL, PolicyAnswer::read, PolicyAnswer::write);
 
     private static PolicyAnswer read(ByteBuf input) {
-      return new PolicyAnswer(
-          input.readLong(),
+      long token = input.readLong();
+      RetentionPolicy policy =
           RetentionPolicy.fromProto(
-              Protos.parse(RetentionPolicyProto.parser(), Wire.readBytes(input), 0)));
+              Protos.parse(RetentionPolicyProto.parser(), Wire.readBytes(input), 0));
+      return new PolicyAnswer(
+          token, policy, policy.quotas().stream().map(_ -> QuotaUsage.read(input)).toList());
     }
 
     private void write(ByteBuf output) {
       Wire.writeBytes(output.writeLong(token), policy.toProto().toByteArray());
+      usages.forEach(usage -> usage.write(output));
+    }
+  }
+
+  private record QuotaChange(long baseVersion, long changeId, QuotaRule quota) {
+    static final MessageType<QuotaChange> TYPE =
+        MessageType.of(MessageId.CHANGE_QUOTA, Lane.CONTROL, QuotaChange::read, QuotaChange::write);
+
+    private static QuotaChange read(ByteBuf input) {
+      return new QuotaChange(
+          input.readLong(),
+          input.readLong(),
+          QuotaRule.fromProto(Protos.parse(QuotaRuleProto.parser(), Wire.readBytes(input), 0)));
+    }
+
+    private void write(ByteBuf output) {
+      Wire.writeBytes(
+          output.writeLong(baseVersion).writeLong(changeId), quota.toProto().toByteArray());
     }
   }
 
@@ -82,16 +114,27 @@ public final class RetentionService implements PolicyStore {
     this.controller = controller;
     Messenger messenger = context.messenger();
     messenger.register(READ_RETENTION, (sourceId, _, token) -> onRead(sourceId, token));
+    messenger.register(PolicyAnswer.TYPE, (_, _, answer) -> finishRead(answer.token, answer));
     messenger.register(
-        PolicyAnswer.TYPE, (_, _, answer) -> finishRead(answer.token, answer.policy));
-    messenger.register(Change.TYPE, (_, _, change) -> onChange(change));
+        Change.TYPE,
+        (_, _, change) ->
+            applyChange(
+                change.baseVersion,
+                change.changeId,
+                policy -> policy.withRule(change.prefix, change.rule)));
+    messenger.register(
+        QuotaChange.TYPE,
+        (_, _, change) ->
+            applyChange(
+                change.baseVersion, change.changeId, policy -> policy.withQuota(change.quota)));
+    messenger.register(QuotaReporter.REPORT, (sourceId, _, report) -> onReport(sourceId, report));
   }
 
   /**
    * Passes a policy that includes every change committed before this call to {@code consumer}, or
    * null if the controller has not answered by {@code deadlineNanos}.
    */
-  public void fetchPolicy(long deadlineNanos, Consumer<@Nullable RetentionPolicy> consumer) {
+  public void fetchPolicy(long deadlineNanos, Consumer<@Nullable PolicyAnswer> consumer) {
     long token = context.loop().getRandom().nextLong();
     readers.put(token, consumer);
     sendRead(token, deadlineNanos);
@@ -104,6 +147,19 @@ public final class RetentionService implements PolicyStore {
         routes.getLeader(MessageTargets.CONTROLLER_GROUP),
         Change.TYPE,
         new Change(baseVersion, changeId, prefix, rule));
+  }
+
+  /** Like {@link #requestChange}. A {@code quota} without a limit removes that of its prefix. */
+  public void requestQuotaChange(long baseVersion, long changeId, QuotaRule quota) {
+    context.sendMessage(
+        routes.getLeader(MessageTargets.CONTROLLER_GROUP),
+        QuotaChange.TYPE,
+        new QuotaChange(baseVersion, changeId, quota));
+  }
+
+  @Override
+  public StoredBytesListener startMeasurement(RetentionPolicy policy) {
+    return getLedger(policy).startMeasurement();
   }
 
   @Override
@@ -155,24 +211,46 @@ public final class RetentionService implements PolicyStore {
             });
   }
 
-  private void finishRead(long token, @Nullable RetentionPolicy policy) {
-    Consumer<@Nullable RetentionPolicy> reader = readers.remove(token);
+  private void finishRead(long token, @Nullable PolicyAnswer answer) {
+    Consumer<@Nullable PolicyAnswer> reader = readers.remove(token);
     if (reader != null) {
-      reader.accept(policy);
+      reader.accept(answer);
     }
   }
 
   private void onRead(int sourceId, long token) {
     readPolicy(
-        policy ->
-            context.sendMessage(sourceId, PolicyAnswer.TYPE, new PolicyAnswer(token, policy)));
+        policy -> {
+          List<QuotaUsage> usages = getLedger(policy).listUsages(context.getNanos());
+          context.sendMessage(sourceId, PolicyAnswer.TYPE, new PolicyAnswer(token, policy, usages));
+        });
   }
 
-  private void onChange(Change change) {
+  private void onReport(int sourceId, QuotaReportProto report) {
     RetentionPolicy policy = getLeaderPolicy();
-    if (policy != null && policy.isMigrated() && policy.version() == change.baseVersion) {
-      replacePolicy(
-          policy, policy.withRule(change.prefix, change.rule).withChangeId(change.changeId));
+    if (policy != null && policy.version() == report.getPolicyVersion()) {
+      context.sendMessage(
+          sourceId,
+          QuotaReporter.BALANCES,
+          getLedger(policy).chargeReport(report, context.getNanos()));
+    }
+  }
+
+  /** The ledger of an earlier leadership lacks what another leader has counted since. */
+  private QuotaLedger getLedger(RetentionPolicy policy) {
+    Controller leader = controller.findActiveController();
+    if (!Objects.equals(leader, ledgerLeader)) {
+      ledgerLeader = leader;
+      ledger = new QuotaLedger();
+    }
+    ledger.adoptPolicy(policy, context.getNanos());
+    return ledger;
+  }
+
+  private void applyChange(long baseVersion, long changeId, UnaryOperator<RetentionPolicy> editor) {
+    RetentionPolicy policy = getLeaderPolicy();
+    if (policy != null && policy.isMigrated() && policy.version() == baseVersion) {
+      replacePolicy(policy, editor.apply(policy).withChangeId(changeId));
     }
   }
 }

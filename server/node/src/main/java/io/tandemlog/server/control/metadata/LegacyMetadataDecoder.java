@@ -13,6 +13,7 @@ import io.tandemlog.server.kernel.schema.NodeRecordProto;
 import io.tandemlog.server.kernel.schema.PlacementProto;
 import io.tandemlog.server.kernel.schema.TokenDeltaProto;
 import io.tandemlog.server.kernel.schema.TokenRecordProto;
+import java.util.List;
 
 /** Decodes the metadata of data formats 1 to 5. Fields that those lack keep their defaults. */
 final class LegacyMetadataDecoder {
@@ -99,6 +100,7 @@ final class LegacyMetadataDecoder {
         Wire.readVarint(input),
         Decoder.readList(input, RetentionRule::read),
         Decoder.readList(input, RetentionRule::read),
-        Decoder.readList(input, Wire::readVarint));
+        Decoder.readList(input, Wire::readVarint),
+        List.of());
   }
 }

@@ -12,6 +12,7 @@ import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.Windows;
+import io.tandemlog.server.kernel.quota.QuotaTable;
 import io.tandemlog.server.kernel.security.TokenVersions;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -71,6 +72,7 @@ public final class LoopView implements ClusterView {
   private boolean isClockConfirmed;
   private BitSet avoidedIds = new BitSet();
   private long handoverStepNanos;
+  private QuotaTable quotas = QuotaTable.EMPTY;
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
   public LoopView(
@@ -119,6 +121,15 @@ public final class LoopView implements ClusterView {
   @Override
   public RetentionPolicy getRetentionPolicy() {
     return metadata.retention();
+  }
+
+  @Override
+  public QuotaTable getQuotas() {
+    return quotas;
+  }
+
+  public void setQuotas(QuotaTable quotas) {
+    this.quotas = quotas;
   }
 
   @Override

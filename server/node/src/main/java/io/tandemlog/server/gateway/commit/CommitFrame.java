@@ -105,6 +105,13 @@ public final class CommitFrame {
 
     @Nullable WriteConditions conditions;
     int payloadBytes;
+    boolean isTrimOnly;
+  }
+
+  /** Receives the size of one stream's write. */
+  interface WriteVisitor {
+    /** {@code byteCount} is positive: the uncompressed records, the name and all other changes. */
+    void visitWrite(byte[] name, int recordCount, int storedBytes, int byteCount);
   }
 
   public CommitFrame(ClusterView cluster, KeyParser keyParser) {
@@ -181,6 +188,25 @@ public final class CommitFrame {
   /** Returns how much longer the records' data is uncompressed. */
   int getSavedBytes() {
     return records.getSavedBytes();
+  }
+
+  /** Visits every stream's write, except those that only trim. */
+  void visitWrites(WriteVisitor visitor) {
+    for (int i = 0; i < streamCount; i++) {
+      Part part = parts.get(i);
+      if (!part.isTrimOnly) {
+        int savedBytes = records.sumSavedBytes(part.firstRecord, part.endRecord);
+        visitor.visitWrite(
+            part.name,
+            part.endRecord - part.firstRecord,
+            part.payloadBytes,
+            part.payloadBytes + savedBytes + part.endIndex - part.startIndex);
+      }
+    }
+  }
+
+  boolean hasKey() {
+    return keyFields != null;
   }
 
   int getContentDigest() {
@@ -434,6 +460,7 @@ public final class CommitFrame {
     addToDigest(expectedOffset);
     Part part = parts.get(streamIndex);
     part.name = name;
+    part.isTrimOnly = false;
     part.nameHash = (int) nameHash;
     boolean hasConditions = expectedOffset != WriteConditions.ANY_OFFSET || !cursors.isEmpty();
     part.conditions = hasConditions ? new WriteConditions(expectedOffset, cursors) : null;
@@ -470,7 +497,9 @@ public final class CommitFrame {
         throwIfPresent(access.checkStream(Right.MANAGE, part.name));
       }
       WriteConditions conditions = part.conditions;
-      emptyPartCount -= conditions == null && part.firstRecord == part.endRecord ? 1 : 0;
+      boolean wasEmpty = conditions == null && part.firstRecord == part.endRecord;
+      emptyPartCount -= wasEmpty ? 1 : 0;
+      part.isTrimOnly = wasEmpty && changes.hasTrim() && changes.getMetadataBytes() == 0;
       part.conditions =
           conditions == null
               ? new WriteConditions(WriteConditions.ANY_OFFSET, List.of(), changes)

@@ -12,6 +12,7 @@ public record CommitServices(
     CommitBudget budget,
     CommitScheduler scheduler,
     FullPartitions fullPartitions,
+    QuotaGate quotas,
     CommitFrame frame) {
 
   /** {@code partitionId} may be {@link CommitScheduler#WHOLE_GATEWAY}. */

@@ -152,8 +152,14 @@ public final class ConnectionCommits implements HeldCommits.Owner {
         output.endFrame();
         return;
       }
-      if (!held.tryHold(commit, body, startIndex, mayBeRetransmission(commit))) {
-        sendPrepares(commit);
+      boolean mayBeRetransmission = mayBeRetransmission(commit);
+      ErrorDetail quotaRefusal =
+          services.quotas().checkTransaction(frame, mayBeRetransmission, chargedBytes);
+      if (quotaRefusal != null || !held.tryHold(commit, body, startIndex, mayBeRetransmission)) {
+        sendPrepares(commit, quotaRefusal);
+      }
+      if (quotaRefusal == null) {
+        services.quotas().chargeTransaction();
       }
       chargeBytes(chargedBytes);
       highestSequence = Math.max(highestSequence, sequence);
@@ -183,7 +189,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     GatewayCommit sent = commit.withRoute(frame.listPartitions(), context.loop().getNanos());
     checkRoutes(sent);
     checkDisks(sent);
-    sendPrepares(sent);
+    sendPrepares(sent, /* refusal= */ null);
   }
 
   @Override
@@ -439,8 +445,9 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     return nodeId != ClusterView.NO_NODE && !context.cluster().isPeerSuspect(nodeId);
   }
 
-  /** Sends the transaction in the shared frame. */
-  private void sendPrepares(GatewayCommit commit) throws InvalidRequestException {
+  /** Sends the transaction in the shared frame. With a {@code refusal}, no leader prepares it. */
+  private void sendPrepares(GatewayCommit commit, @Nullable ErrorDetail refusal)
+      throws InvalidRequestException {
     long previousSequence = frame.getPreviousSequence();
     GatewayCommit predecessor = previousSequence == 0 ? null : inFlight.get(previousSequence);
     if (predecessor != null) {
@@ -466,7 +473,8 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       boolean usesBulkLane = partitionId == coordinator ? isBulk : frame.hasLongPart(partitionId);
       Lane lane = usesBulkLane ? Lane.BULK : Lane.COMMIT;
       ByteBuf message = messenger.begin(nodeId, lane, MessageId.PREPARE, partitionId);
-      Wire.writeVarint(message.writeByte(context.loop().getIndex()), access.getTokenVersion());
+      CommitProtocol.writePrepareStart(
+          message, context.loop().getIndex(), refusal, access.getTokenVersion());
       frame.writePrepare(message, partitionId);
       messenger.end();
       touchedPartitions.set(partitionId);

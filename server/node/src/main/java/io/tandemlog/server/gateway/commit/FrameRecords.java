@@ -82,6 +82,16 @@ final class FrameRecords {
     return savedBytes;
   }
 
+  /** Returns the same for the records from {@code firstRecord} to before {@code endRecord}. */
+  int sumSavedBytes(int firstRecord, int endRecord) {
+    int sum = 0;
+    for (int i = firstRecord; savedBytes > 0 && i < endRecord; i++) {
+      Entry entry = entries.get(i);
+      sum += Math.max(0, entry.uncompressedLength - (entry.endIndex - entry.dataIndex));
+    }
+    return sum;
+  }
+
   /** Checks the structure and the size of the record at the frame's reader index. */
   void readRecord() throws InvalidRequestException {
     if (count == entries.size()) {

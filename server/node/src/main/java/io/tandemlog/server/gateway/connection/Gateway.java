@@ -13,6 +13,7 @@ import io.tandemlog.server.gateway.commit.CommitScheduler;
 import io.tandemlog.server.gateway.commit.CommitServices;
 import io.tandemlog.server.gateway.commit.FullPartitions;
 import io.tandemlog.server.gateway.commit.KeyParser;
+import io.tandemlog.server.gateway.commit.QuotaGate;
 import io.tandemlog.server.gateway.follow.ConnectionFollows;
 import io.tandemlog.server.gateway.follow.FollowMemory;
 import io.tandemlog.server.gateway.follow.FollowScan;
@@ -93,6 +94,7 @@ public final class Gateway {
                 budget,
                 scheduler,
                 new FullPartitions(context, upstream),
+                new QuotaGate(context),
                 new CommitFrame(context.cluster(), keyParser)));
     context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body));
     context

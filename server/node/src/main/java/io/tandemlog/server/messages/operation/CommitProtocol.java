@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommitProtocol {
   /**
    * To a partition: {@code reply_loop:u8 token_version seen_timestamp:i64 prepare:bytes payload}.
+   * With {@link #REFUSAL_FLAG} in {@code reply_loop}, {@code refusal:error} follows that byte.
    */
   public static final MessageType<PrepareView> PREPARE =
       MessageType.ofView(
@@ -56,13 +57,27 @@ public final class CommitProtocol {
           ByteBuf::readBoolean,
           (isFull, output) -> output.writeBoolean(isFull));
 
+  private static final int REFUSAL_FLAG = 0x80;
+
   private CommitProtocol() {}
+
+  /** Writes the fields of a PREPARE message that precede {@code seen_timestamp}. */
+  public static void writePrepareStart(
+      ByteBuf output, int replyLoopIndex, @Nullable ErrorDetail refusal, long tokenVersion) {
+    if (refusal == null) {
+      output.writeByte(replyLoopIndex);
+    } else {
+      refusal.write(output.writeByte(replyLoopIndex | REFUSAL_FLAG));
+    }
+    Wire.writeVarint(output, tokenVersion);
+  }
 
   /** A view of a PREPARE message. A loop reuses it for every message. */
   public static final class PrepareView {
 
     private final transient StreamWrite write = new StreamWrite();
     private int replyLoopIndex;
+    private @Nullable ErrorDetail refusal;
     private long tokenVersion;
     private long seenTimestamp;
     private @Nullable Prepare prepare;
@@ -72,6 +87,11 @@ public final class CommitProtocol {
 
     public int getReplyLoopIndex() {
       return replyLoopIndex;
+    }
+
+    /** Returns the error with which to abort a transaction that has no earlier copy, or null. */
+    public @Nullable ErrorDetail getRefusal() {
+      return refusal;
     }
 
     /** Returns the version of the tokens under which the gateway authorized the transaction. */
@@ -92,7 +112,9 @@ public final class CommitProtocol {
     }
 
     private PrepareView read(ByteBuf input) {
-      replyLoopIndex = MessageTargets.readLoopIndex(input);
+      int firstByte = input.readUnsignedByte();
+      replyLoopIndex = MessageTargets.checkLoopIndex(firstByte & ~REFUSAL_FLAG);
+      refusal = (firstByte & REFUSAL_FLAG) == 0 ? null : ErrorDetail.read(input);
       tokenVersion = Wire.readVarint(input);
       seenTimestamp = input.readLong();
       ArrayReader reader = new ArrayReader(Wire.readBytes(input), 0);
@@ -112,7 +134,7 @@ public final class CommitProtocol {
     }
 
     private void write(ByteBuf output) {
-      Wire.writeVarint(output.writeByte(replyLoopIndex), tokenVersion);
+      writePrepareStart(output, replyLoopIndex, refusal, tokenVersion);
       output.writeLong(seenTimestamp);
       Wire.writeBytes(output, getPrepare().getEncoded());
       output.writeBytes(payload);

@@ -69,6 +69,7 @@ final class Admission {
     final long seenTimestamp;
     ByteBuf payload;
     @Nullable Attempt predecessor;
+    @Nullable ErrorDetail gatewayRefusal;
     KeyChecker.@Nullable Lookup keyLookup;
     int loadCount;
     boolean awaitsVote;
@@ -124,8 +125,14 @@ final class Admission {
   /**
    * Executes the attempt's PREPARE, now or later. {@code payload} is valid only during the call.
    */
-  void admit(Attempt attempt, long seenTimestamp, long tokenVersion, ByteBuf payload) {
+  void admit(
+      Attempt attempt,
+      long seenTimestamp,
+      long tokenVersion,
+      @Nullable ErrorDetail gatewayRefusal,
+      ByteBuf payload) {
     Candidate candidate = new Candidate(attempt, seenTimestamp, payload);
+    candidate.gatewayRefusal = gatewayRefusal;
     ErrorDetail refusal = findRefusal(attempt, seenTimestamp, tokenVersion);
     if (refusal != null) {
       overlay.countEvent("commit.refused_by_leader." + refusal.code());
@@ -398,6 +405,8 @@ final class Admission {
             : keys.findRefusal(candidate.keyLookup, attempt.submitMicros);
     if (keyRefusal != null) {
       return keyRefusal;
+    } else if (candidate.gatewayRefusal != null) {
+      return new AbortReason.Refusal(candidate.gatewayRefusal);
     }
     ErrorDetail rangeError = checkHashRange(attempt);
     if (rangeError != null) {

@@ -183,6 +183,7 @@ public final class CommitDriver {
       Prepare prepare,
       long seenTimestamp,
       long tokenVersion,
+      @Nullable ErrorDetail gatewayRefusal,
       ByteBuf payload) {
     TransactionId id = new TransactionId(prepare.clientId, prepare.sequence);
     if (!archiver.isInMemory(id)) {
@@ -192,7 +193,13 @@ public final class CommitDriver {
           prepare.getEncoded().length + prepare.payloadBytes,
           () ->
               onPrepare(
-                  gatewayNodeId, gatewayLoopIndex, prepare, seenTimestamp, tokenVersion, copy));
+                  gatewayNodeId,
+                  gatewayLoopIndex,
+                  prepare,
+                  seenTimestamp,
+                  tokenVersion,
+                  gatewayRefusal,
+                  copy));
       return;
     }
     Attempt attempt = overlay.findAttempt(id);
@@ -209,7 +216,7 @@ public final class CommitDriver {
       if (reusedIds.mayFollowRefusal(prepare)) {
         driver.logFence(attempt, REUSED_ID);
       } else {
-        admission.admit(attempt, seenTimestamp, tokenVersion, payload);
+        admission.admit(attempt, seenTimestamp, tokenVersion, gatewayRefusal, payload);
       }
       resolver.scheduleTick();
     }

@@ -125,6 +125,10 @@ public final class RecentIndex {
     firstEntry = view.endEntry;
   }
 
+  public long getFirstEntry() {
+    return firstEntry;
+  }
+
   public long getEntryCount() {
     return endEntry - firstEntry;
   }
@@ -205,7 +209,11 @@ public final class RecentIndex {
     return distance == 0 ? NO_ENTRY : entry - distance;
   }
 
-  private int getSlot(long entry) {
+  public int getLength(long entry) {
+    return (int) get(entry, SLOT_AND_LENGTH);
+  }
+
+  public int getSlot(long entry) {
     return (int) (get(entry, SLOT_AND_LENGTH) >>> Integer.SIZE);
   }
 

@@ -4,6 +4,7 @@ import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** What retention needs from a partition's leader. Callbacks are dropped when leadership ends. */
 public interface RetainedPartition {
@@ -36,6 +37,21 @@ public interface RetainedPartition {
 
   /** Returns the rules that release 0.1.0 stored in this partition, in order of prefix. */
   List<RetentionRule> getLegacyRules();
+
+  /** Returns a scan of the records that the store lacks, for as long as no checkpoint starts. */
+  RecentRecords createRecentScan();
+
+  /** Sums the untrimmed records since the last checkpoint, in steps. */
+  interface RecentRecords {
+    /**
+     * Adds some records' lengths to {@code byteCounts}, at the index that {@code classifier}
+     * returns for their stream's name unless that is negative. Returns whether any remain.
+     */
+    boolean addNextBytes(ToIntFunction<byte[]> classifier, long[] byteCounts);
+
+    /** Returns false if a checkpoint has been running at any time since this scan was created. */
+    boolean isValid();
+  }
 
   /** Returns whether records or trims wait for a checkpoint. */
   boolean isCheckpointPending();

@@ -49,6 +49,7 @@ public final class RetentionCoordinator {
   /** By prefix, the latest cutoffs under {@code polledVersion} of the rules that exceed a limit. */
   private final Map<String, Long> sizeCutoffs = new LinkedHashMap<>();
 
+  private QuotaTotals quotaTotals = new QuotaTotals(RetentionPolicy.EMPTY);
   private @Nullable PendingPoll pendingPoll;
   private long polledVersion = -1;
   private long nextRoundNanos;
@@ -116,6 +117,7 @@ public final class RetentionCoordinator {
         polledVersion = policy.version();
         confirmedPartitions.clear();
         sizeCutoffs.clear();
+        quotaTotals = new QuotaTotals(policy);
       }
       nextRoundNanos = nowNanos + getIntervalNanos();
       pollTotals(policy);
@@ -135,11 +137,13 @@ public final class RetentionCoordinator {
   private static boolean needsRounds(RetentionPolicy policy) {
     return !policy.isMigrated()
         || !policy.isConfirmed()
+        || policy.hasStoredQuota()
         || policy.rules().stream().anyMatch(RetentionRule::hasLimit);
   }
 
   private void pollTotals(RetentionPolicy policy) {
     long[] totalBytes = new long[policy.rules().size()];
+    PolicyStore.StoredBytesListener quotaListener = store.startMeasurement(policy);
     pollPartitions(
         policy,
         getPartitionIds(),
@@ -148,9 +152,13 @@ public final class RetentionCoordinator {
           for (int i = 0; i < Math.min(totalBytes.length, report.totalBytes().length); i++) {
             totalBytes[i] += report.totalBytes()[i];
           }
+          quotaTotals.recordReport(report);
           return report.toCompact();
         },
-        reports -> onTotals(policy, reports, totalBytes));
+        reports -> {
+          quotaTotals.publishTotals(getPartitionIds(), quotaListener);
+          onTotals(policy, reports, totalBytes);
+        });
   }
 
   private void onTotals(RetentionPolicy policy, Map<Integer, Report> reports, long[] totalBytes) {

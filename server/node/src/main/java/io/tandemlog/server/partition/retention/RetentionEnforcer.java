@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.retention;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
@@ -89,14 +91,43 @@ public final class RetentionEnforcer {
         return;
       }
       RetentionPolicy policy = context.cluster().getRetentionPolicy();
+      Runnable onMeasured = () -> sendReport(nodeId, poll, new long[0]);
       if (policy.version() != policyVersion) {
         measurement = SizeMeter.Measurement.EMPTY;
         measuredChangeCount = -1;
-      } else if (measuredChangeCount != index.getChangeCount()) {
-        measureSizes(policy, () -> sendReport(nodeId, poll));
+        onMeasured.run();
         return;
+      } else if (poll.prefixes().isEmpty() && policy.hasStoredQuota()) {
+        RetainedPartition.RecentRecords recent = partition.createRecentScan();
+        onMeasured = () -> addRecentBytes(recent, bytes -> sendReport(nodeId, poll, bytes));
       }
-      sendReport(nodeId, poll);
+      if (measuredChangeCount != index.getChangeCount()) {
+        measureSizes(policy, onMeasured);
+      } else {
+        onMeasured.run();
+      }
+    }
+
+    /** Passes on the totals of the stored quotas, or none if they cannot be measured now. */
+    private void addRecentBytes(RetainedPartition.RecentRecords recent, Consumer<long[]> consumer) {
+      StoredQuotas quotas = requireNonNull(meter).quotas;
+      long[] byteCounts = measurement.quotaBytes().clone();
+      isMeasuring = true;
+      context
+          .bulkWork()
+          .submit(
+              () -> {
+                if (isClosed) {
+                  return false;
+                } else if (byteCounts.length > 0
+                    && recent.addNextBytes(quotas::findInnermost, byteCounts)) {
+                  return true;
+                }
+                isMeasuring = false;
+                quotas.addToParents(byteCounts);
+                consumer.accept(recent.isValid() ? byteCounts : new long[0]);
+                return false;
+              });
     }
 
     void startPasses(Map<String, Long> sizeCutoffs) {
@@ -159,13 +190,14 @@ public final class RetentionEnforcer {
           });
     }
 
-    private void sendReport(int nodeId, RetentionMessages.Poll poll) {
+    private void sendReport(int nodeId, RetentionMessages.Poll poll, long[] quotaBytes) {
       RetentionMessages.Report report =
           new RetentionMessages.Report(
               poll.pollId(),
               index.partitionId,
               id,
               poll.prefixes().isEmpty() ? measurement.sizes().sumBytesByRule() : new long[0],
+              quotaBytes,
               measurement.sizes().selectSizes(poll.prefixes()),
               policyVersion == RetentionPolicy.UNMIGRATED.version()
                   ? partition.getLegacyRules()

@@ -46,6 +46,7 @@ public final class RetentionMessages {
    *
    * @param epoch a random number for one leadership and one policy version
    * @param totalBytes in the order of the policy's rules, or empty
+   * @param quotaBytes in the order of the {@link StoredQuotas}, or empty if they are unknown
    * @param sizes of the polled prefixes
    * @param legacyRules the rules of release 0.1.0, if the polled policy is not migrated
    */
@@ -55,6 +56,7 @@ public final class RetentionMessages {
       int partitionId,
       long epoch,
       long[] totalBytes,
+      long[] quotaBytes,
       Map<String, RuleSize> sizes,
       List<RetentionRule> legacyRules) {
     static final MessageType<Report> TYPE =
@@ -70,6 +72,7 @@ public final class RetentionMessages {
           input.readInt(),
           input.readLong(),
           Wire.readVarints(input),
+          Wire.readVarints(input),
           sizes,
           RetentionPolicy.readRules(input));
     }
@@ -83,6 +86,7 @@ public final class RetentionMessages {
           });
       output.writeLong(pollId).writeInt(partitionId).writeLong(epoch);
       Wire.writeVarints(output, totalBytes);
+      Wire.writeVarints(output, quotaBytes);
       RetentionPolicy.writeRules(output, legacyRules);
     }
 
@@ -92,7 +96,8 @@ public final class RetentionMessages {
       sizes.forEach(
           (prefix, size) ->
               addedSizes.put(prefix, new RuleSize(new SizeHistogram(), size.addedBytes())));
-      return new Report(pollId, partitionId, epoch, new long[0], addedSizes, legacyRules);
+      return new Report(
+          pollId, partitionId, epoch, new long[0], new long[0], addedSizes, legacyRules);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.kernel.quota.QuotaIndex;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.retention.RuleSizes.RangeSize;
 import java.util.ArrayList;
@@ -22,10 +23,11 @@ final class SizeMeter {
   private static final int TOTAL_RESOLUTION = 64 * SizeHistogram.RESOLUTION;
 
   private final RetentionPolicy policy;
+  final StoredQuotas quotas;
   private final Map<NameRange, RetentionRule> rules;
   private final Map<StreamName, Long> subtractedOffsets = new HashMap<>();
 
-  /** One for each of {@link #builtRanges} whose rule has {@code maxBytes}, in their order. */
+  /** One for each of {@link #builtRanges} that has {@code maxBytes} or a quota, in their order. */
   private List<RangeSize> sizes = List.of();
 
   private List<BuiltRange> builtRanges = List.of();
@@ -39,14 +41,21 @@ final class SizeMeter {
   /** One revision of a range whose index is complete. */
   record BuiltRange(int id, long revision, NameRange names, RetentionRule rule) {}
 
-  /** The complete ranges that have ever had a record, and their sizes. */
-  record Measurement(List<BuiltRange> ranges, RuleSizes sizes) {
+  /**
+   * The complete ranges that have ever had a record, and their sizes.
+   *
+   * @param quotaBytes by innermost {@link StoredQuotas stored quota}; empty while a range is
+   *     incomplete
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Measurement(List<BuiltRange> ranges, RuleSizes sizes, long[] quotaBytes) {
     static final Measurement EMPTY =
-        new Measurement(List.of(), new RuleSizes(RetentionPolicy.EMPTY, List.of()));
+        new Measurement(List.of(), new RuleSizes(RetentionPolicy.EMPTY, List.of()), new long[0]);
   }
 
   SizeMeter(RetentionPolicy policy) {
     this.policy = policy;
+    quotas = new StoredQuotas(policy);
     rules = NameRange.listRanges(policy);
   }
 
@@ -98,7 +107,22 @@ final class SizeMeter {
     int resolution =
         SizeHistogram.divideResolution(TOTAL_RESOLUTION, measured.size(), RuleSizes.MIN_RESOLUTION);
     sizes = measured.stream().map(summary -> encodeSize(summary, resolution)).toList();
-    return new Measurement(builtRanges, new RuleSizes(policy, sizes));
+    return new Measurement(builtRanges, new RuleSizes(policy, sizes), sumQuotaBytes(summaries));
+  }
+
+  private long[] sumQuotaBytes(IndexTable.Summaries summaries) {
+    long[] quotaBytes = new long[quotas.rules.size()];
+    for (NameRange names : rules.keySet()) {
+      int quotaIndex = quotas.findForRange(names.start().getBytes());
+      if (quotaIndex != QuotaIndex.NONE) {
+        RangeSummary summary = summaries.findSummary(names.start());
+        if (summary == null || !summary.range.equals(names) || !summary.isBuilt()) {
+          return new long[0];
+        }
+        quotaBytes[quotaIndex] += summary.sizes.getTotalBytes();
+      }
+    }
+    return quotaBytes;
   }
 
   private List<BuiltRange> listBuiltRanges(IndexTable.Summaries stored) {
@@ -119,7 +143,10 @@ final class SizeMeter {
 
   private boolean isMeasured(RangeSummary summary) {
     RetentionRule rule = rules.get(summary.range);
-    return rule != null && rule.maxBytes() > 0 && hasIndexedRecords(summary);
+    return rule != null
+        && (rule.maxBytes() > 0
+            || quotas.findForRange(summary.range.start().getBytes()) != QuotaIndex.NONE)
+        && hasIndexedRecords(summary);
   }
 
   private void addTrim(

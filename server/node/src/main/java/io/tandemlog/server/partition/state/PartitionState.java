@@ -10,6 +10,7 @@ import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import io.tandemlog.server.partition.keys.KeyTable;
+import io.tandemlog.server.partition.retention.RetainedPartition;
 import io.tandemlog.server.partition.retention.RetentionIndex;
 import io.tandemlog.server.replication.api.SplitPoint;
 import java.util.ArrayList;
@@ -220,6 +221,10 @@ public final class PartitionState {
         + clients.getArchive().getHeapBytes()
         + archive.getUnstoredBytes()
         + streams.getChangedBytes();
+  }
+
+  public RetainedPartition.RecentRecords createRecentScan() {
+    return new RecentRecordScan(streams, recentIndex);
   }
 
   public boolean hasUnstoredRecordsOrTrims() {

@@ -431,6 +431,15 @@ public final class StreamCache {
     return oldestChanges;
   }
 
+  /** Returns the list of the running checkpoint, or else the current one. */
+  ChangedStreams getOldestChanges() {
+    return oldestChanges;
+  }
+
+  boolean isCurrentChangeList(ChangedStreams list) {
+    return changes.equals(list);
+  }
+
   void finishCheckpoint() {
     oldestChanges = changes;
     unexaminedOverdueCount = overdueStreams.size();

@@ -102,6 +102,7 @@ class SizeLimitTest {
         partitionId,
         epoch,
         new long[0],
+        new long[0],
         Map.of("", new RuleSize(histogram, histogram.getTotalBytes())),
         List.of());
   }
