@@ -2,12 +2,14 @@ package io.tandemlog.simulator.workload;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -75,7 +77,8 @@ public final class QuotaWorkload {
         () ->
             cluster.getNodes().stream()
                 .filter(SimulatedNode::isServing)
-                .map(node -> node.getNode().getClusterView(0).getRetentionPolicy())
+                .map(node -> requireNonNull(node.getNode().getClusterView(0)))
+                .map(ClusterView::getRetentionPolicy)
                 .allMatch(
                     policy ->
                         PREFIXES.stream().allMatch(prefix -> policy.findQuota(prefix) == null)));
