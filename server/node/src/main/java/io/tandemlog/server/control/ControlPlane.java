@@ -10,6 +10,7 @@ import io.tandemlog.server.control.admin.RetentionCommand;
 import io.tandemlog.server.control.admin.TokenCommands;
 import io.tandemlog.server.control.admin.WindowsCommand;
 import io.tandemlog.server.control.balancing.GatewayBalancer;
+import io.tandemlog.server.control.balancing.LeaderLoadBalancer;
 import io.tandemlog.server.control.balancing.LeadershipRequester;
 import io.tandemlog.server.control.balancing.LocalReplicas;
 import io.tandemlog.server.control.balancing.PartitionMetrics;
@@ -199,7 +200,11 @@ public final class ControlPlane {
     probes.setDelayListener(slowNodeDetector::recordDelay);
     requester =
         new LeadershipRequester(
-            views.views().getFirst(), services.loops().size(), slowNodeDetector);
+            views.views().getFirst(),
+            services.loops().size(),
+            slowNodeDetector,
+            new LeaderLoadBalancer(
+                views.views().getFirst(), slowNodeDetector, this::transferForLoad));
     controller = new ControllerService(context, services, settings, metadata, routes, probes);
     retention = new RetentionService(context, routes, controller);
     quotas = new QuotaReporter(context, routes, views);
@@ -386,6 +391,10 @@ public final class ControlPlane {
 
   private boolean isUp(int nodeId) {
     return probes.isUp(nodeId);
+  }
+
+  private void transferForLoad(LeaderLoadBalancer.Transfer transfer) {
+    replicas.transferForLoad(transfer);
   }
 
   private void onPeerSilent(int nodeId) {

@@ -92,12 +92,51 @@ class SlowNodeTest {
     List<SimulatedNode> slowNodes = List.of(nodes.get(0), nodes.get(1), nodes.get(5), nodes.get(8));
     slowNodes.forEach(node -> setSlow(node, Cause.LINK, true));
     load.runFor(5 * SECOND);
-    long transferCount = scenario.getCount(TRANSFER_COUNTER);
+    long transferCount = countTransfersExceptForLoad();
     load.runFor(10 * SECOND);
 
     assertThat(slowNodes).allMatch(node -> countLeaderships(node) + load.countClients(node) == 0);
-    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
+    assertThat(countTransfersExceptForLoad()).isEqualTo(transferCount);
     assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(slowNodes.size());
+
+    transferCount = scenario.getCount(TRANSFER_COUNTER);
+    load.runFor(10 * SECOND);
+    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
+  }
+
+  @Test
+  void replicaSetOfSlowNodesIsLedByOneWithALowDelay() {
+    startCluster(9, 0);
+    nodes.subList(1, 3).forEach(node -> node.getHost().setCpuWaitShare(0.6));
+    load.runUntil(() -> countLeaderships(nodes.get(1)) == 0, 5 * SECOND);
+    load.runFor(SECOND);
+
+    setSlow(nodes.get(3), Cause.LINK, true);
+
+    load.runUntil(() -> countLeaderships(nodes.get(3)) == 0, 4 * SECOND);
+    load.runUntil(() -> load.countClients(nodes.get(3)) == 0, 6 * SECOND);
+    load.takeMaxLatencyNanos();
+    long transferCount = countTransfersExceptForLoad();
+    load.runFor(3 * SECOND);
+    assertThat(load.takeMaxLatencyNanos()).isLessThan(40 * MILLISECOND);
+    assertThat(countTransfersExceptForLoad()).isEqualTo(transferCount);
+  }
+
+  @Test
+  void slowNodesWhoseDelayComesFromLeadingDoNotAlternate() {
+    startCluster(9, 0);
+    List<SimulatedNode> replicaSet = nodes.subList(1, 4);
+    replicaSet.forEach(node -> node.getHost().setCpuWaitShare(0.6));
+    scenario.runFor(5 * SECOND);
+
+    long transferCount = 0;
+    for (int second = 0; second < 30; second++) {
+      transferCount = second == 20 ? scenario.getCount(TRANSFER_COUNTER) : transferCount;
+      replicaSet.forEach(node -> setSlow(node, Cause.LINK, countLeaderships(node) > 0));
+      scenario.runFor(SECOND);
+    }
+
+    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
   }
 
   @ParameterizedTest
@@ -344,6 +383,10 @@ class SlowNodeTest {
       case CPU -> node.getProcess().setStoppedShare(isSlow ? 0.7 : 0);
       case DISK -> node.getDisk().setExtraSyncDelayNanos(isSlow ? 400 * MILLISECOND : 0);
     }
+  }
+
+  private long countTransfersExceptForLoad() {
+    return scenario.getCount(TRANSFER_COUNTER) - scenario.getCount("cluster.leader_moved_for_load");
   }
 
   private String getStatus() {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Hands one loop's leaderships to voters of a better {@link Rank}, and to preferred leaders that
@@ -27,6 +28,9 @@ final class LeadershipHandover {
 
   /** Limits the harm if the other voters cannot win, and this node is elected again. */
   private static final long RESIGNATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A slow peer is a better leader if this node's delay is this far above twice that peer's. */
+  private static final int DELAY_MARGIN_MICROS = 20_000;
 
   private final LoopView view;
   private final ReplicationHost host;
@@ -59,7 +63,6 @@ final class LeadershipHandover {
   boolean startTransfers(List<ReplicaStatus> statuses) {
     NodeCondition condition = view.getCondition(view.getLocalNodeId());
     boolean isFaulty = condition.isDiskStalled() || condition.readiness().isSlow();
-    Rank ownRank = getRank(view.getLocalNodeId());
     long nowNanos = view.getLoop().getNanos();
     if (isFaulty) {
       remainingTransferCount = statuses.size();
@@ -71,7 +74,7 @@ final class LeadershipHandover {
     for (ReplicaStatus status : statuses) {
       // On a faulty node, a new leader may never become active.
       boolean isLeader = isFaulty ? status.role() == Role.LEADER : status.isActiveLeader();
-      List<Integer> betterIds = isLeader ? listVotersAbove(status, ownRank) : List.of();
+      List<Integer> betterIds = isLeader ? listVoters(status, this::isBetterLeader) : List.of();
       leavingCount += betterIds.isEmpty() ? 0 : 1;
       if (isFaulty && betterIds.stream().anyMatch(id -> hasAppliedLog(id, status))) {
         resignIfOverdue(status.groupId(), nowNanos);
@@ -95,7 +98,21 @@ final class LeadershipHandover {
 
   /** Hands over a group whose replica leaves this node, if the current step has capacity. */
   ChangeResult transferForMove(ReplicaStatus status) {
-    return transferToBest(status, listVotersAbove(status, Rank.UNAVAILABLE));
+    return transferToBest(status, listVoters(status, id -> getRank(id) != Rank.UNAVAILABLE));
+  }
+
+  /** Returns the available voters that could serve at once, unless the group's replicas move. */
+  List<Integer> listReadySuccessors(ReplicaStatus status) {
+    return !status.isActiveLeader() || view.getMetadata().getPlacement(status.groupId()).isMoving()
+        ? List.of()
+        : listVoters(status, id -> getRank(id) == Rank.AVAILABLE && canServeAtOnce(id, status));
+  }
+
+  void transferForLoad(ReplicaStatus status, int successorId) {
+    if (listReadySuccessors(status).contains(successorId)
+        && transferTo(status, successorId) == ChangeResult.STARTED) {
+      counters.increment("cluster.leader_moved_for_load");
+    }
   }
 
   /** The preferred leader paces its requests, so they are not limited here. */
@@ -115,6 +132,7 @@ final class LeadershipHandover {
     // A stop ignores isBusy, which its own first transfers would set.
     Comparator<Integer> nodeOrder =
         Comparator.comparing(this::getRank)
+            .thenComparingInt(this::getDelayMicros)
             .thenComparing(id -> view.getCondition(id).readiness().isStarved())
             .thenComparing(
                 id ->
@@ -153,8 +171,20 @@ final class LeadershipHandover {
     }
   }
 
-  /** Returns the other voters of the group's target whose rank is better than {@code rank}. */
-  private List<Integer> listVotersAbove(ReplicaStatus status, Rank rank) {
+  /** Of two slow nodes, one with a far lower delay is better. */
+  private boolean isBetterLeader(int nodeId) {
+    Rank ownRank = getRank(view.getLocalNodeId());
+    return (ownRank == Rank.SLOW && getRank(nodeId) == Rank.SLOW)
+        ? getDelayMicros(view.getLocalNodeId()) > 2L * getDelayMicros(nodeId) + DELAY_MARGIN_MICROS
+        : getRank(nodeId).compareTo(ownRank) < 0;
+  }
+
+  private int getDelayMicros(int nodeId) {
+    return view.getCondition(nodeId).readiness().load().delayMicros();
+  }
+
+  /** Returns the other voters of the group's target that match {@code filter}. */
+  private List<Integer> listVoters(ReplicaStatus status, IntPredicate filter) {
     return view.getMetadata()
         .getPlacement(status.groupId())
         .target()
@@ -163,7 +193,7 @@ final class LeadershipHandover {
             id ->
                 id != view.getLocalNodeId()
                     && status.configuration().isVoter(id)
-                    && getRank(id).compareTo(rank) < 0)
+                    && filter.test(id))
         .boxed()
         .toList();
   }

@@ -32,6 +32,7 @@ public final class LeadershipRequester {
   private final LoopView view;
   private final int loopCount;
   private final SlowNodeDetector detector;
+  private final LeaderLoadBalancer balancer;
   private final Map<Integer, ReplicaSummary> summariesByLoop = new TreeMap<>();
   private LeaderReadiness readiness = LeaderReadiness.INITIAL;
   private int ticksSinceStep;
@@ -39,7 +40,9 @@ public final class LeadershipRequester {
   private boolean canTakeWork;
   private boolean hasRejoined;
 
-  public LeadershipRequester(LoopView view, int loopCount, SlowNodeDetector detector) {
+  public LeadershipRequester(
+      LoopView view, int loopCount, SlowNodeDetector detector, LeaderLoadBalancer balancer) {
+    this.balancer = balancer;
     this.view = view;
     this.loopCount = loopCount;
     this.detector = detector;
@@ -80,10 +83,14 @@ public final class LeadershipRequester {
     ReplicaSummary total = new ReplicaSummary();
     summariesByLoop.values().forEach(total::addSummary);
     boolean isComplete = summariesByLoop.size() == loopCount;
-    detector.setHasInheritedWork(total.leaderCount > total.preferredCount);
+    detector.setHasInheritedWork(total.ledGroups.size() > total.preferredCount);
+    total.missingGroups.removeIf(group -> balancer.isBetterElsewhere(group, total));
     IntList requestedIds = IntList.of();
     canTakeWork =
-        isComplete && detector.isFast() && !total.isCatchingUp && !view.isRecoveringFromFault();
+        isComplete
+            && detector.isFast()
+            && !total.isCatchingUp
+            && !view.isRecoveringFromFault();
     if (canTakeWork) {
       long stepNanos =
           detector.wasRecentlySlow(view.getLoop().getNanos())
@@ -101,6 +108,7 @@ public final class LeadershipRequester {
     if (!requestedIds.isEmpty()) {
       view.expectLoad();
     }
+    boolean acceptsLoad = canTakeWork && total.missingGroups.isEmpty() && !detector.isBusy();
     readiness =
         new LeaderReadiness(
             detector.isSlow(),
@@ -108,10 +116,11 @@ public final class LeadershipRequester {
             detector.isStarved(),
             detector.isBusy(),
             new IntImmutableList(total.laggingGroupIds),
-            requestedIds);
+            requestedIds,
+            balancer.onTick(total, acceptsLoad));
 
     if (!hasRejoined && isComplete && !total.isVoterMissing) {
-      hasRejoined = total.missingGroupIds.isEmpty() || ++votingTickCount == MAX_REJOIN_TICK_COUNT;
+      hasRejoined = total.missingGroups.isEmpty() || ++votingTickCount == MAX_REJOIN_TICK_COUNT;
     }
   }
 
@@ -120,9 +129,9 @@ public final class LeadershipRequester {
     IntSet earlierIds = new IntOpenHashSet(readiness.requestedGroupIds());
     IntList selectedIds = new IntArrayList();
     int remainingCount = addedCount;
-    for (int groupId : total.missingGroupIds) {
-      if (earlierIds.contains(groupId) || remainingCount-- > 0) {
-        selectedIds.add(groupId);
+    for (ReplicaSummary.FollowedGroup group : total.missingGroups) {
+      if (earlierIds.contains(group.groupId()) || remainingCount-- > 0) {
+        selectedIds.add(group.groupId());
       }
     }
     return new IntImmutableList(selectedIds);

@@ -144,6 +144,13 @@ public final class LocalReplicas {
         () -> {});
   }
 
+  public void transferForLoad(LeaderLoadBalancer.Transfer transfer) {
+    visitManager(
+        MessageTargets.getLoopIndex(transfer.groupId(), managers.length),
+        (manager, _) -> manager.transferForLoad(transfer),
+        () -> {});
+  }
+
   public void restartGroup(int groupId, List<Integer> lostIds, long term, int minEpoch) {
     visitManager(
         MessageTargets.getLoopIndex(groupId, managers.length),

@@ -45,6 +45,7 @@ public final class ReplicaManager {
   private final ReplicaRemover remover;
   private final SplitDriver splits;
   private final LeadershipHandover handover;
+  private final RecordRates rates;
   private final int nodeId;
   private Consumer<ReplicaSummary> summaryListener = _ -> {};
   private Int2LongMap commitIndexes = Int2LongMaps.EMPTY_MAP;
@@ -65,6 +66,7 @@ public final class ReplicaManager {
     this.partitionMetrics = partitionMetrics;
     counters = context.counters();
     handover = new LeadershipHandover(view, host, counters);
+    rates = new RecordRates(partitionMetrics);
     moves = new MoveDriver(view, host, counters, moveReporter, handover::transferForMove);
     remover = new ReplicaRemover(view, host, context.messenger(), counters);
     splits = new SplitDriver(view, host, context, splitReporter);
@@ -148,6 +150,13 @@ public final class ReplicaManager {
     return handover.startTransfers(listPlacedStatuses());
   }
 
+  void transferForLoad(LeaderLoadBalancer.Transfer transfer) {
+    ReplicaStatus status = host.getStatus(transfer.groupId());
+    if (status != null && view.getMetadata().containsGroup(transfer.groupId())) {
+      handover.transferForLoad(status, transfer.successorId());
+    }
+  }
+
   /** Omits the parents and the children of splits that are not in the map in use. */
   private List<ReplicaStatus> listPlacedStatuses() {
     return host.getStatuses().stream()
@@ -198,8 +207,15 @@ public final class ReplicaManager {
   }
 
   private void reportSummary(List<ReplicaStatus> statuses) {
+    rates.takeSamples(statuses, view.getLoop().getNanos());
     summaryListener.accept(
-        ReplicaSummary.summarizeReplicas(statuses, commitIndexes, view.getMetadata(), nodeId));
+        ReplicaSummary.summarizeReplicas(
+            statuses,
+            commitIndexes,
+            rates,
+            handover::listReadySuccessors,
+            view.getMetadata(),
+            nodeId));
     commitIndexes = new Int2LongOpenHashMap();
     statuses.forEach(status -> commitIndexes.put(status.groupId(), status.commitIndex()));
   }

@@ -10,7 +10,9 @@ import io.tandemlog.server.replication.api.ReplicaStatus;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** What {@link LeadershipRequester} needs to know of the replicas of one loop, or of several. */
 final class ReplicaSummary {
@@ -18,10 +20,12 @@ final class ReplicaSummary {
   final IntList laggingGroupIds = new IntArrayList();
 
   /** The groups that prefer this node, and that it does not lead. */
-  final IntList missingGroupIds = new IntArrayList();
+  final List<FollowedGroup> missingGroups = new ArrayList<>();
+
+  final List<FollowedGroup> followedGroups = new ArrayList<>();
+  final List<LedGroup> ledGroups = new ArrayList<>();
 
   int preferredCount;
-  int leaderCount;
 
   /** Whether a voter lags behind a leader that it knows. */
   boolean isCatchingUp;
@@ -29,12 +33,21 @@ final class ReplicaSummary {
   /** Whether a replica that the placement gives this node is not a caught-up voter. */
   boolean isVoterMissing;
 
+  record FollowedGroup(int groupId, int recordsPerSecond, int leaderId) {}
+
+  /**
+   * @param successorIds the voters that could lead the group at once
+   */
+  record LedGroup(int groupId, int recordsPerSecond, List<Integer> successorIds) {}
+
   /**
    * @param earlierCommitIndexes each replica's commit index one tick ago, by group id
    */
   static ReplicaSummary summarizeReplicas(
       List<ReplicaStatus> statuses,
       Int2LongMap earlierCommitIndexes,
+      RecordRates rates,
+      Function<ReplicaStatus, List<Integer>> successorFinder,
       ClusterMetadata metadata,
       int nodeId) {
     ReplicaSummary summary = new ReplicaSummary();
@@ -51,24 +64,34 @@ final class ReplicaSummary {
                 && status.leaderId() != ClusterView.NO_NODE
                 && status.rebuildState() != RebuildState.HALTED;
       }
-      summary.leaderCount += isLeader ? 1 : 0;
+      int rate = rates.getRecordsPerSecond(groupId);
+      if (isLeader) {
+        summary.ledGroups.add(new LedGroup(groupId, rate, successorFinder.apply(status)));
+      } else {
+        summary.followedGroups.add(new FollowedGroup(groupId, rate, status.leaderId()));
+      }
       summary.isVoterMissing |=
           placement.target().contains(nodeId) && !(isVoter && status.isCaughtUp());
       if (placement.target().getInt(0) == nodeId && metadata.hasState(nodeId, NodeState.ACTIVE)) {
         summary.preferredCount++;
         // A new leader would start the transfer of a moving replica again.
         if (isVoter && !status.isActiveLeader() && !placement.isMoving()) {
-          summary.missingGroupIds.add(groupId);
+          summary.missingGroups.add(new FollowedGroup(groupId, rate, status.leaderId()));
         }
       }
     }
     return summary;
   }
 
+  int sumLedRecordsPerSecond() {
+    return ledGroups.stream().mapToInt(LedGroup::recordsPerSecond).sum();
+  }
+
   void addSummary(ReplicaSummary other) {
     laggingGroupIds.addAll(other.laggingGroupIds);
-    missingGroupIds.addAll(other.missingGroupIds);
-    leaderCount += other.leaderCount;
+    missingGroups.addAll(other.missingGroups);
+    followedGroups.addAll(other.followedGroups);
+    ledGroups.addAll(other.ledGroups);
     preferredCount += other.preferredCount;
     isCatchingUp |= other.isCatchingUp;
     isVoterMissing |= other.isVoterMissing;

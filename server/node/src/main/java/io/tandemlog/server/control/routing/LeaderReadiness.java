@@ -19,9 +19,10 @@ public record LeaderReadiness(
     boolean isStarved,
     boolean isBusy,
     IntList laggingGroupIds,
-    IntList requestedGroupIds) {
+    IntList requestedGroupIds,
+    LeaderLoad load) {
   public static final LeaderReadiness INITIAL =
-      new LeaderReadiness(false, false, false, false, IntList.of(), IntList.of());
+      new LeaderReadiness(false, false, false, false, IntList.of(), IntList.of(), LeaderLoad.NONE);
 
   static LeaderReadiness read(ByteBuf input) {
     return new LeaderReadiness(
@@ -30,7 +31,8 @@ public record LeaderReadiness(
         input.readBoolean(),
         input.readBoolean(),
         NodeIds.read(input),
-        NodeIds.read(input));
+        NodeIds.read(input),
+        LeaderLoad.read(input));
   }
 
   void write(ByteBuf output) {
@@ -42,5 +44,6 @@ public record LeaderReadiness(
             .writeBoolean(isBusy),
         laggingGroupIds);
     NodeIds.write(output, requestedGroupIds);
+    load.write(output);
   }
 }
