@@ -301,6 +301,7 @@
           <environmentVariables>
             <LC_ALL>C.UTF-8</LC_ALL>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <TANDEM_NO_WARM_UP>true</TANDEM_NO_WARM_UP>
           </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>

@@ -143,10 +143,12 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Failure detection and routes](decisions/failure-detection.md) | Current |
 | [Failover under load](decisions/failover.md) | Current |
 | [The backlog of a failover](decisions/failover-backlog.md) | Current |
-| [Planned changes of leadership](decisions/leadership-handover.md) | Current |
+| [Planned changes of leadership](decisions/leadership-handover.md) | Partly current. Its preloading of classes is superseded by [warm-up](decisions/warm-up.md). |
 | [Leaders leave slow nodes](decisions/slow-nodes.md) | Superseded by [node-delay](decisions/node-delay.md) |
 | [One measure of a node's delay](decisions/node-delay.md) | Current |
 | [CPU wait and packet loss](decisions/cpu-wait-and-loss.md) | Current |
+| [Leaderships follow the load](decisions/leader-load.md) | Current |
+| [A warm-up before the first leadership](decisions/warm-up.md) | Current |
 | [Overload](decisions/overload.md) | Partly current. Its budget is superseded by [destination-limits](decisions/destination-limits.md). |
 | [Limits per destination, and fair queues at the gateway](decisions/destination-limits.md) | Partly current. Its windows are superseded by [failover-backlog](decisions/failover-backlog.md). |
 | [Refused requests back off](decisions/overload-backoff.md) | Current |

@@ -1,5 +1,7 @@
 # Planned changes of leadership
 
+Its preloading of classes is superseded by [warm-up.md](warm-up.md).
+
 ## Problem
 
 A rolling restart, done as documented, cost more than a crash. On three nodes of 3 cores, with 380,000 follows and 65,000 exchanges a second, the worst deliveries of its three steps were 1.1, 6.7 and 0.2 s, with 15,226 aborts.

@@ -28,7 +28,7 @@ final class NodeCommand {
 
   private NodeCommand() {}
 
-  /** Returns the command up to and including the word {@code server}. */
+  /** Returns the command up to the options that differ between nodes. */
   static List<String> createPrefix(LocalClusterOptions options, int nodeIndex) throws IOException {
     // In its own session, a node receives no signal from the caller's terminal or process group.
     List<String> command = new ArrayList<>(List.of("setsid"));
@@ -70,6 +70,10 @@ final class NodeCommand {
     String classPath =
         System.getProperty("tandem.server.class.path", System.getProperty("java.class.path"));
     command.addAll(List.of("-cp", classPath, MAIN_CLASS, "server"));
+    // Each warm-up needs about one processor.
+    if (options.nodeCount > availableCpuCount) {
+      command.add("--no-warm-up");
+    }
     return command;
   }
 

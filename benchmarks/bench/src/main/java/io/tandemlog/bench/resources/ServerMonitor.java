@@ -63,7 +63,7 @@ public final class ServerMonitor {
     // The kernel completes a dial to a paused or isolated node, but no session results from it.
     inodesByServer.forEach(
         (server, inodes) ->
-            TcpSocket.selectDialed(table, inodes).stream()
+            TcpSocket.selectDialedToOthers(table, inodes).stream()
                 .filter(socket -> network.isAnswered(socket.inode()))
                 .forEach(socket -> recordSession(server, socket, epochMillis)));
     samples.add(

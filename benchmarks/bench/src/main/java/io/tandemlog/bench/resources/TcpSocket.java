@@ -57,6 +57,18 @@ public record TcpSocket(
         Integer.parseInt(remote[1], 16));
   }
 
+  /** Like {@link #selectDialed}, without the connections of a process to itself. */
+  static List<TcpSocket> selectDialedToOthers(List<TcpSocket> table, Set<Long> ownedInodes) {
+    Set<String> localEnds =
+        table.stream()
+            .filter(socket -> ownedInodes.contains(socket.inode()))
+            .map(socket -> socket.localHost() + ":" + socket.localPort())
+            .collect(Collectors.toSet());
+    return selectDialed(table, ownedInodes).stream()
+        .filter(socket -> !localEnds.contains(socket.remoteHost() + ":" + socket.remotePort()))
+        .toList();
+  }
+
   /** Returns the connections among {@code ownedInodes} that their process dialed, not accepted. */
   static List<TcpSocket> selectDialed(List<TcpSocket> table, Set<Long> ownedInodes) {
     List<TcpSocket> owned =

@@ -332,6 +332,10 @@ public final class ControlPlane {
         && !services.scrubStatus().get().isStoreUnverified();
   }
 
+  public boolean isCatchingUp() {
+    return requester.isCatchingUp();
+  }
+
   private boolean areWitnessesResolved() {
     return probes.getProbeStates().stream()
         .allMatch(probeState -> probeState.isResolved() || !isWitness(probeState));
@@ -418,7 +422,7 @@ public final class ControlPlane {
     progress.onTick();
     peers.onTick();
     boolean hasBecomeSlow = updateDelay();
-    requester.onTick();
+    requester.onTick(services.isWarmingUp().getAsBoolean());
     long newStepNanos = requester.getStepNanos();
     if (newStepNanos != handoverStepNanos) {
       handoverStepNanos = newStepNanos;

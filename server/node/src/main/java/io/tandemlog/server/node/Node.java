@@ -87,6 +87,8 @@ public final class Node {
   /** Each element is read and written only on its own loop. */
   private final @Nullable ReplicationHost[] hosts;
 
+  private volatile boolean isWarmingUp;
+
   // The remaining fields belong to loop 0.
   private @Nullable CommandHandler commands;
   private @Nullable ControlPlane controlPlane;
@@ -201,6 +203,19 @@ public final class Node {
         };
     runOnEachLoop(
         index -> dataPlanes.get(index).closeGatewayForStop(() -> controlLoop.execute(countDown)));
+  }
+
+  /**
+   * While {@code isWarmingUp} is true, a node of a busy cluster requests no leaderships and no
+   * clients. May be called on any thread.
+   */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
+  /** Returns whether the node recovers its disk, or has a replica that lags. Called on loop 0. */
+  public boolean isCatchingUp() {
+    return controlPlane == null ? commands == null : controlPlane.isCatchingUp();
   }
 
   /** See {@link ControlPlane#hasRejoined}. Called on loop 0. */
@@ -384,7 +399,8 @@ public final class Node {
         this::getErasureStatus,
         followMemory::getFreeBytes,
         cpuWaitShare,
-        () -> httpPort);
+        () -> httpPort,
+        () -> isWarmingUp);
   }
 
   /** Joins {@code cluster}, or founds a new one if that is {@link ClusterIdentity#NONE}. */

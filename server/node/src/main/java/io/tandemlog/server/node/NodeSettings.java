@@ -68,6 +68,21 @@ public record NodeSettings(
         memoryPoolBytes);
   }
 
+  public NodeSettings withAuthenticator(Authenticator newAuthenticator) {
+    return new NodeSettings(
+        advertisedAddress,
+        joinAddresses,
+        cluster,
+        zone,
+        newAuthenticator,
+        sessions,
+        data,
+        replication,
+        control,
+        scrub,
+        memoryPoolBytes);
+  }
+
   public NodeSettings withCluster(ClusterIdentity newCluster) {
     return new NodeSettings(
         advertisedAddress,

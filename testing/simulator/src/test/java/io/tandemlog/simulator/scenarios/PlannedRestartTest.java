@@ -9,6 +9,8 @@ import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stops and starts under load abort nothing, and keep the leaderships even. */
 class PlannedRestartTest {
@@ -65,6 +67,22 @@ class PlannedRestartTest {
     assertThat(countLeaderships(node)).isEqualTo(8);
     assertThat(runCommand("status", "{}")).contains("\"healthy\":true");
     assertThat(runCommand("safe-to-stop", "{\"node\":2}")).contains("\"safe\":true");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.2, 0", "0, 8"})
+  void onlyABusyClusterWaitsForTheWarmUp(double utilization, int expectedLeaderCount) {
+    nodes.forEach(node -> node.getHost().setLoopUtilization(utilization));
+    scenario.runFor(3 * SECOND);
+    SimulatedNode node = nodes.get(0);
+    scenario.restartNode(node);
+    node.getNode().setWarmingUp(true);
+    scenario.runFor(10 * SECOND);
+    assertThat(countLeaderships(node)).isEqualTo(expectedLeaderCount);
+
+    node.getNode().setWarmingUp(false);
+    scenario.runFor(5 * SECOND);
+    assertThat(countLeaderships(node)).isEqualTo(8);
   }
 
   @Test

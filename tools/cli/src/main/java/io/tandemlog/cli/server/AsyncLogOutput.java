@@ -37,6 +37,9 @@ final class AsyncLogOutput extends OutputStream {
 
   @Override
   public synchronized void write(byte[] bytes, int offset, int length) {
+    if (WarmUp.isPrivateThread()) {
+      return;
+    }
     if (droppedBytes > 0 || length > MAX_PENDING_BYTES - pending.size()) {
       droppedBytes += length;
     } else {

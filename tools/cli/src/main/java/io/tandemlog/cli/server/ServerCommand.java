@@ -3,7 +3,6 @@ package io.tandemlog.cli.server;
 import io.tandemlog.http.HttpServer;
 import io.tandemlog.http.HttpSettings;
 import io.tandemlog.server.control.disk.DiskMismatchException;
-import io.tandemlog.server.node.runtime.ClassPreloader;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.server.node.runtime.ThreadNiceness;
@@ -52,7 +51,7 @@ public final class ServerCommand implements Callable<Integer> {
                 process.exitImmediately(
                     failure instanceof DiskMismatchException ? ExitCode.USAGE : ExitCode.SOFTWARE));
     ThreadNiceness.raiseForCompiler(settings.loopCount());
-    ClassPreloader.startPreloading();
+    WarmUp.startWarmUp(server, settings.dataDirectory(), !merged.isWarmUpDisabled);
     HttpServer http;
     try {
       http = httpSettings == null ? null : HttpServer.start(server, httpSettings);

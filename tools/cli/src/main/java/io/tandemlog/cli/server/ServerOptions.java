@@ -126,6 +126,12 @@ final class ServerOptions {
       description = "The limit on a graceful stop. Default: 20s.")
   Duration stopTimeout = ServerSettings.DEFAULT_STOP_TIMEOUT;
 
+  @Option(
+      names = "--no-warm-up",
+      description =
+          "Do not run the code of leaders and gateways on a private cluster at the start.")
+  boolean isWarmUpDisabled;
+
   @Mixin SessionOptions sessions = new SessionOptions();
 
   @Mixin CycleOptions cycle = new CycleOptions();

@@ -38,6 +38,7 @@ public final class LeadershipRequester {
   private int ticksSinceStep;
   private int votingTickCount;
   private boolean canTakeWork;
+  private boolean isCatchingUp = true;
   private boolean hasRejoined;
 
   public LeadershipRequester(
@@ -55,6 +56,11 @@ public final class LeadershipRequester {
   /** Returns whether, since this node started, its replicas have voted and led again. */
   public boolean hasRejoined() {
     return hasRejoined;
+  }
+
+  /** Returns whether a loop has not opened its replicas, or a replica lags. */
+  public boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   /** Returns whether this node is fast and has applied its log, and no peer has just failed. */
@@ -79,15 +85,19 @@ public final class LeadershipRequester {
   }
 
   /** Called with each heartbeat. */
-  public void onTick() {
+  public void onTick(boolean isWarmingUp) {
     ReplicaSummary total = new ReplicaSummary();
     summariesByLoop.values().forEach(total::addSummary);
     boolean isComplete = summariesByLoop.size() == loopCount;
+    isCatchingUp = !isComplete || !total.laggingGroupIds.isEmpty();
     detector.setHasInheritedWork(total.ledGroups.size() > total.preferredCount);
     total.missingGroups.removeIf(group -> balancer.isBetterElsewhere(group, total));
     IntList requestedIds = IntList.of();
+    // Cold code delays no one in an idle cluster, whose steps have no interval.
+    boolean isTooCold = isWarmingUp && getStepNanos() > 0;
     canTakeWork =
         isComplete
+            && !isTooCold
             && detector.isFast()
             && !total.isCatchingUp
             && !view.isRecoveringFromFault();

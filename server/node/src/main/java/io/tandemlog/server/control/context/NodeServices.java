@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.storage.NodeStorage;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
  * @param authenticator knows the tokens, and what this node presents to other nodes
  * @param cpuWaitShare the share of the demand for processors that has waited since the last call
  * @param httpPort 0 without HTTP
+ * @param isWarmingUp whether the process still compiles the code of leaders and gateways
  */
 public record NodeServices(
     List<? extends NodeLoop> loops,
@@ -36,7 +38,8 @@ public record NodeServices(
     Supplier<ErasureStatus> erasureStatus,
     LongSupplier freeFollowBytes,
     DoubleSupplier cpuWaitShare,
-    IntSupplier httpPort) {
+    IntSupplier httpPort,
+    BooleanSupplier isWarmingUp) {
 
   public NodeLoop getControlLoop() {
     return loops.getFirst();

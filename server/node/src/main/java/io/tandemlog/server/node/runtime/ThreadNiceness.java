@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /** Lowers a thread's scheduling priority. On Linux the JVM ignores {@code Thread.setPriority}. */
 public final class ThreadNiceness {
   private static final int COMPILER_NICENESS = 12;
+  private static final int BACKGROUND_NICENESS = 8;
   private static final int PRIO_PROCESS = 0;
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadNiceness.class);
 
@@ -44,10 +45,10 @@ public final class ThreadNiceness {
     }
   }
 
-  /** Adds {@code increment} to the calling thread's nice value, which Linux keeps per thread. */
-  static void lowerThreadPriority(int increment) {
+  /** Raises the nice value of the calling thread, which the threads that it creates inherit. */
+  public static void raiseForBackgroundWork() {
     try {
-      findFunction("nice", ValueLayout.JAVA_INT).invokeExact(increment);
+      findFunction("nice", ValueLayout.JAVA_INT).invokeExact(BACKGROUND_NICENESS);
     } catch (Throwable e) {
       LOGGER.warn("Cannot lower the priority of a background thread", e);
     }

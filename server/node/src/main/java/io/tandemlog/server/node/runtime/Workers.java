@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** A node's threads for work outside its loops. They start on demand and end when idle. */
 final class Workers {
   private static final long IDLE_SECONDS = 30;
-  private static final int BACKGROUND_NICENESS = 8;
 
   /** One for a plan and one for a status round. */
   private static final int COMPUTATION_THREAD_COUNT = 2;
@@ -153,7 +152,7 @@ final class Workers {
     return task ->
         factory.newThread(
             () -> {
-              ThreadNiceness.lowerThreadPriority(BACKGROUND_NICENESS);
+              ThreadNiceness.raiseForBackgroundWork();
               task.run();
             });
   }
