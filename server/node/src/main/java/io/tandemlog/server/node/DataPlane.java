@@ -36,6 +36,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.upgrade.HashRuleDecider;
 import io.tandemlog.server.replication.api.StateMachine;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class DataPlane implements PartitionMetrics {
   private @Nullable PartitionHost partitions;
   private @Nullable UpstreamRequests upstream;
   private @Nullable ActivityReporter activityReporter;
+  private @Nullable ArchiveService archive;
 
   public DataPlane(
       NodeLoop loop,
@@ -79,14 +81,16 @@ public final class DataPlane implements PartitionMetrics {
     upstream = new UpstreamRequests(context);
     BackupCalls backupCalls = new BackupCalls(context);
     gateway.start(context, upstream, backupCalls, followMemory, new KeyParser(context.cluster()));
+    archive =
+        new ArchiveService(
+            context, upstream, settings.maintenanceInterval(), settings.eraseDeadline());
     partitions =
         new PartitionHost(
             context,
             loopCount,
             settings,
             new RecordRepair(context, upstream),
-            new ArchiveService(
-                context, upstream, settings.maintenanceInterval(), settings.eraseDeadline()),
+            archive,
             recentTrims,
             followMemory.getLeaderBudget());
     partitions.start();
@@ -193,6 +197,11 @@ public final class DataPlane implements PartitionMetrics {
   @Override
   public ActivityReport createActivityReport(ActivityScope scope) {
     return requireNonNull(activityReporter).createReport(scope);
+  }
+
+  @Override
+  public Optional<String> findArchiveFailure() {
+    return Optional.ofNullable(archive).flatMap(ArchiveService::findRecentFailure);
   }
 
   /** Returns the submit time below which a partition's replica here has forgotten all ids. */

@@ -119,6 +119,22 @@ class ArchiveTest extends ArchiveFixture {
   }
 
   @Test
+  void statusWarnsOfAFailingArchiveUntilItsRequestsSucceed() {
+    startArchiving();
+    store.setFailurePercent(100);
+    appendRounds(1);
+    scenario.runFor(90 * SECOND);
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .contains("requests to the archive fail", "\"archive_error\":\"");
+
+    store.setFailurePercent(0);
+    scenario.runFor(20 * SECOND);
+
+    assertThat(cluster.waitFor(client.admin("status", "{}")))
+        .doesNotContain("requests to the archive fail", "\"archive_error\":\"");
+  }
+
+  @Test
   void rebuiltReplicaServesArchivedRecords() {
     archiveRounds(20);
     scenario.runFor(5 * SECOND);

@@ -181,7 +181,12 @@ public final class ReplicaManager {
     Map<String, Long> counts = new TreeMap<>();
     counters.addTo(counts);
     timelines.values().removeIf(TimelineStatus.VERIFIED::equals);
-    return new NodeReport.LoopPart(replicas, counts, timelines, splits.copyObstacles());
+    return new NodeReport.LoopPart(
+        replicas,
+        counts,
+        timelines,
+        splits.copyObstacles(),
+        partitionMetrics.findArchiveFailure().stream().toList());
   }
 
   ActivityReport createActivityReport(ActivityScope scope) {

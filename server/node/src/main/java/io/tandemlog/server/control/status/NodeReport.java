@@ -55,20 +55,24 @@ public record NodeReport(
    *
    * @param timelines by partition id, the status of each leader that does not serve yet
    * @param splitObstacles by partition id, what the leader of a pending split waits for
+   * @param archiveFailures the error of each loop whose requests to the archive fail
    */
   public record LoopPart(
       List<ReplicaReport> replicas,
       Map<String, Long> counters,
       Map<Integer, TimelineStatus> timelines,
-      Map<Integer, String> splitObstacles) {
+      Map<Integer, String> splitObstacles,
+      List<String> archiveFailures) {
     public static LoopPart createEmpty() {
-      return new LoopPart(new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+      return new LoopPart(
+          new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
     }
 
     public void addPart(LoopPart other) {
       replicas.addAll(other.replicas);
       timelines.putAll(other.timelines);
       splitObstacles.putAll(other.splitObstacles);
+      archiveFailures.addAll(other.archiveFailures);
       other.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
     }
   }
@@ -95,6 +99,7 @@ public record NodeReport(
     for (int count = Wire.readLength(input); count > 0; count--) {
       loops.counters().put(Wire.readString(input), Wire.readVarint(input));
     }
+    loops.archiveFailures().addAll(readStrings(input));
     return new NodeReport(
         Wire.readVarint(input),
         Wire.readVarint(input),
@@ -126,6 +131,11 @@ public record NodeReport(
     return Stream.generate(() -> Wire.readString(input)).limit(Wire.readLength(input)).toList();
   }
 
+  private static void writeStrings(ByteBuf output, List<String> strings) {
+    Wire.writeVarint(output, strings.size());
+    strings.forEach(string -> Wire.writeString(output, string));
+  }
+
   void write(ByteBuf output, boolean includesCounters) {
     Wire.writeVarint(output, loops.timelines().size());
     loops
@@ -152,6 +162,7 @@ public record NodeReport(
           Wire.writeString(output, name);
           Wire.writeVarint(output, count);
         });
+    writeStrings(output, loops.archiveFailures());
     Wire.writeVarint(output, metadataVersion);
     Wire.writeVarint(output, storedMetadataVersion);
     output.writeBoolean(isAcceptingWrites);
@@ -159,8 +170,7 @@ public record NodeReport(
     Wire.writeString(output, disk);
     output.writeLong(usage.usedBytes()).writeLong(usage.freeBytes());
     output.writeLong(usage.writtenBytes()).writeLong(usage.syncCount());
-    Wire.writeVarint(output, usage.retainedCopies().size());
-    usage.retainedCopies().forEach(path -> Wire.writeString(output, path));
+    writeStrings(output, usage.retainedCopies());
     Wire.writeVarint(output, maxFormatLevel);
     output.writeBoolean(isServing);
     continuity.write(output);

@@ -160,6 +160,7 @@ public final class StatusDocument {
                   .put("pending_ms", report.erasure().pendingMillis())
                   .put("overdue", report.erasure().isOverdue())
                   .put("retained_copies", report.usage().retainedCopies()))
+          .put("archive_error", report.loops().archiveFailures().stream().findFirst().orElse(null))
           .put("delay_micros", report.delay().delayMicros())
           .put("cpu_wait_percent", report.delay().cpuWaitPercent())
           .put("slow", report.delay().isSlow());

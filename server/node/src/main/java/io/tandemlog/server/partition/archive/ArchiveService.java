@@ -18,9 +18,11 @@ import io.tandemlog.server.replication.api.Replica;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,11 @@ public final class ArchiveService {
 
   private final Map<Integer, ReplicaArchive> replicas = new HashMap<>();
   private long nextWarningNanos;
+
+  /** The message of the last failed request, until {@link #callStore} succeeds. */
+  private @Nullable String lastFailure;
+
+  private long lastFailureNanos;
 
   public ArchiveService(
       LoopContext context, UpstreamRequests upstream, Duration interval, Duration eraseDeadline) {
@@ -84,7 +91,10 @@ public final class ArchiveService {
             _ -> {
               try {
                 T result = work.get();
-                return () -> onSuccess.accept(result);
+                return () -> {
+                  lastFailure = null;
+                  onSuccess.accept(result);
+                };
               } catch (ObjectStoreException | DamagedObjectException e) {
                 return () -> {
                   reportFailure(e);
@@ -103,10 +113,18 @@ public final class ArchiveService {
   /** Counts a failure of the store, and logs one in each minute. */
   public void reportFailure(RuntimeException failure) {
     context.counters().increment("archive.store_failed");
+    lastFailure = String.valueOf(failure.getMessage());
+    lastFailureNanos = context.loop().getNanos();
     if (context.loop().getNanos() - nextWarningNanos >= 0) {
       nextWarningNanos = context.loop().getNanos() + WARNING_INTERVAL_NANOS;
       LOGGER.warn("A request to the archive has failed: {}", failure.getMessage());
     }
+  }
+
+  /** A failure expires, because a loop that has lost its leaderships makes no further request. */
+  public Optional<String> findRecentFailure() {
+    return Optional.ofNullable(lastFailure)
+        .filter(_ -> context.loop().getNanos() - lastFailureNanos < WARNING_INTERVAL_NANOS);
   }
 
   private void onUsageRequest(
