@@ -9,6 +9,7 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.LogContents;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogCleanerTest {
   private static final int RECORD_BYTES = 5000;
   private static final int SMALL_RECORD_BYTES = 2500;
+  private static final int TINY_RECORD_BYTES = 500;
   private static final long QUOTA_BYTES = 12 << 20;
   private static final long RESERVE_BYTES = 2 << 20;
   private static final int QUOTA_RECORD_COUNT = (int) (QUOTA_BYTES / RECORD_BYTES);
@@ -78,12 +80,13 @@ class LogCleanerTest {
     storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + 2 * RESERVE_BYTES);
 
     // About two thirds of the log are live, which is worth copying at a pressure of two thirds.
-    while (scenario.getCount("cleaner.moved_records") == 0) {
+    while (scenario.getCount("cleaner.listed_moves") == 0) {
       scenario.commit(client, appendToAll(".".repeat(720), "stream"));
       scenario.runFor(SECOND / 60);
     }
 
-    assertThat(storage.getLog().getSpacePressure()).isLessThan(0.45);
+    assertThat(storage.getLog().getSpacePressure()).isLessThan(0.35);
+    cluster.waitUntil("the copies", () -> scenario.getCount("cleaner.moved_records") > 0);
   }
 
   @Test
@@ -457,14 +460,72 @@ class LogCleanerTest {
     assertThat(stepCount).isGreaterThan(10);
   }
 
+  @Test
+  void powerLossAfterEachEventOfABurstOfStepsLosesNoRecord() {
+    int eventIndex = 0;
+    for (boolean isFinished = false; !isFinished; eventIndex++) {
+      // A step copies a few segments' records, and all steps change the same two chunks.
+      startNodeWithSmallSteps(8 << 10);
+      for (int round = 0; round < 12; round++) {
+        appendRecords(List.of("tiny-a", "tiny-b"), 4);
+        appendRecords(List.of("temporary"), 5);
+      }
+      SimulatedNode node = cluster.getNode(0);
+      Scheduler scheduler = cluster.getScheduler();
+      trimStream("temporary");
+      scheduler.runUntil(() -> scenario.getCount("cleaner.listed_moves") > 0, 10 * SECOND);
+      long releaseCount = scenario.getCount("cleaner.released_log");
+      long eventCount = scheduler.getEventCount() + eventIndex;
+      scheduler.runUntil(() -> scheduler.getEventCount() >= eventCount, 10 * SECOND);
+      assertThat(eventIndex).isLessThan(200);
+      isFinished = scenario.getCount("cleaner.released_log") > releaseCount;
+      if (isFinished) {
+        assertThat(scenario.getCount("cleaner.moved_records")).isGreaterThan(2);
+      }
+
+      node.powerOff();
+      node.start();
+      cluster.waitUntilReplicated();
+      scenario.runFor(5 * SECOND);
+
+      assertThat(node.getDisk().getStorage().getLog().hasReleasedRecords()).isTrue();
+      assertRecords();
+    }
+  }
+
   private void startCluster(int nodeCount, int replicaCount, int partitionCount) {
     startCluster(nodeCount, replicaCount, partitionCount, ReplicationSettings.createTiny());
   }
 
   private void startCluster(
       int nodeCount, int replicaCount, int partitionCount, ReplicationSettings replication) {
-    ClusterSettings settings =
-        ClusterSettings.createDefault(nodeCount, partitionCount).withReplication(replication);
+    startCluster(
+        replicaCount,
+        ClusterSettings.createDefault(nodeCount, partitionCount).withReplication(replication));
+  }
+
+  /** A step of the cleaner copies about half of {@code admissionBytes}. */
+  private void startNodeWithSmallSteps(long admissionBytes) {
+    ClusterSettings settings = ClusterSettings.createDefault(1, 1);
+    DataSettings data = settings.data();
+    startCluster(
+        1,
+        settings
+            .withReplication(ReplicationSettings.createTiny())
+            .withData(
+                new DataSettings(
+                    data.retryWindow(),
+                    data.keyWindow(),
+                    admissionBytes,
+                    data.clientBufferBytes(),
+                    data.followBytes(),
+                    data.memory(),
+                    data.keyFilterBytes(),
+                    data.maintenanceInterval(),
+                    data.eraseDeadline())));
+  }
+
+  private void startCluster(int replicaCount, ClusterSettings settings) {
     scenario =
         new Scenario(
             1,
@@ -580,9 +641,10 @@ class LogCleanerTest {
 
   private static String createText(String stream, long offset) {
     String prefix = stream + "@" + offset;
-    return prefix
-        + "."
-            .repeat(
-                (stream.startsWith("small") ? SMALL_RECORD_BYTES : RECORD_BYTES) - prefix.length());
+    int byteCount =
+        stream.startsWith("small")
+            ? SMALL_RECORD_BYTES
+            : stream.startsWith("tiny") ? TINY_RECORD_BYTES : RECORD_BYTES;
+    return prefix + ".".repeat(byteCount - prefix.length());
   }
 }

@@ -38,6 +38,12 @@ final class CleanerRun {
   /** A step with a higher live fraction copies more than it frees. */
   private static final double DENSE_LIVE_FRACTION = 0.5;
 
+  /**
+   * A segment that has both copies and new entries must be compacted again. So steps append this
+   * many segments of copies in a row, before the slow changes of the index let new entries in.
+   */
+  private static final int BURST_SEGMENT_COUNT = 8;
+
   private static final int SEGMENT_BYTES_PER_PAGE_BYTE = 1024;
 
   private final LoopContext context;
@@ -49,12 +55,16 @@ final class CleanerRun {
   private final int pageBytes;
   private final Consumer<Result> listener;
   private final CleanerReader reader;
+  private final RecordMover mover;
   private final Options options;
   private final IndexPruner pruner;
   private final long tableCopyCount;
 
   /** What the steps have compacted since the last release. */
   private LogRanges unreleasedRanges = new LogRanges();
+
+  /** What those steps have copied. */
+  private long burstBytes;
 
   /**
    * The end of the log from which no dense step starts. Other writes have then taken so much space
@@ -123,6 +133,7 @@ final class CleanerRun {
     maxBatchBytes = Math.min(4 * options.stepBytes, context.largeReads().getMaxSmallBytes());
     pageBytes = Math.ceilDiv(log.getSegmentBytes(), SEGMENT_BYTES_PER_PAGE_BYTE);
     reader = new CleanerReader(log);
+    mover = new RecordMover(context);
     pruner =
         new IndexPruner(
             context,
@@ -251,15 +262,23 @@ final class CleanerRun {
       return;
     }
     denseEndPosition += steps.get(stepIndex).liveBytes();
+    burstBytes += steps.get(stepIndex).liveBytes();
     new SegmentCompaction(
             context,
             steps.get(stepIndex),
             plan.getMoves(stepIndex),
             reader,
+            mover,
             maxBatchBytes,
             ranges -> {
               forecast.recordCopies(steps.get(stepIndex).liveBytes());
-              finishStep(ranges, () -> runStep(steps, plan, stepIndex + 1));
+              ranges.forEach(range -> unreleasedRanges.addRange(range.start(), range.end()));
+              Runnable nextStep = () -> runStep(steps, plan, stepIndex + 1);
+              if (stepIndex + 1 < steps.size() && canShareRelease(steps.get(stepIndex + 1))) {
+                nextStep.run();
+              } else {
+                releaseRanges(nextStep);
+              }
             })
         .moveNextBatch();
   }
@@ -281,17 +300,21 @@ final class CleanerRun {
     return step.liveBytes() <= log.getFreeBytes() / StepSelector.FREE_BYTES_PER_COPIED_BYTE;
   }
 
-  private void finishStep(List<LogRange> compactedRanges, Runnable onFinished) {
-    compactedRanges.forEach(range -> unreleasedRanges.addRange(range.start(), range.end()));
-    if (unreleasedRanges.countBytes(0, Long.MAX_VALUE)
-        >= log.getHeadroomBytes() / HEADROOM_BYTES_PER_UNRELEASED_BYTE) {
-      releaseRanges(onFinished);
-    } else {
-      onFinished.run();
-    }
+  /** The copies of a burst take at most half of the headroom that it would otherwise have. */
+  private boolean canShareRelease(CleaningStep nextStep) {
+    long headroomBytes = log.getHeadroomBytes();
+    return unreleasedRanges.countBytes(0, Long.MAX_VALUE)
+            < headroomBytes / HEADROOM_BYTES_PER_UNRELEASED_BYTE
+        || (burstBytes < (long) BURST_SEGMENT_COUNT * log.getSegmentBytes()
+            && burstBytes + 2 * nextStep.liveBytes() <= headroomBytes);
   }
 
   private void releaseRanges(Runnable onReleased) {
+    burstBytes = 0;
+    mover.commit(() -> releaseCommittedRanges(onReleased));
+  }
+
+  private void releaseCommittedRanges(Runnable onReleased) {
     List<LogRange> ranges = unreleasedRanges.listRanges();
     unreleasedRanges = new LogRanges();
     needsRepeat |= hasMissedTables();

@@ -153,8 +153,16 @@ public final class CountingStore extends ForwardingStore {
     /** Records that are deleted before their first checkpoint never have a chunk. */
     boolean hasTrim;
 
+    /** The key of the last operation, if that is a delete. */
+    private byte @Nullable [] lastDeletedKey;
+
     @Override
     public void put(byte[] key, byte[] value) {
+      // Only the counts need the delete before an overwrite. It would double the store's work.
+      if (Arrays.equals(key, lastDeletedKey)) {
+        operations.removeLast();
+      }
+      lastDeletedKey = null;
       operations.add(batch -> batch.put(key, value));
       hasTrim |= TrimQueue.isPageKey(key);
       if (isChunkKey(key)) {
@@ -165,6 +173,7 @@ public final class CountingStore extends ForwardingStore {
     @Override
     public void delete(byte[] key) {
       operations.add(batch -> batch.delete(key));
+      lastDeletedKey = key;
       hasTrim |= TrimQueue.isPageKey(key);
       if (isChunkKey(key)) {
         deletedChunks.put(ByteBuffer.wrap(key), null);
@@ -180,6 +189,7 @@ public final class CountingStore extends ForwardingStore {
     @Override
     public void deleteRange(byte[] startKey, byte[] endKey) {
       operations.add(batch -> batch.deleteRange(startKey, endKey));
+      lastDeletedKey = null;
       hasChunkRange |= overlapsChunks(startKey, endKey);
     }
 

@@ -22,6 +22,8 @@ final class LogUsage {
    */
   private static final int LIVE_BYTES_PER_RETAINED_BYTE = 8;
 
+  private static final int LIVE_CLASS_COUNT = 16;
+
   private final int segmentBytes;
   private final List<Long> segments;
   private final SegmentBytes liveBytes;
@@ -79,7 +81,8 @@ final class LogUsage {
   }
 
   /**
-   * Returns the segments that are worth freeing, those with the fewest live bytes first.
+   * Returns the segments that are worth freeing, those with the fewest live bytes first. Similar
+   * ones are in log order: neighbors share index chunks, and their records expire together.
    *
    * @param spacePressure see {@link io.tandemlog.storage.SharedLog#getSpacePressure}
    */
@@ -103,7 +106,8 @@ final class LogUsage {
             candidates.stream().limit(candidates.size() - retainedCount),
             segments.stream().filter(segment -> isRequired(segment) && !isSegmentPinned(segment)))
         .distinct()
-        .sorted(Comparator.comparingLong(this::getLiveBytes))
+        .sorted(
+            Comparator.comparingLong(this::roundLiveBytes).thenComparingLong(segment -> segment))
         .toList();
   }
 
@@ -176,6 +180,15 @@ final class LogUsage {
 
   private boolean isSegmentPinned(long segment) {
     return isPinned(segment * segmentBytes, (segment + 1) * segmentBytes);
+  }
+
+  /** A disk without free space needs the exact order of its nearly empty segments. */
+  private long roundLiveBytes(long segment) {
+    long byteCount = getLiveBytes(segment);
+    int unitBytes = segmentBytes / LIVE_CLASS_COUNT;
+    return byteCount <= MIN_LIVE_FRACTION * segmentBytes
+        ? byteCount
+        : Math.ceilDiv(byteCount, unitBytes) * unitBytes;
   }
 
   private long getLiveBytes(long segment) {

@@ -2,14 +2,9 @@ package io.tandemlog.server.partition.maintenance;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
-import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The records that each step of a run has to move, in order of partition, stream and offset. One
@@ -54,7 +48,11 @@ final class MovePlan {
       long position = chunk.getPosition(offset);
       Map.Entry<Long, StepRange> range = rangesByStart.floorEntry(position);
       if (range != null && position < range.getValue().end) {
-        range.getValue().moves.addRecord(partitionId, name, chunk, offset);
+        range
+            .getValue()
+            .moves
+            .addMove(
+                new RecordMove(partitionId, name, chunk.getEndOffset(), chunk.getLocation(offset)));
       }
     }
   }
@@ -66,8 +64,7 @@ final class MovePlan {
   /** One step's records. It is read once, after the last record has been added. */
   final class StepMoves {
     private final int stepIndex;
-    private final ByteBuf lastPage = Unpooled.buffer(0);
-    private @Nullable IndexChunk lastChunk;
+    private final MovePage lastPage = new MovePage();
     private int storedPageCount;
     private int readPageCount;
 
@@ -77,50 +74,21 @@ final class MovePlan {
 
     /** Appends the next page to {@code moves}, and returns false if there is none. */
     boolean readPage(Collection<RecordMove> moves) {
-      ByteBuf page =
+      byte[] page =
           readPageCount < storedPageCount
-              ? Unpooled.wrappedBuffer(requireNonNull(store.get(getPageKey(readPageCount++))))
-              : lastPage;
-      boolean hasMoves = page.isReadable();
-      for (RecordMove move = null; page.isReadable(); moves.add(move)) {
-        move = readMove(page, move);
-      }
-      return hasMoves;
+              ? requireNonNull(store.get(getPageKey(readPageCount++)))
+              : lastPage.takeBytes();
+      MovePage.decodeMoves(page, moves::add);
+      return page.length > 0;
     }
 
-    private void addRecord(int partitionId, StreamName name, IndexChunk chunk, long offset) {
-      boolean startsChunk = !chunk.equals(lastChunk);
-      lastChunk = chunk;
-      lastPage.writeBoolean(startsChunk);
-      if (startsChunk) {
-        Wire.writeVarint(lastPage, partitionId);
-        name.writeName(lastPage);
-        Wire.writeVarint(lastPage, chunk.getEndOffset());
-      }
-      Wire.writeVarint(lastPage, chunk.getEndOffset() - offset);
-      Wire.writeVarint(lastPage, chunk.getPosition(offset));
-      Wire.writeVarint(lastPage, chunk.getLength(offset));
-      lastPage.writeInt(chunk.getChecksum(offset));
-      if (lastPage.writerIndex() >= pageBytes) {
+    private void addMove(RecordMove move) {
+      lastPage.addMove(move);
+      if (lastPage.getByteCount() >= pageBytes) {
         byte[] key = getPageKey(storedPageCount++);
-        store.write(batch -> batch.put(key, ByteBufUtil.getBytes(lastPage)));
-        lastPage.clear();
-        lastChunk = null;
+        byte[] page = lastPage.takeBytes();
+        store.write(batch -> batch.put(key, page));
       }
-    }
-
-    private static RecordMove readMove(ByteBuf page, @Nullable RecordMove previous) {
-      RecordMove sameChunk = page.readBoolean() ? null : previous;
-      int partitionId = sameChunk != null ? sameChunk.partitionId() : Wire.readVarintAsInt(page);
-      StreamName name = sameChunk != null ? sameChunk.name() : StreamName.read(page);
-      long endOffset = sameChunk != null ? sameChunk.chunkEndOffset() : Wire.readVarint(page);
-      RecordLocation source =
-          new RecordLocation(
-              endOffset - Wire.readVarint(page),
-              Wire.readVarint(page),
-              Wire.readVarintAsInt(page),
-              page.readInt());
-      return new RecordMove(partitionId, name, endOffset, source);
     }
 
     private byte[] getPageKey(int pageIndex) {

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StoredRecord;
-import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.RecordLocation;
@@ -13,6 +12,7 @@ import io.tandemlog.storage.SharedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +25,35 @@ public final class RecordMover {
   /** A checkpoint waits for at most this many lookups, which take a few milliseconds. */
   private static final int MAX_CHUNKS_PER_JOB = 1024;
 
+  /** The heap of a {@link Frame} without its moves. */
+  private static final int FRAME_OVERHEAD_BYTES = 48;
+
   private final LoopContext context;
+
+  /** The frames whose copies the index lacks. {@link #copies} has those of the preceding one. */
+  private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+
   private final ArrayDeque<Copy> copies = new ArrayDeque<>();
+  private final MovePage page = new MovePage();
+  private long heapBytes;
+  private long unsyncedBytes;
 
-  private record Copy(RecordMove move, long position, int checksum) {}
+  /** Adjacent copies in the log. Each of {@code encodedMoves} has the checksum of its record. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Frame(long firstPosition, byte[] encodedMoves) {}
 
-  private record ChangedChunk(int partitionId, StreamName name, IndexChunk chunk) {
-    boolean containsRecord(RecordMove move) {
-      return partitionId == move.partitionId()
-          && name.equals(move.name())
-          && chunk.containsOffset(move.source().offset());
+  private record Copy(RecordMove move, long position) {}
+
+  /** {@code move} is the first one that has changed {@code chunk}. */
+  private record ChangedChunk(RecordMove move, IndexChunk chunk) {
+    boolean containsRecord(RecordMove other) {
+      return move.hasSameStream(other) && chunk.containsOffset(other.source().offset());
+    }
+
+    boolean precedesRecord(RecordMove other) {
+      int order = Arrays.compareUnsigned(move.name().getBytes(), other.name().getBytes());
+      return move.partitionId() == other.partitionId()
+          && (order < 0 || (order == 0 && chunk.getEndOffset() <= other.source().offset()));
     }
   }
 
@@ -49,38 +68,53 @@ public final class RecordMover {
   public static boolean isDamagedCopy(ByteBuffer logRecord) {
     return logRecord.hasRemaining()
         && logRecord.get(0) == (byte) RecordType.RECORD_COPY
-        && !StoredRecord.isIntact(Unpooled.wrappedBuffer(logRecord), 1, logRecord.remaining() - 1);
+        && !StoredRecord.visitRecords(Unpooled.wrappedBuffer(logRecord).skipBytes(1), (_, _) -> {});
   }
 
   /**
-   * Appends a copy of the verified {@code record}, on any thread. Returns false if the log's buffer
-   * is full. The records of a stream must come together and in order.
+   * Appends the verified {@code records} of {@code moves} as one record of the log, on any thread.
+   * Returns false if the log's buffer is full.
    */
-  boolean appendCopy(RecordMove move, ByteBuf record) {
+  boolean appendCopies(List<RecordMove> moves, ByteBuf records) {
     long position =
         context
             .log()
-            .append(Unpooled.wrappedBuffer(new byte[] {(byte) RecordType.RECORD_COPY}), record);
-    if (position != SharedLog.BUFFER_FULL) {
-      copies.add(new Copy(move, position + 1, record.getInt(record.readerIndex())));
+            .append(Unpooled.wrappedBuffer(new byte[] {(byte) RecordType.RECORD_COPY}), records);
+    if (position == SharedLog.BUFFER_FULL) {
+      return false;
     }
-    return position != SharedLog.BUFFER_FULL;
+    int index = records.readerIndex();
+    for (RecordMove move : moves) {
+      page.addMove(move.withChecksum(records.getInt(index)));
+      index += move.source().length();
+    }
+    unsyncedBytes += records.readableBytes();
+    heapBytes += FRAME_OVERHEAD_BYTES + page.getByteCount();
+    frames.add(new Frame(position + 1, page.takeBytes()));
+    return true;
   }
 
-  boolean hasCopies() {
-    return !copies.isEmpty();
+  /** Returns the heap of the copies that were appended since the last {@link #commit}. */
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** Returns the size of the copies that were appended since the last {@link #runWhenSynced}. */
+  long getUnsyncedBytes() {
+    return unsyncedBytes;
   }
 
   /** Runs {@code task} once the copies so far are durable, and at the earliest after one poll. */
   void runWhenSynced(Runnable task) {
+    unsyncedBytes = 0;
     context.log().requestSync();
     context
         .loop()
         .schedule(
             SYNC_POLL_NANOS,
             () -> {
-              if (copies.isEmpty()
-                  || context.log().getSyncedPosition() > copies.getLast().position) {
+              if (frames.isEmpty()
+                  || context.log().getSyncedPosition() > frames.getLast().firstPosition) {
                 task.run();
               } else {
                 runWhenSynced(task);
@@ -90,24 +124,45 @@ public final class RecordMover {
 
   /** Points the index at the copies once they are durable, and then runs {@code onDone}. */
   void commit(Runnable onDone) {
-    runWhenSynced(() -> updatePages(onDone));
+    heapBytes = 0;
+    if (frames.isEmpty()) {
+      onDone.run();
+    } else {
+      runWhenSynced(() -> updatePages(onDone));
+    }
   }
 
   private void updatePages(Runnable onDone) {
-    if (copies.isEmpty()) {
-      onDone.run();
-    } else {
+    if (hasNextCopy()) {
       // This worker also writes checkpoints, so nothing changes a chunk between its read and write.
       context.loop().runInStoreOrder(this::updatePage, _ -> updatePages(onDone));
+    } else {
+      onDone.run();
     }
+  }
+
+  /** Decodes the next frame if {@link #copies} is empty. */
+  private boolean hasNextCopy() {
+    if (copies.isEmpty() && !frames.isEmpty()) {
+      Frame frame = frames.remove();
+      long[] position = {frame.firstPosition};
+      MovePage.decodeMoves(
+          frame.encodedMoves,
+          move -> {
+            copies.add(new Copy(move, position[0]));
+            position[0] += move.source().length();
+          });
+    }
+    return !copies.isEmpty();
   }
 
   private int updatePage() {
     List<ChangedChunk> changed = new ArrayList<>();
-    for (int count = 0; count < MAX_CHUNKS_PER_JOB && !copies.isEmpty(); count++) {
+    for (int count = 0; count < MAX_CHUNKS_PER_JOB && hasNextCopy(); count++) {
       RecordMove first = copies.element().move;
-      // A split repeats a parent's writes in its child, whose chunks must be read after them.
-      if (!changed.isEmpty() && first.partitionId() != changed.getLast().partitionId) {
+      // A chunk must be read after the last write to it. The next step can change the same chunk
+      // again, and a split repeats a parent's writes in its child.
+      if (!changed.isEmpty() && !changed.getLast().precedesRecord(first)) {
         break;
       }
       IndexChunk chunk = findChunk(first);
@@ -115,13 +170,13 @@ public final class RecordMover {
         copies.remove();
         continue;
       }
-      ChangedChunk current = new ChangedChunk(first.partitionId(), first.name(), chunk);
+      ChangedChunk current = new ChangedChunk(first, chunk);
       changed.add(current);
-      while (!copies.isEmpty() && current.containsRecord(copies.element().move)) {
+      while (hasNextCopy() && current.containsRecord(copies.element().move)) {
         Copy copy = copies.remove();
         RecordLocation source = copy.move.source();
         if (source.position() == chunk.getPosition(source.offset())) {
-          chunk.setLocation(source.offset(), copy.position, copy.checksum);
+          chunk.setLocation(source.offset(), copy.position, source.checksum());
         }
       }
     }
@@ -134,7 +189,10 @@ public final class RecordMover {
                 changed.forEach(
                     next ->
                         next.chunk.replaceStored(
-                            batch, next.partitionId, next.name, next.chunk.getFirstOffset())));
+                            batch,
+                            next.move.partitionId(),
+                            next.move.name(),
+                            next.chunk.getFirstOffset())));
     return changed.size();
   }
 

@@ -18,6 +18,7 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.api.Replica;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -248,7 +249,7 @@ public final class RecordRepair {
             attempt.address.name,
             attempt.location.offset() + 1,
             attempt.location);
-    if (!attempt.location.matchesRecord(record) || !mover.appendCopy(move, record)) {
+    if (!attempt.location.matchesRecord(record) || !mover.appendCopies(List.of(move), record)) {
       return false;
     }
     mover.commit(

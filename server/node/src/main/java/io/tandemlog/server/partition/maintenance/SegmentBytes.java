@@ -3,11 +3,8 @@ package io.tandemlog.server.partition.maintenance;
 import io.tandemlog.server.partition.index.IndexChunk;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
-/** For each segment of the log, the bytes that a set of records would take if they were copied. */
+/** For each segment of the log, the bytes of a set of records. */
 final class SegmentBytes {
-  /** The frame header and the type byte of a moved record. */
-  private static final int COPY_OVERHEAD_BYTES = 13;
-
   private final int segmentBytes;
 
   /** Has no entry with the value 0. */
@@ -29,7 +26,7 @@ final class SegmentBytes {
   }
 
   void addRecord(long position, int length, int sign) {
-    long end = position + length + COPY_OVERHEAD_BYTES;
+    long end = position + length;
     for (long segment = position / segmentBytes; segment * segmentBytes < end; segment++) {
       long start = segment * segmentBytes;
       addBytes(segment, sign * (Math.min(end, start + segmentBytes) - Math.max(position, start)));

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.maintenance;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
@@ -9,6 +10,7 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +27,9 @@ final class SegmentCompaction {
   /** The most that the copies add to one group commit, unless a single record is larger. */
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
+  /** Copies share a frame of the log, whose 13 bytes would add an eighth to a record of 100. */
+  private static final int MAX_FRAME_BYTES = 16 << 10;
+
   private final LoopContext context;
   private final MovePlan.StepMoves moves;
   private final CleanerReader reader;
@@ -39,8 +44,7 @@ final class SegmentCompaction {
   private final RecordMover mover;
   private long batchBytes;
 
-  /** Each sync pads a batch of the log, so small batches of copies share one. */
-  private long uncommittedBytes;
+  private boolean hasCopiedRecords;
 
   private static final class Copy {
     final RecordMove move;
@@ -53,12 +57,16 @@ final class SegmentCompaction {
     }
   }
 
-  /** {@code onDone} gets the ranges to which the store, once it is flushed, no longer refers. */
+  /**
+   * {@code onDone} gets the ranges to which the store no longer refers after {@code mover}'s
+   * commit.
+   */
   SegmentCompaction(
       LoopContext context,
       CleaningStep step,
       MovePlan.StepMoves moves,
       CleanerReader reader,
+      RecordMover mover,
       long maxBatchBytes,
       Consumer<List<LogRange>> onDone) {
     this.context = context;
@@ -66,7 +74,7 @@ final class SegmentCompaction {
     this.reader = reader;
     this.maxBatchBytes = maxBatchBytes;
     this.onDone = onDone;
-    mover = new RecordMover(context);
+    this.mover = mover;
     compactedRanges = LogRanges.copyOf(step.ranges());
   }
 
@@ -115,7 +123,10 @@ final class SegmentCompaction {
 
   private void moveBatch(List<Runnable> readJobs) {
     if (batch.isEmpty()) {
-      commitCopies(() -> onDone.accept(compactedRanges.listRanges()));
+      if (hasCopiedRecords) {
+        context.counters().increment("cleaner.moved_records");
+      }
+      onDone.accept(compactedRanges.listRanges());
       return;
     }
     context
@@ -157,37 +168,52 @@ final class SegmentCompaction {
   }
 
   private void finishBatch() {
-    uncommittedBytes += batchBytes;
-    if (uncommittedBytes >= MAX_UNSYNCED_BYTES) {
-      commitCopies(this::moveNextBatch);
+    if (mover.getHeapBytes() >= maxBatchBytes) {
+      mover.commit(this::moveNextBatch);
     } else {
       moveNextBatch();
     }
   }
 
-  private void commitCopies(Runnable onCommitted) {
-    uncommittedBytes = 0;
-    if (mover.hasCopies()) {
-      context.counters().increment("cleaner.moved_records");
-      mover.commit(onCommitted);
-    } else {
-      onCommitted.run();
-    }
-  }
-
   /** Appends the batch's next copies, and returns whether any are left. */
   private boolean appendCopies() {
-    for (int byteCount = 0; !batch.isEmpty() && byteCount < MAX_UNSYNCED_BYTES; ) {
-      Copy copy = batch.element();
-      RecordLocation source = copy.move.source();
-      if (copy.bytes == null) {
+    boolean hasBufferSpace = true;
+    while (!batch.isEmpty() && mover.getUnsyncedBytes() < MAX_UNSYNCED_BYTES && hasBufferSpace) {
+      if (batch.element().bytes == null) {
+        RecordLocation source = batch.remove().move.source();
         compactedRanges.removeRange(source.position(), source.position() + source.length());
-      } else if (!mover.appendCopy(copy.move, Unpooled.wrappedBuffer(copy.bytes))) {
-        break;
+      } else {
+        hasBufferSpace = appendFrame();
       }
-      byteCount += source.length();
-      batch.remove().bytes = null; // The finished read jobs may still refer to the copy.
     }
     return !batch.isEmpty();
+  }
+
+  /** Appends at least the batch's first copy, unless the log's buffer is full. */
+  private boolean appendFrame() {
+    List<RecordMove> frameMoves = new ArrayList<>();
+    List<byte[]> records = new ArrayList<>();
+    int frameBytes = 0;
+    for (Copy copy : batch) {
+      if (copy.bytes == null
+          || (frameBytes > 0 && frameBytes + copy.bytes.length > MAX_FRAME_BYTES)) {
+        break;
+      }
+      frameMoves.add(copy.move);
+      records.add(copy.bytes);
+      frameBytes += copy.bytes.length;
+    }
+    // A single record can be large, and must not be on the heap twice.
+    ByteBuf frame =
+        records.size() == 1
+            ? Unpooled.wrappedBuffer(records.getFirst())
+            : Unpooled.copiedBuffer(records.toArray(byte[][]::new));
+    if (!mover.appendCopies(frameMoves, frame)) {
+      return false;
+    }
+    hasCopiedRecords = true;
+    // The finished read jobs may still refer to the copies.
+    frameMoves.forEach(_ -> batch.remove().bytes = null);
+    return true;
   }
 }

@@ -34,7 +34,7 @@ public final class RecordType {
   /** An entry whose operations are an {@link AgeMark}. */
   public static final int AGE_MARK = 16;
 
-  /** A stream's record that was moved or repaired. Only the index refers to it. */
+  /** Records of streams that were moved or repaired. Only the index refers to them. */
   public static final int RECORD_COPY = 128;
 
   /** Has no content, and only advances the log's position. */
