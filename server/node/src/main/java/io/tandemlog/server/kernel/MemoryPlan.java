@@ -71,6 +71,11 @@ public record MemoryPlan(long heapBytes) {
     return heapBytes / 8;
   }
 
+  /** A node with a smaller heap needs all of its other memory for buffers. */
+  public long getEvictedStreamBytes() {
+    return heapBytes < (512 << 20) ? 0 : heapBytes / 8 * 3;
+  }
+
   public long getHttpLargeRecordBytes() {
     return heapBytes / 4;
   }

@@ -47,13 +47,13 @@ public final class NameTable<S extends StreamName> {
     insert(stream);
   }
 
-  /** Removes this instance, if it is present. */
+  /** Removes this instance, and returns whether it was present. */
   @SuppressWarnings("ReferenceEquality")
-  public void remove(S stream) {
+  public boolean remove(S stream) {
     int gap = stream.hashCode() & getMask();
     for (; slots[gap] != stream; gap = (gap + 1) & getMask()) {
       if (slots[gap] == null) {
-        return;
+        return false;
       }
     }
     for (int i = (gap + 1) & getMask(); ; i = (i + 1) & getMask()) {
@@ -70,6 +70,7 @@ public final class NameTable<S extends StreamName> {
     if (--size < slots.length / 16) {
       resize(slots.length / 2);
     }
+    return true;
   }
 
   /** Returns all elements. It reads none of them. */

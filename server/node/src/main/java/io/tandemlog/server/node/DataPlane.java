@@ -32,6 +32,7 @@ import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.partition.retention.RetentionCoordinator;
+import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.upgrade.HashRuleDecider;
@@ -47,6 +48,7 @@ public final class DataPlane implements PartitionMetrics {
   private final Gateway gateway;
   private final FollowMemory followMemory;
   private final RecentTrims recentTrims;
+  private final EvictedStreams evictedStreams;
   private @Nullable PartitionHost partitions;
   private @Nullable UpstreamRequests upstream;
   private @Nullable ActivityReporter activityReporter;
@@ -59,7 +61,9 @@ public final class DataPlane implements PartitionMetrics {
       DataSettings settings,
       MemoryPool memory,
       FollowMemory followMemory,
-      RecentTrims recentTrims) {
+      RecentTrims recentTrims,
+      EvictedStreams evictedStreams) {
+    this.evictedStreams = evictedStreams;
     this.recentTrims = recentTrims;
     this.followMemory = followMemory;
     this.loopCount = loopCount;
@@ -92,6 +96,7 @@ public final class DataPlane implements PartitionMetrics {
             new RecordRepair(context, upstream),
             archive,
             recentTrims,
+            evictedStreams,
             followMemory.getLeaderBudget());
     partitions.start();
     BackupService backups = new BackupService(context, partitions, backupCalls);

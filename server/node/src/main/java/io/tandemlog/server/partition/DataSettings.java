@@ -57,6 +57,19 @@ public record DataSettings(
         eraseDeadline);
   }
 
+  public DataSettings withMemory(MemorySettings newMemory) {
+    return new DataSettings(
+        retryWindow,
+        keyWindow,
+        admissionBytes,
+        clientBufferBytes,
+        followBytes,
+        newMemory,
+        keyFilterBytes,
+        maintenanceInterval,
+        eraseDeadline);
+  }
+
   public DataSettings withEraseDeadline(Duration deadline) {
     return new DataSettings(
         retryWindow,

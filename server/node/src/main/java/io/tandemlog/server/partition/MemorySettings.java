@@ -4,7 +4,7 @@ import io.tandemlog.server.kernel.MemoryPlan;
 import io.tandemlog.server.partition.index.RecentIndex;
 
 /**
- * The heap budgets of a node's partition replicas.
+ * The memory budgets of a node's partition replicas.
  *
  * @param streamCacheBytes the budget for written streams, with their names and cursors
  * @param unstoredBytes the target for the changes that only a checkpoint releases: index entries,
@@ -13,9 +13,14 @@ import io.tandemlog.server.partition.index.RecentIndex;
  *     apply no entry until their checkpoint is written
  * @param transactionBytes the leaders' budget for the heap of their transactions, and again for the
  *     records that they have not logged
+ * @param evictedStreamBytes the direct memory for streams that exceed {@code streamCacheBytes}
  */
 public record MemorySettings(
-    long streamCacheBytes, long unstoredBytes, long maxUnstoredBytes, long transactionBytes) {
+    long streamCacheBytes,
+    long unstoredBytes,
+    long maxUnstoredBytes,
+    long transactionBytes,
+    long evictedStreamBytes) {
   /** The unit of the setting {@code cached-streams}: a stream with a name of 24 bytes. */
   public static final int STREAM_BYTES = 160;
 
@@ -25,7 +30,12 @@ public record MemorySettings(
   /** Returns the defaults for a node whose maximum heap size is {@code heapBytes}. */
   public static MemorySettings createDefault(long heapBytes) {
     MemoryPlan plan = new MemoryPlan(heapBytes);
-    return new MemorySettings(0, 0, plan.getMaxUnstoredBytes(), plan.getTransactionBytes())
+    return new MemorySettings(
+            0,
+            0,
+            plan.getMaxUnstoredBytes(),
+            plan.getTransactionBytes(),
+            plan.getEvictedStreamBytes())
         .withCounts(plan.getCachedStreamCount(), plan.getRecentRecordCount());
   }
 
@@ -37,7 +47,13 @@ public record MemorySettings(
         recordBytes,
         // A partition requests its checkpoint at twice its share.
         Math.max(maxUnstoredBytes, 2 * recordBytes),
-        transactionBytes);
+        transactionBytes,
+        evictedStreamBytes);
+  }
+
+  public MemorySettings withEvictedStreamBytes(long byteCount) {
+    return new MemorySettings(
+        streamCacheBytes, unstoredBytes, maxUnstoredBytes, transactionBytes, byteCount);
   }
 
   public int getCachedStreamCount() {

@@ -40,6 +40,7 @@ import io.tandemlog.server.partition.read.UndoQueue;
 import io.tandemlog.server.partition.retention.IndexBuilder;
 import io.tandemlog.server.partition.snapshot.PartitionExporter;
 import io.tandemlog.server.partition.snapshot.PartitionImporter;
+import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.partition.timeline.TimelineVerifier;
@@ -77,6 +78,7 @@ public final class PartitionHost
   final BudgetQueue listingPages;
   final TimelineVerifier timelineVerifier;
   final ArchiveService archive;
+  private final EvictedStreams evictedStreams;
   final ReplicaMemory memory;
   private final DataSettings settings;
   private final LeaderSettings leaderSettings;
@@ -98,7 +100,9 @@ public final class PartitionHost
       RecordRepair repair,
       ArchiveService archive,
       RecentTrims recentTrims,
+      EvictedStreams evictedStreams,
       Budget subscriptionBudget) {
+    this.evictedStreams = evictedStreams;
     this.subscriptionBudget = subscriptionBudget;
     this.repair = repair;
     this.archive = archive;
@@ -205,7 +209,8 @@ public final class PartitionHost
   @Override
   public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
     StreamCache streams =
-        new StreamCache(groupId, context.loop(), context.store(), memory::getCacheShareBytes);
+        new StreamCache(
+            groupId, context.loop(), context.store(), memory::getCacheShareBytes, evictedStreams);
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
     state.getArchive().inspectTable(new UploadTable(store, groupId));

@@ -240,14 +240,17 @@ public record ClusterSettings(
 
   private static MemorySettings createRandomMemorySettings(
       RandomGenerator random, MemorySettings defaults, long syncDelayNanos) {
+    int cachedStreamCount =
+        random.nextBoolean() ? random.nextInt(1, 8) : defaults.getCachedStreamCount();
     // With a low minimum for maxUnstoredBytes, a low record count also makes applying pause.
     return new MemorySettings(
             0,
             0,
             MIN_UNSTORED_BYTES_PER_SECOND * syncDelayNanos / SECOND,
-            defaults.transactionBytes())
+            defaults.transactionBytes(),
+            cachedStreamCount % 2 == 0 ? Math.min(cachedStreamCount, 8) << 9 : 0)
         .withCounts(
-            random.nextBoolean() ? random.nextInt(1, 8) : defaults.getCachedStreamCount(),
+            cachedStreamCount,
             random.nextBoolean() ? 8 << random.nextInt(5) : defaults.getRecentRecordCount());
   }
 

@@ -17,6 +17,7 @@ import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.commit.LeaderClock;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.read.StreamBarriers;
+import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -35,7 +36,8 @@ class CursorReadMemoryTest {
   private final NodeLoop loop =
       new SimulatedNetwork(scheduler).addHost("node").startProcess(1).getLoop(0);
   private final MemoryStore store = new MemoryStore();
-  private final StreamCache streams = new StreamCache(0, loop, store, () -> 16 << 10);
+  private final StreamCache streams =
+      new StreamCache(0, loop, store, () -> 16 << 10, new EvictedStreams(0));
   private final StreamBarriers barriers =
       new StreamBarriers(
           new LoopContext(

@@ -329,7 +329,8 @@ class PartitionMemoryTest {
                     loopCount * CACHE_BYTES,
                     loopCount * UNSTORED_BYTES,
                     loopCount * MAX_UNSTORED_BYTES,
-                    data.memory().transactionBytes()),
+                    data.memory().transactionBytes(),
+                    /* evictedStreamBytes= */ 0),
                 data.keyFilterBytes(),
                 data.maintenanceInterval(),
                 data.eraseDeadline()))

@@ -2,6 +2,7 @@ package io.tandemlog.simulator.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
@@ -20,7 +21,9 @@ class PublishOrderTest {
   private final SimulatedProcess process =
       new SimulatedNetwork(new Scheduler(1)).addHost("node").startProcess(1);
   private final PendingWrite.Parser parser =
-      new PendingWrite.Parser(new StreamCache(0, process.getLoop(0), new MemoryStore(), () -> 100));
+      new PendingWrite.Parser(
+          new StreamCache(
+              0, process.getLoop(0), new MemoryStore(), () -> 100, new EvictedStreams(0)));
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1"})

@@ -59,16 +59,6 @@ class SlowFollowerTest {
   private static ClusterSettings createSettings() {
     ClusterSettings settings = ClusterSettings.createDefault(3, 1);
     DataSettings data = settings.data();
-    return settings.withData(
-        new DataSettings(
-            data.retryWindow(),
-            data.keyWindow(),
-            data.admissionBytes(),
-            data.clientBufferBytes(),
-            data.followBytes(),
-            data.memory().withCounts(2, 16),
-            data.keyFilterBytes(),
-            data.maintenanceInterval(),
-            data.eraseDeadline()));
+    return settings.withData(data.withMemory(data.memory().withCounts(2, 16)));
   }
 }

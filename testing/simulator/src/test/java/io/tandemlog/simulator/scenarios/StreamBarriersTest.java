@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.commit.LeaderClock;
 import io.tandemlog.server.partition.read.StreamBarriers;
+import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.simulator.runtime.Scheduler;
@@ -34,7 +35,8 @@ class StreamBarriersTest {
   private final NodeLoop loop =
       new SimulatedNetwork(scheduler).addHost("node").startProcess(1).getLoop(0);
   private final MemoryStore store = new MemoryStore();
-  private final StreamCache streams = new StreamCache(0, loop, store, () -> 1 << 20);
+  private final StreamCache streams =
+      new StreamCache(0, loop, store, () -> 1 << 20, new EvictedStreams(0));
   private final PendingWrite.Parser parser = new PendingWrite.Parser(streams);
   private final LeaderClock clock = new LeaderClock(null, 0);
   private final StreamBarriers barriers =

@@ -62,6 +62,13 @@ final class DataOptions {
   @Nullable Long cachedStreamCount;
 
   @Option(
+      names = "--evicted-streams",
+      paramLabel = "SIZE",
+      converter = ByteSizes.class,
+      description = "Memory outside the heap for the streams that exceed --cached-streams.")
+  @Nullable Long evictedStreamBytes;
+
+  @Option(
       names = "--recent-records",
       paramLabel = "N",
       description =
@@ -140,6 +147,13 @@ final class DataOptions {
             "--follow-memory", followBytes, defaults.followBytes(), 1 << 20, heapBytes),
         defaults
             .memory()
+            .withEvictedStreamBytes(
+                Ranges.selectLong(
+                    "--evicted-streams",
+                    evictedStreamBytes,
+                    defaults.memory().evictedStreamBytes(),
+                    0,
+                    heapBytes / 2))
             .withCounts(
                 Ranges.selectInt(
                     "--cached-streams",

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.schema.StreamValue;
+import io.tandemlog.server.messages.ArrayReader;
+import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.partition.index.RecentIndex;
@@ -271,10 +274,8 @@ public final class Stream extends StreamName {
       StreamValue value = StreamValueCodec.decode(stored);
       Map<String, Long> storedCursors = StreamValueCodec.decodeCursors(value);
       if (!isLoaded) {
-        firstOffset = value.getFirstOffset();
+        loadOtherFields(value);
         nextOffset = value.getNextOffset();
-        attributes = StreamAttributes.readFields(value);
-        trimBoundary = TrimBoundary.readFields(value);
         if (nextOffset > 0) {
           lastTimestamp =
               value.hasLastTimestamp() ? value.getLastTimestamp() : RecordStamp.UNKNOWN.timestamp();
@@ -296,6 +297,48 @@ public final class Stream extends StreamName {
       }
     }
     isLoaded = true;
+  }
+
+  /** Encodes the applied state for {@link #loadEvicted}. All cursors must be loaded. */
+  ArrayWriter encodeEvicted() {
+    StreamValue.Builder value =
+        StreamValue.newBuilder()
+            .setFirstOffset(firstOffset)
+            .setCursors(StreamValueCodec.encodeCursors(cursors == null ? Map.of() : cursors));
+    attributes.writeFields(value);
+    trimBoundary.writeFields(value);
+    // Every stream has these four fields, and their tags would add an eighth to its entry.
+    ArrayWriter output = new ArrayWriter().writeVarint(nextOffset).writeLong(lastTimestamp);
+    byte[] otherFields = value.build().toByteArray();
+    return output
+        .writeByte(lastOrdinal)
+        .writeInt(lastChecksum)
+        .writeRange(otherFields, 0, otherFields.length);
+  }
+
+  void loadEvicted(byte[] encoded) {
+    ArrayReader input = new ArrayReader(encoded, 0);
+    nextOffset = input.readVarint();
+    lastTimestamp = input.readLong();
+    lastOrdinal = (byte) input.readByte();
+    lastChecksum = input.readInt();
+    if (input.isReadable()) {
+      StreamValue value = Protos.parse(StreamValue.parser(), encoded, input.getIndex());
+      loadOtherFields(value);
+      Map<String, Long> storedCursors = StreamValueCodec.decodeCursors(value);
+      cursors =
+          storedCursors.isEmpty()
+              ? null
+              : CursorMap.createPlaceholder(encoded.length).addAllStored(storedCursors);
+    }
+    isLoaded = true;
+  }
+
+  /** Loads all but the cursors and the fields that an append changes. */
+  private void loadOtherFields(StreamValue value) {
+    firstOffset = value.getFirstOffset();
+    attributes = StreamAttributes.readFields(value);
+    trimBoundary = TrimBoundary.readFields(value);
   }
 
   /** The cursors after the applied rows, and after all publications. A change replaces a map. */

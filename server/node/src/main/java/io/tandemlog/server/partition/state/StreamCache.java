@@ -54,10 +54,18 @@ public final class StreamCache {
   /** The cursors that a stream keeps while only its subscribers keep it in memory. */
   private static final int MAX_SUBSCRIBED_CURSOR_BYTES = 512;
 
+  /** A stream with a larger heap would not fit into an entry of {@link EvictedStreams}. */
+  private static final int MAX_EVICTED_HEAP_BYTES = 2048;
+
   private final int partitionId;
   private final NodeLoop loop;
   private final KeyValueStore store;
   private final LongSupplier capacityBytes;
+
+  /** Has no stream that is in {@link #streams}, so its entries cannot become outdated. */
+  private final EvictedStreams evictedStreams;
+
+  private final long ownerId;
   private final NameTable<Stream> streams = new NameTable<>();
   private final ArrayDeque<Stream> evictionOrder = new ArrayDeque<>();
   private final ObjectArrayFIFOQueue<Load> writeLoads = new ObjectArrayFIFOQueue<>();
@@ -124,7 +132,13 @@ public final class StreamCache {
 
   /** {@code capacityBytes} gives the heap of written streams above which clean ones are evicted. */
   public StreamCache(
-      int partitionId, NodeLoop loop, KeyValueStore store, LongSupplier capacityBytes) {
+      int partitionId,
+      NodeLoop loop,
+      KeyValueStore store,
+      LongSupplier capacityBytes,
+      EvictedStreams evictedStreams) {
+    this.evictedStreams = evictedStreams;
+    ownerId = evictedStreams.createOwnerId();
     this.partitionId = partitionId;
     this.loop = loop;
     this.store = store;
@@ -307,8 +321,14 @@ public final class StreamCache {
       return;
     }
     if (stream.getSubscriberCount() == 0) {
-      streams.remove(stream);
       hasAllStreams &= stream.changeNumber < 0;
+      // A sweep of subscriptions can pass an object that a newer one has replaced.
+      if (streams.remove(stream)
+          && usesEvictedStreams()
+          && stream.isLoaded(/* needsCursors= */ true)
+          && stream.getHeapBytes() <= MAX_EVICTED_HEAP_BYTES) {
+        evictedStreams.putState(ownerId, stream, stream.encodeEvicted());
+      }
     } else if (stream.getCursorBytes() > MAX_SUBSCRIBED_CURSOR_BYTES) {
       stream.omitCursors();
     }
@@ -491,9 +511,17 @@ public final class StreamCache {
     if (stream == null) {
       stream = new Stream(name);
       stream.isLoaded = hasAllStreams;
+      byte[] state = usesEvictedStreams() ? evictedStreams.takeState(ownerId, name) : null;
+      if (state != null) {
+        stream.loadEvicted(state);
+      }
       streams.add(stream);
     }
     return stream;
+  }
+
+  private boolean usesEvictedStreams() {
+    return !hasAllStreams && evictedStreams.isEnabled();
   }
 
   private void enqueueLoad(ObjectArrayFIFOQueue<Load> queue, Load load) {

@@ -18,7 +18,7 @@ public final class StreamCaches {
                   throw new AssertionError("unexpected call of " + method);
                 });
     MemoryStore store = new MemoryStore();
-    StreamCache cache = new StreamCache(0, loop, store, () -> capacityBytes);
+    StreamCache cache = new StreamCache(0, loop, store, () -> capacityBytes, new EvictedStreams(0));
     cache.inspectStore(store);
     return cache;
   }
