@@ -125,9 +125,10 @@ final class RequestSubmitter {
   }
 
   CompletableFuture<byte[]> sendBackupRequest(BackupRoute route, byte[] request) {
-    ByteBuf body = Unpooled.buffer();
-    route.write(body);
-    Wire.writeBytes(Wire.reserveBytes(body, request.length), request);
+    ByteBuf header = Unpooled.buffer();
+    route.write(header);
+    Wire.writeVarint(header, request.length);
+    ByteBuf body = Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(request));
     return submit(FrameType.BACKUP, body, Wire::readBytes);
   }
 

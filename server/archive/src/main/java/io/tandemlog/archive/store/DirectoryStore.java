@@ -28,7 +28,8 @@ public final class DirectoryStore implements ObjectStore {
   /** A slower write may lose its file, and then fails. */
   private static final Duration MAX_WRITE_DURATION = Duration.ofHours(1);
 
-  private static final int MAX_WRITE_BYTES = 256 << 10;
+  /** The JDK copies each read or write through native memory, which should stay in the cache. */
+  private static final int MAX_CALL_BYTES = 256 << 10;
 
   private final Path root;
 
@@ -61,7 +62,9 @@ public final class DirectoryStore implements ObjectStore {
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
       byte[] bytes = new byte[length];
       input.seek(position);
-      input.readFully(bytes);
+      for (int index = 0; index < length; index += MAX_CALL_BYTES) {
+        input.readFully(bytes, index, Math.min(MAX_CALL_BYTES, length - index));
+      }
       return bytes;
     } catch (IOException e) {
       throw createFailure("read", file, e);
@@ -156,12 +159,11 @@ public final class DirectoryStore implements ObjectStore {
     return root.resolve(name);
   }
 
-  /** The JDK copies each write to native memory, so small ones stay in the processor's cache. */
   private static void writeFile(Path file, ByteString content) throws IOException {
     ByteBuffer bytes = content.asReadOnlyByteBuffer().slice();
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       while (bytes.position() < content.size()) {
-        channel.write(bytes.limit(Math.min(bytes.position() + MAX_WRITE_BYTES, content.size())));
+        channel.write(bytes.limit(Math.min(bytes.position() + MAX_CALL_BYTES, content.size())));
       }
       channel.force(true);
     }
