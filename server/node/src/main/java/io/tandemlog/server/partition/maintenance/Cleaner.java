@@ -124,7 +124,10 @@ public final class Cleaner {
     releaser = new LogReleaser(context, logOwner, intervalNanos);
     forecast =
         new SpaceForecast(
-            context.log(), LOOKAHEAD_INTERVAL_COUNT * intervalNanos, context.loop().getNanos());
+            context.log(),
+            releaser,
+            LOOKAHEAD_INTERVAL_COUNT * intervalNanos,
+            context.loop().getNanos());
     eraser =
         new Eraser(
             context,

@@ -169,7 +169,7 @@ final class CleanerRun {
   }
 
   private void finishSelection(LogRanges unindexedRanges, SegmentBytes liveBytes) {
-    startPressure = forecast.predictPressure();
+    startPressure = forecast.getCompactionPressure();
     List<LogRange> referencedRanges = releaser.listReferencedRanges(options.endPosition);
     context
         .loop()
@@ -290,7 +290,7 @@ final class CleanerRun {
       hasMoreToFree = true;
       return false;
     }
-    double pressure = forecast.predictPressure();
+    double pressure = forecast.getCompactionPressure();
     if (pressure < startPressure
         && options.census == null
         && step.liveFraction() > LogUsage.getMaxLiveFraction(pressure) + LIVE_FRACTION_MARGIN) {

@@ -40,6 +40,18 @@ final class LogReleaser {
     return ranges.listRanges();
   }
 
+  boolean hasOpenExport() {
+    return logOwner.getLowestExportGeneration() != Long.MAX_VALUE;
+  }
+
+  /** Returns the stored bytes that wait for a reader. They are released when space needs them. */
+  long countPendingBytes() {
+    LogRanges storedRanges = LogRanges.copyOf(context.log().listStoredRanges());
+    return pendingRanges.stream()
+        .mapToLong(each -> storedRanges.countBytes(each.range.start(), each.range.end()))
+        .sum();
+  }
+
   /** Releases the whole batches in {@code ranges}, to which the flushed store no longer refers. */
   void releaseRanges(List<LogRange> ranges, Runnable onDone) {
     long viewGeneration = logOwner.startViewGeneration();

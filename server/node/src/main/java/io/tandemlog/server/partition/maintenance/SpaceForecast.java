@@ -8,6 +8,7 @@ import io.tandemlog.storage.SharedLog;
  */
 final class SpaceForecast {
   private final SharedLog log;
+  private final LogReleaser releaser;
   private final long lookaheadNanos;
 
   /** What other writes will take during the lookahead, at the rate of the last sample. */
@@ -18,7 +19,8 @@ final class SpaceForecast {
 
   private long sampleNanos;
 
-  SpaceForecast(SharedLog log, long lookaheadNanos, long nowNanos) {
+  SpaceForecast(SharedLog log, LogReleaser releaser, long lookaheadNanos, long nowNanos) {
+    this.releaser = releaser;
     this.log = log;
     this.lookaheadNanos = lookaheadNanos;
     samplePosition = log.getEndPosition();
@@ -39,6 +41,16 @@ final class SpaceForecast {
       samplePosition = endPosition;
       sampleNanos = nowNanos;
     }
+  }
+
+  /**
+   * Returns the pressure by which segments are worth copying. While an export keeps the originals,
+   * copies only displace older ranges that it needs, so they wait until space is short in fact.
+   */
+  double getCompactionPressure() {
+    return releaser.hasOpenExport()
+        ? log.predictSpacePressure(-releaser.countPendingBytes())
+        : predictPressure();
   }
 
   /** Returns {@link SharedLog#getSpacePressure} at the end of the lookahead. */
