@@ -82,7 +82,8 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Group commit and segment allocation](decisions/group-commit.md) | Partly current. Its pacing is superseded by [cycle](decisions/cycle.md). |
 | [Checkpoints and recovery of many groups on one log](decisions/checkpoints.md) | Current |
 | [Configuring RocksDB](decisions/store-tuning.md) | Current |
-| [A cold stream's state from the leader: tried and reverted](decisions/cold-streams.md) | Current, as the record of a reverted attempt |
+| [A cold stream's state from the leader: tried and reverted](decisions/cold-streams.md) | The record of a reverted attempt. Superseded by [evicted-streams](decisions/evicted-streams.md). |
+| [Evicted streams stay in direct memory](decisions/evicted-streams.md) | Current |
 | [Scattered cold reads](decisions/cold-reads.md) | Superseded by [catch-up-reads](decisions/catch-up-reads.md) |
 | [Catch-up and rebuilds read through the page cache](decisions/catch-up-reads.md) | Current |
 | [One batched reader for background reads](decisions/batched-reader.md) | Current |

@@ -1,5 +1,7 @@
 # A cold stream's state from the leader: tried and reverted
 
+Superseded by [evicted-streams.md](evicted-streams.md).
+
 ## Problem
 
 With 10 million streams, nodes of 2 GB and uniform traffic, three nodes carried 23,700 exchanges/s. Each of the three replicas looked each stream up in its store, which took 2.7 of 6 cores.

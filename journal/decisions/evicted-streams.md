@@ -1,0 +1,28 @@
+# Evicted streams stay in direct memory
+
+## Problem
+
+With 10 million streams, nodes of 2 GB and uniform traffic, each replica looked nearly every written stream up in its store. At about 22 µs each, that was 5.1 of 8.5 busy cores.
+The heap's cache holds 700,000 streams on such a node, because each is an object of 160 bytes. The state of an idle stream has only 14 bytes besides its name.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The leader sends its stored value with the row | [Built and reverted](cold-streams.md). It gave 1.6 times, and one replica's loss could spread to the others. |
+| The same, checked against a fingerprint of each replica's own value | It would keep the check for 4 bytes per stream. The leader's lookups and a new field of the row remain. Not built. |
+| A cache of values around the store | Its entries must follow checkpoints, imports and splits on another thread, and each hit still costs a change of thread. |
+| Encoded streams on the heap, within the memory pool | The pool has about 150 MB left for caches, and a full pool shortens the checkpoints' interval. |
+| Entries identified by a hash of the name | They would be smaller for long names, but a collision would give a stream another's offsets. |
+| Encoded streams in direct memory, written at their eviction (chosen) | No change of a format or a message, and each replica still derives every offset from its own state. |
+
+## Decisions
+
+- **A stream is an object or an entry, and never both.** Creating the object removes the entry, so nothing has to invalidate one. Each replica's entries have its own id, and those of a closed replica age out.
+- **A node whose streams all fit in the heap pays nothing.** The cache is used from the first eviction of a written stream, or after a start with stored streams, and grows in shards of at most 1 MiB.
+- **Four fields have no tags.** The others use the store's own encoding, which is empty for most streams. With tags, 13% fewer streams would fit.
+- The limit is three eighths of the heap's size, and 0 below a heap of 512 MiB. A node of 2 GB then holds about 9 million streams with names of 13 bytes.
+
+## Limits
+
+An entry has at most 255 bytes, so a stream with many cursors or much metadata is still looked up. A trim adds about 20 bytes. The cache is empty after a start, and a new name still costs a lookup on each replica.
