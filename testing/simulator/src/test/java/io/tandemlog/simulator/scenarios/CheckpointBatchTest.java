@@ -49,7 +49,7 @@ class CheckpointBatchTest {
             data.admissionBytes(),
             data.clientBufferBytes(),
             data.followBytes(),
-            new MemorySettings(memory.streamCacheBytes(), 1024, 2048, memory.transactionBytes()),
+            new MemorySettings(memory.streamCacheBytes(), 1024, 2048, memory.transactionBytes(), 0),
             data.keyFilterBytes(),
             data.maintenanceInterval(),
             data.eraseDeadline()));

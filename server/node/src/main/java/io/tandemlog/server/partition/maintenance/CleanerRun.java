@@ -300,13 +300,13 @@ final class CleanerRun {
     return step.liveBytes() <= log.getFreeBytes() / StepSelector.FREE_BYTES_PER_COPIED_BYTE;
   }
 
-  /** The copies of a burst take at most half of the headroom that it would otherwise have. */
+  /** A burst ends before the space that it withholds reaches half of the headroom. */
   private boolean canShareRelease(CleaningStep nextStep) {
+    long unreleasedBytes = unreleasedRanges.countBytes(0, Long.MAX_VALUE);
     long headroomBytes = log.getHeadroomBytes();
-    return unreleasedRanges.countBytes(0, Long.MAX_VALUE)
-            < headroomBytes / HEADROOM_BYTES_PER_UNRELEASED_BYTE
+    return unreleasedBytes < headroomBytes / HEADROOM_BYTES_PER_UNRELEASED_BYTE
         || (burstBytes < (long) BURST_SEGMENT_COUNT * log.getSegmentBytes()
-            && burstBytes + 2 * nextStep.liveBytes() <= headroomBytes);
+            && unreleasedBytes + nextStep.liveBytes() <= headroomBytes / 2);
   }
 
   private void releaseRanges(Runnable onReleased) {
