@@ -8,12 +8,14 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** What a {@link BackupWorkload} has done, and so what a restored cluster must have. */
@@ -28,11 +30,18 @@ final class BackupModel {
 
   final List<Commit> commits = new ArrayList<>();
   final List<Trim> trims = new ArrayList<>();
+  private final long minKeyLifetimeNanos;
 
-  record Commit(long id, List<String> streams, CommitResult result, long answerNanos) {}
+  record Commit(
+      long id, List<String> streams, CommitResult result, long callNanos, long answerNanos) {}
 
   /** One element is added at the call, and another at the answer. */
   record Trim(String stream, long offset, long nanos, boolean isAnswer) {}
+
+  BackupModel(Windows firstWindows) {
+    minKeyLifetimeNanos =
+        TimeUnit.MICROSECONDS.toNanos(firstWindows.keyMicros() + firstWindows.getKeyGraceMicros());
+  }
 
   /** Appends {@code id} to each stream, and sets a cursor there to it. */
   static Transaction createTransaction(long id, List<String> streams) {
@@ -42,9 +51,13 @@ final class BackupModel {
     return builder.build();
   }
 
-  /** Checks the restore of a backup that was started at {@code startNanos}. */
+  /** Checks the restore of a backup that ran between {@code startNanos} and {@code endNanos}. */
   void checkRestore(
-      SimulatedCluster cluster, TandemClient client, BackupManifest backup, long startNanos) {
+      SimulatedCluster cluster,
+      TandemClient client,
+      BackupManifest backup,
+      long startNanos,
+      long endNanos) {
     long timestamp = backup.getTimestamp();
     checkHasEarlierCommits(startNanos, timestamp, "the start of the backup");
     for (String stream : STREAMS) {
@@ -74,6 +87,8 @@ final class BackupModel {
             .orElseThrow();
     commits.stream()
         .filter(commit -> commit.result.getTimestamp() > expiredTimestamp)
+        // The manifest reflects the last windows, and the first ones may have been shorter.
+        .filter(commit -> endNanos - commit.callNanos < minKeyLifetimeNanos)
         .sorted(
             Comparator.comparingLong(
                 commit ->

@@ -15,6 +15,8 @@ import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.server.kernel.Windows;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.simulator.cluster.BackupOperator;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -44,17 +46,19 @@ public final class BackupWorkload {
   private final RandomGenerator random;
   private final Map<String, Long> counts;
   private final TandemClient client;
-  private final BackupModel model = new BackupModel();
+  private final BackupModel model;
   private final List<Backup> backups = new ArrayList<>();
   private long nextId;
   private int runningCount = WRITER_COUNT + 1;
   private boolean isStopped;
 
-  private record Backup(BackupManifest manifest, long startNanos) {}
+  private record Backup(BackupManifest manifest, long startNanos, long endNanos) {}
 
   private BackupWorkload(SimulatedCluster cluster, Map<String, Long> counts) {
     this.cluster = cluster;
     this.counts = counts;
+    DataSettings data = cluster.getSettings().data();
+    model = new BackupModel(Windows.of(data.retryWindow(), data.keyWindow()));
     scheduler = cluster.getScheduler();
     calls = new CallHandler(scheduler);
     random = scheduler.splitRandom();
@@ -81,7 +85,8 @@ public final class BackupWorkload {
     cluster.getNetwork().getObjectStore().setFailurePercent(0);
     long startNanos = scheduler.getNanos();
     BackupOperator operator = createOperator(cluster);
-    backups.add(new Backup(cluster.waitFor(operator.createBackup()).manifest(), startNanos));
+    BackupManifest manifest = cluster.waitFor(operator.createBackup()).manifest();
+    backups.add(new Backup(manifest, startNanos, scheduler.getNanos()));
     BackupTarget target = BackupOperator.getTarget(cluster);
     target.pruneBackups(1 + random.nextInt(2 * backups.size()));
     List<Integer> keptNumbers = target.listBackups();
@@ -104,10 +109,12 @@ public final class BackupWorkload {
     Collections.shuffle(shuffled, random);
     List<String> streams = shuffled.subList(0, random.nextInt(1, 4));
     long id = nextId++;
+    long callNanos = scheduler.getNanos();
     calls.handleResult(
         client.commit(BackupModel.createTransaction(id, streams)),
         result -> {
-          model.commits.add(new BackupModel.Commit(id, streams, result, scheduler.getNanos()));
+          model.commits.add(
+              new BackupModel.Commit(id, streams, result, callNanos, scheduler.getNanos()));
           if (random.nextInt(16) == 0) {
             trimStream(streams.getFirst(), random.nextLong(result.getOffset(0) + 2));
           }
@@ -137,7 +144,8 @@ public final class BackupWorkload {
         () -> {
           operator.kill();
           if (creation.state() == Future.State.SUCCESS) {
-            backups.add(new Backup(creation.resultNow().manifest(), startNanos));
+            backups.add(
+                new Backup(creation.resultNow().manifest(), startNanos, scheduler.getNanos()));
           }
           recordOutcome("backup", creation);
           createNextBackup();
@@ -174,7 +182,7 @@ public final class BackupWorkload {
     restoreUnderFaults(restored, backup.manifest.getNumber());
     TandemClient reader = restored.addClient().client();
     compareOtherStreams(restored, reader, backup.manifest.getTimestamp());
-    model.checkRestore(restored, reader, backup.manifest, backup.startNanos);
+    model.checkRestore(restored, reader, backup.manifest, backup.startNanos, backup.endNanos);
     restored.waitUntilReplicated();
     restored.waitUntilQuiescent();
     reader.close();

@@ -26,6 +26,7 @@ public interface PartitionMetrics {
 
   /** Returns the recent traffic of the loop's leaders and of its gateway. */
   ActivityReport createActivityReport(ActivityScope scope);
+
   /** Returns the message of the loop's last request to the archive, if that has recently failed. */
   Optional<String> findArchiveFailure();
 }
