@@ -31,8 +31,9 @@ public record MemoryPlan(long heapBytes) {
     return Math.max((heapBytes - BASE_HEAP_BYTES) / 7, heapBytes / 16);
   }
 
+  /** Each object prolongs the collector's pauses, so fewer stay if evicted streams are cached. */
   public long getCachedStreamCount() {
-    return Math.min(heapBytes / 1024, 4_000_000);
+    return Math.min(heapBytes / (getEvictedStreamBytes() > 0 ? 4096 : 1024), 4_000_000);
   }
 
   public long getRecentRecordCount() {
