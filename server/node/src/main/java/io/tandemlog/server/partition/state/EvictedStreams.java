@@ -74,11 +74,11 @@ public final class EvictedStreams {
   }
 
   private Shard findShard(StreamName name) {
-    return shards[selectIndex((int) (name.hashCode() * HASH_MULTIPLIER >>> 32), shards.length)];
+    return shards[selectIndex((int) ((name.hashCode() * HASH_MULTIPLIER) >>> 32), shards.length)];
   }
 
   private static int selectIndex(int hash, int count) {
-    return (int) (Integer.toUnsignedLong(hash) * count >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(hash) * count) >>> Integer.SIZE);
   }
 
   private final class Shard {
