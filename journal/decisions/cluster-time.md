@@ -66,3 +66,6 @@ instead of 4 s at that size, which is a fifth of a period.
 | Random probes with a longer lifetime | Reaching all of 1,000 nodes by chance takes over seven rounds |
 
 `ClockFaultTest.bareMajorityOfALargeClustersClocksHalvesTheSpeedOfClusterTime` loses 3 s in 6 s, and lost 2 ms before.
+
+Probing in turn raised the idle packets of 64 simulated nodes from 101 to 107 per node in 0.9 s, which `ScalingCostTest` caught. Two nodes now always alternate, so each probe follows an unanswered message and carries a `PING`,
+whose `PONG` left before the probe's answer. A `PONG` now waits up to 10 ms for a message to share its packet. That gives 95 packets at 64 nodes, and 91 instead of 94 at 16.

@@ -14,6 +14,9 @@ import java.util.Arrays;
 
 /** The established connection of a session, direct or relayed: its frames and its keepalive. */
 final class PeerLink implements ConnectionHandler {
+  /** A PING often accompanies a request, whose answer then shares a packet with the PONG. */
+  private static final long MAX_PONG_DELAY_NANOS = 10_000_000;
+
   /** From this size on, a write's cost is in its bytes, so holding it back gains nothing. */
   private static final int MAX_HELD_BYTES = 32 << 10;
 
@@ -163,7 +166,7 @@ final class PeerLink implements ConnectionHandler {
       shard.layer.tokenVersions.raiseRevocationVersion(Wire.readLong(body));
     } else if (frameType == PeerFrames.PING) {
       isPongDue = true;
-      requestFlush();
+      holdTimer.scheduleWithin(MAX_PONG_DELAY_NANOS);
     } else if (frameType != PeerFrames.PONG) {
       throw new MalformedFrameException("frame type " + frameType + " is not valid in a session");
     }

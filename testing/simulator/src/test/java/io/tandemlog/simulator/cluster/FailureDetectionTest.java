@@ -137,17 +137,34 @@ class FailureDetectionTest {
         "balance", () -> fixture.getNodeFields("leader_count").equals(List.of(2, 2, 2)));
   }
 
+  /** A planned successor that has not applied the last commit yet is passed over. */
   @Test
-  void gracefulStopHandsOverEveryLeadership() {
+  void gracefulStopDirectlyAfterACommitHandsOverEveryLeadership() {
     ControlFixture fixture = startCluster(5, 3, 12);
     fixture.commitRecords();
+
+    assertThat(stopFirstNode(fixture)).isIn(List.of(0, 6, 6), List.of(0, 5, 7), List.of(0, 7, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 7, 12})
+  void gracefulStopDividesItsLeadershipsEvenly(long seed) {
+    ControlFixture fixture = startCluster(seed, 3, 12);
+    fixture.commitRecords();
+    fixture.runFor(300 * MILLISECOND);
+
+    assertThat(stopFirstNode(fixture)).containsExactly(0, 6, 6);
+  }
+
+  /** Returns the nodes' leader counts after the stop. */
+  private static List<Integer> stopFirstNode(ControlFixture fixture) {
     SimulatedNode stopped = fixture.cluster.getNode(0);
     stopped.stop();
 
     fixture.measureUntil(() -> hasAllRoutesAvoiding(fixture.cluster.getNode(1), stopped));
     assertThat(stopped.isRunning()).isTrue();
     fixture.cluster.waitUntil("the stop", () -> !stopped.isRunning());
-    assertThat(fixture.getNodeFields("leader_count")).containsOnly(0, 6);
+    return fixture.getNodeFields("leader_count");
   }
 
   @Test
