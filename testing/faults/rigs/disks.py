@@ -100,13 +100,14 @@ class Cluster:
         self.start_nodes(*range(self.size))
         self.cluster_id = initialize_cluster(self.run_command, self.size, *init_options)
         assert self.wait_healthy(), "the new cluster is not healthy"
+        # On a busy machine, a node that has waited for processors leads nothing for 45 s or more.
         assert wait_until(
             lambda: all(
                 partition["leader"] == partition["target"][0]
                 for partition in self.get_status()["partitions"]
             ),
-            30,
-        )
+            200,
+        ), "the preferred leaders do not lead"
         return self
 
     def is_running(self, node):

@@ -23,7 +23,7 @@ async def run():
         delete_stream_row(cluster, node)
     cluster.start_nodes(node)
     assert cluster.wait_healthy(), "the cluster is not healthy after the restart"
-    assert wait_until(lambda: find_leader(cluster) == leader, 90), "the leader has changed"
+    assert wait_until(lambda: find_leader(cluster) == leader, 200), "the leader has changed"
     await append_text(cluster, "second")
     await asyncio.sleep(3)
     if "--leader" in sys.argv and not IS_CONTROL:

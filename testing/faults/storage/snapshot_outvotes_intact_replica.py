@@ -20,7 +20,7 @@ async def run():
     if not IS_CONTROL:
         delete_stream_row(cluster, leader)
     cluster.start_nodes(leader)
-    assert wait_until(lambda: find_leader(cluster) == leader, 90), "the leader has changed"
+    assert wait_until(lambda: find_leader(cluster) == leader, 200), "the leader has changed"
 
     cluster.kill_nodes(absent_node)
     async with tandemlog.connect(cluster.get_addresses()) as client:

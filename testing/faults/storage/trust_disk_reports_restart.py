@@ -23,7 +23,7 @@ async def run():
     delete_stream_row(cluster, leader)
     cluster.start_nodes(leader)
     assert cluster.wait_healthy(), "the cluster is not healthy after the restart"
-    assert wait_until(lambda: find_leader(cluster) == leader, 90), "the leader has changed"
+    assert wait_until(lambda: find_leader(cluster) == leader, 200), "the leader has changed"
     await append_text(cluster, "second")
     assert wait_until(lambda: "is halted" in cluster.read_output(halted_node), 30), "no halt"
 
