@@ -96,7 +96,7 @@ export class GatewayConnection {
     if (!this.isReady) return;
     if (!this.#output) {
       this.#output = new Writer();
-      queueMicrotask(() => this.#flushOutput());
+      this.#transport?.deferFlush(() => this.#flushOutput());
     }
     this.#output.writeFrame(type, body);
   }

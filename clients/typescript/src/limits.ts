@@ -1,5 +1,5 @@
 import { TandemError } from "./errors.js";
-import { encodeUtf8 } from "./wire.js";
+import { encodeUtf8, MAX_UTF8_EXPANSION } from "./wire.js";
 
 const MAX_NAME_BYTES = 255;
 const MAX_TIMER_MS = 2 ** 31 - 1;
@@ -40,7 +40,8 @@ export function checkName(kind: string, name: string): string {
       `${kind} ${JSON.stringify(name)} is empty, or has a control character or an unpaired surrogate`,
     );
   }
-  checkLimit(`${kind} length in bytes`, encodeUtf8(name).length, MAX_NAME_BYTES);
+  if (MAX_UTF8_EXPANSION * name.length > MAX_NAME_BYTES)
+    checkLimit(`${kind} length in bytes`, encodeUtf8(name).length, MAX_NAME_BYTES);
   return name;
 }
 

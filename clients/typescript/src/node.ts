@@ -52,6 +52,8 @@ function openSocket(
   socket.on("close", () => handler.onClosed("the node closed the connection"));
   return {
     send: (bytes) => socket.write(bytes),
+    // A microtask would make one system call for each record that a loop awaits.
+    deferFlush: (flush) => process.nextTick(flush),
     close(isAborted) {
       if (isAborted) socket.destroy();
       else socket.end().setTimeout(CLOSE_TIMEOUT_MS, () => socket.destroy());

@@ -35,6 +35,9 @@ export interface Start {
 /** The histories of release 0.2.0 have a cluster id, and then only the end of a branch. */
 const UNSTAMPED_HISTORY_BYTES = [9, 17];
 
+const HEXADECIMAL_BYTES = Array.from({ length: 256 }, (_, byte) =>
+  byte.toString(16).padStart(2, "0"),
+);
 const UNIT_MS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
 
 export function readStamp(reader: Reader): Stamp {
@@ -66,8 +69,9 @@ export function encodeHistory({ clusterId, branch, endOffset, stamp }: History):
 }
 
 export function formatPosition(offset: number, history: History): string {
-  const digits = Array.from(encodeHistory(history), (byte) => byte.toString(16).padStart(2, "0"));
-  return `${offset}@${digits.join("")}`;
+  let digits = "";
+  for (const byte of encodeHistory(history)) digits += HEXADECIMAL_BYTES[byte];
+  return `${offset}@${digits}`;
 }
 
 export function parsePosition(position: Position): Start {

@@ -32,8 +32,10 @@ export interface SubscriptionOwner {
   readonly isHeadersOnly: boolean;
   /** Whether a watch reports when a stream is used again, so that its follow need not wait. */
   readonly endsAtExpiry: boolean;
-  /** The byte credit of each of its follows. */
+  /** The byte credit with which each of its follows opens. */
   readonly byteWindow: number;
+  /** Returns the byte credit of a follow that has used half of its window, if that can differ. */
+  getBusyByteWindow?(): number;
   /** Set for a follow that belongs to a read. It gets credit only up to the end of `history`. */
   readonly snapshot?: { readonly history: History; isPrefetch: boolean; isContinued: boolean };
   /** Returns false if it has no room for a record. It then opens `subscription` again later. */
@@ -77,6 +79,7 @@ interface OpenFollow {
   /** What the application has taken since the last FOLLOW_CREDIT. */
   takenCount: number;
   takenBytes: number;
+  byteWindow: number;
   /** The records of a read that have had no credit yet. */
   ungrantedCount: number;
 }
@@ -168,7 +171,9 @@ export class SubscriptionTable implements ConnectionListener {
         type: "opened",
         stream: subscription.stream,
         offset,
-        position: formatPosition(offset, startHistory),
+        get position() {
+          return formatPosition(offset, startHistory);
+        },
       });
     }
   }
@@ -214,16 +219,14 @@ export class SubscriptionTable implements ConnectionListener {
     follow.takenBytes += frameBytes;
     if (
       follow.subscription.openFollow === follow &&
-      (2 * follow.takenCount >= RECORD_WINDOW ||
-        2 * follow.takenBytes >= follow.subscription.owner.byteWindow)
+      (2 * follow.takenCount >= RECORD_WINDOW || 2 * follow.takenBytes >= follow.byteWindow)
     ) {
+      const targetWindow = follow.subscription.owner.getBusyByteWindow?.() ?? follow.byteWindow;
+      const byteGrant = Math.max(0, follow.takenBytes + targetWindow - follow.byteWindow);
+      follow.byteWindow += byteGrant - follow.takenBytes;
       this.#gateway.sendFrame(
         FrameType.FOLLOW_CREDIT,
-        new Writer().writeVarints(
-          follow.id,
-          grantRecords(follow, follow.takenCount),
-          follow.takenBytes,
-        ),
+        new Writer().writeVarints(follow.id, grantRecords(follow, follow.takenCount), byteGrant),
       );
       follow.takenCount = follow.takenBytes = 0;
       follow.subscription.isStarting = false;
@@ -275,6 +278,7 @@ export class SubscriptionTable implements ConnectionListener {
       isAnswered: false,
       takenCount: 0,
       takenBytes: 0,
+      byteWindow: owner.byteWindow,
       ungrantedCount,
     };
     subscription.openFollow = follow;

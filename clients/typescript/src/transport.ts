@@ -1,6 +1,8 @@
 /** A stream of bytes to one node. */
 export interface Transport {
   send(bytes: Uint8Array<ArrayBuffer>): void;
+  /** Calls `flush` once the current task has produced its frames. */
+  deferFlush(flush: () => void): void;
   /** Sends the remaining output, unless `isAborted`, and closes the connection. */
   close(isAborted: boolean): void;
 }
@@ -44,6 +46,7 @@ export function openWebSocket(address: string, handler: TransportHandler): Trans
         socket.send(bytes.subarray(index, index + MAX_MESSAGE_BYTES));
       }
     },
+    deferFlush: (flush) => queueMicrotask(flush),
     close: () => socket.close(),
   };
 }

@@ -36,11 +36,21 @@ export const FrameType = {
 
 const MAX_FRAME_BYTES = 32 << 20;
 const LENGTH_BYTES = 4;
+const SLAB_BYTES = 8 << 10;
+const MAX_SHARED_BYTES = SLAB_BYTES / 2;
+const SPARE_BYTES = 64;
+/** For each UTF-16 code unit. */
+export const MAX_UTF8_EXPANSION = 3;
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
+/** The result can be a view of a shared buffer. */
 export function encodeUtf8(text: string): Uint8Array {
-  return encoder.encode(text);
+  const capacity = MAX_UTF8_EXPANSION * text.length;
+  if (capacity > MAX_SHARED_BYTES) return encoder.encode(text);
+  const startIndex = reserveSlabBytes(capacity);
+  slabIndex = startIndex + encoder.encodeInto(text, slab.subarray(startIndex)).written;
+  return slab.subarray(startIndex, slabIndex);
 }
 
 export function decodeUtf8(bytes: Uint8Array): string {
@@ -56,13 +66,24 @@ export function compareUtf8(left: string, right: string): number {
     : (leftBytes[index] ?? 0) - (rightBytes[index] ?? -1);
 }
 
+/** Small writers share this buffer, because each ArrayBuffer is a native allocation. */
+let slab = new Uint8Array(SLAB_BYTES);
+let slabIndex = 0;
+
 export class Writer {
-  length = 0;
-  #bytes = new Uint8Array(64);
+  /** The writer owns the range from `#startIndex` to `#limitIndex` of these bytes. */
+  #bytes = slab;
+  #startIndex = 0;
+  #index = 0;
+  #limitIndex = 0;
+
+  get length(): number {
+    return this.#index - this.#startIndex;
+  }
 
   writeByte(value: number): this {
     this.#reserveBytes(1);
-    this.#bytes[this.length++] = value;
+    this.#bytes[this.#index++] = value;
     return this;
   }
 
@@ -84,15 +105,18 @@ export class Writer {
   }
 
   writeInt64(value: number | bigint): this {
-    const bits = BigInt.asUintN(64, BigInt(value));
-    return this.writeUint32(Number(bits >> 32n)).writeUint32(Number(bits & 0xffffffffn));
+    return typeof value === "number"
+      ? this.writeUint32(Math.floor(value / 2 ** 32)).writeUint32(value)
+      : this.writeUint32(Number(BigInt.asUintN(32, value >> 32n))).writeUint32(
+          Number(BigInt.asUintN(32, value)),
+        );
   }
 
   /** Writes `bytes` without their length. */
   writeRaw(bytes: Uint8Array): this {
     this.#reserveBytes(bytes.length);
-    this.#bytes.set(bytes, this.length);
-    this.length += bytes.length;
+    this.#bytes.set(bytes, this.#index);
+    this.#index += bytes.length;
     return this;
   }
 
@@ -115,25 +139,37 @@ export class Writer {
   }
 
   getBytes(): Uint8Array<ArrayBuffer> {
-    return this.#bytes.subarray(0, this.length);
+    return this.#bytes.subarray(this.#startIndex, this.#index);
   }
 
   #reserveBytes(count: number): void {
-    if (this.length + count > this.#bytes.length) {
-      const bytes = new Uint8Array(Math.max(2 * this.#bytes.length, this.length + count + 32));
-      bytes.set(this.#bytes);
-      this.#bytes = bytes;
-    }
+    if (this.#index + count <= this.#limitIndex) return;
+    const length = this.length;
+    const written = length > 0 ? this.getBytes() : undefined;
+    const capacity = Math.max(2 * length, length + count + SPARE_BYTES);
+    this.#startIndex = capacity > MAX_SHARED_BYTES ? 0 : reserveSlabBytes(capacity);
+    this.#bytes = capacity > MAX_SHARED_BYTES ? new Uint8Array(capacity) : slab;
+    if (written) this.#bytes.set(written, this.#startIndex);
+    this.#index = this.#startIndex + length;
+    this.#limitIndex = this.#startIndex + capacity;
   }
+}
+
+/** Returns the index of `count` unused bytes in `slab`, which it replaces if that is full. */
+function reserveSlabBytes(count: number): number {
+  if (slabIndex + count > SLAB_BYTES) [slab, slabIndex] = [new Uint8Array(SLAB_BYTES), 0];
+  slabIndex += count;
+  return slabIndex - count;
 }
 
 /** Throws a TandemError with the code MALFORMED_FRAME for a read past the end. */
 export class Reader {
   readonly bytes: Uint8Array;
-  #index = 0;
+  #index: number;
 
-  constructor(bytes: Uint8Array) {
+  constructor(bytes: Uint8Array, index = 0) {
     this.bytes = bytes;
+    this.#index = index;
   }
 
   hasRemaining(): boolean {
@@ -169,9 +205,9 @@ export class Reader {
     return (this.readUint32() | 0) * 2 ** 32 + this.readUint32();
   }
 
-  /** Returns a view of the frame, and not a copy. */
+  /** Returns a copy, so that it does not keep the frame's whole chunk in memory. */
   readRaw(length: number): Uint8Array {
-    return this.bytes.subarray(this.#advanceIndex(length), this.#index);
+    return this.bytes.slice(this.#advanceIndex(length), this.#index);
   }
 
   readBytes(): Uint8Array {
@@ -179,7 +215,7 @@ export class Reader {
   }
 
   readString(): string {
-    return decodeUtf8(this.readBytes());
+    return decodeUtf8(this.#readView());
   }
 
   readList<T>(readElement: () => T): T[] {
@@ -190,7 +226,7 @@ export class Reader {
 
   /** Reads headers or metadata. */
   readStringPairs(): Record<string, string> {
-    const reader = new Reader(this.readBytes());
+    const reader = new Reader(this.#readView());
     const pairs: [string, string][] = [];
     while (reader.hasRemaining()) pairs.push([reader.readString(), reader.readString()]);
     return Object.fromEntries(pairs);
@@ -202,6 +238,10 @@ export class Reader {
       condition: this.readString(),
       actualValue: this.readInt64(),
     });
+  }
+
+  #readView(): Uint8Array {
+    return this.bytes.subarray(this.#advanceIndex(this.readVarint()), this.#index);
   }
 
   #advanceIndex(count: number): number {
@@ -219,29 +259,48 @@ export class Reader {
 
 /** Splits a connection's bytes into frames, each of which starts with its type. */
 export class FrameSplitter {
-  #buffer = new Uint8Array(LENGTH_BYTES);
+  /** The length or the frame that spans chunks. */
+  #partial = new Uint8Array(LENGTH_BYTES);
   #filledCount = 0;
   #hasLength = false;
 
+  /** A frame that lies within `chunk` is a view of it. */
   *splitFrames(chunk: Uint8Array): Generator<Uint8Array> {
-    for (let index = 0; index < chunk.length;) {
-      const part = chunk.subarray(index, index + this.#buffer.length - this.#filledCount);
-      const buffer = this.#buffer;
-      buffer.set(part, this.#filledCount);
+    // The methods of a Node.js Buffer are slower, and its `slice` does not copy.
+    const bytes = new Uint8Array(chunk.buffer, chunk.byteOffset, chunk.length);
+    for (let index = 0; index < bytes.length;) {
+      const startIndex = index + LENGTH_BYTES;
+      if (this.#filledCount === 0 && !this.#hasLength && startIndex <= bytes.length) {
+        const endIndex = startIndex + readFrameLength(new Reader(bytes, index));
+        if (endIndex <= bytes.length) {
+          index = endIndex;
+          yield bytes.subarray(startIndex, endIndex);
+          continue;
+        }
+      }
+      const partial = this.#partial;
+      const part = bytes.subarray(index, index + partial.length - this.#filledCount);
+      partial.set(part, this.#filledCount);
       index += part.length;
       this.#filledCount += part.length;
-      if (this.#filledCount < buffer.length) return;
-      const length = this.#hasLength ? LENGTH_BYTES : new Reader(buffer).readUint32();
-      if (length < 1 || length > MAX_FRAME_BYTES) {
-        throw new TandemError(
-          "MALFORMED_FRAME",
-          `frame length is ${length}; check the port and the setting tls`,
-        );
-      }
-      this.#buffer = new Uint8Array(length);
+      if (this.#filledCount < partial.length) return;
+      this.#partial = new Uint8Array(
+        this.#hasLength ? LENGTH_BYTES : readFrameLength(new Reader(partial)),
+      );
       this.#filledCount = 0;
       this.#hasLength = !this.#hasLength;
-      if (!this.#hasLength) yield buffer;
+      if (!this.#hasLength) yield partial;
     }
   }
+}
+
+function readFrameLength(reader: Reader): number {
+  const length = reader.readUint32();
+  if (length < 1 || length > MAX_FRAME_BYTES) {
+    throw new TandemError(
+      "MALFORMED_FRAME",
+      `frame length is ${length}; check the port and the setting tls`,
+    );
+  }
+  return length;
 }

@@ -44,6 +44,7 @@ class FakeCluster {
       send: (bytes) => {
         for (const frame of splitter.splitFrames(bytes)) this.#answerFrame(new Reader(frame));
       },
+      deferFlush: queueMicrotask,
       close() {},
     };
   };

@@ -175,3 +175,21 @@ test("splits frames at every chunk size", () => {
     code: "MALFORMED_FRAME",
   });
 });
+
+test("interleaved writers keep their own bytes, and a record keeps no chunk", () => {
+  const writers = [0, 1, 2].map(() => ({ writer: new Writer(), texts: [] as string[] }));
+  for (let index = 0; index < 600; index++) {
+    for (const [writerIndex, { writer, texts }] of writers.entries()) {
+      texts.push(`${writerIndex}é€😀`.repeat(index % 7 === 0 ? index : index % 3));
+      writer.writeString(texts.at(-1) ?? "").writeInt64(-index);
+    }
+  }
+  for (const { writer, texts } of writers) {
+    const reader = new Reader(writer.getBytes());
+    for (const [index, text] of texts.entries())
+      assert.deepEqual([reader.readString(), reader.readInt64()], [text, BigInt(-index)]);
+  }
+  const chunk = Buffer.from(new Writer().writeFrame(1, new Writer().writeString("ab")).getBytes());
+  const [frame = chunk] = new FrameSplitter().splitFrames(chunk);
+  assert.equal(new Reader(frame, 1).readBytes().buffer.byteLength, 2);
+});

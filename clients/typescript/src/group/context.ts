@@ -37,6 +37,7 @@ export class GroupContext {
   /** By host id, the heartbeat count in the latest round. */
   members = new Map<number, bigint>();
   roundCount = 0;
+  openQueueCount = 0;
   /** Held for the attempt that decides whether an input kills its hosts. */
   readonly lastTakeoverPermits = new ExpiringPermits(1, 10_000);
   /** Without these, a heartbeat would wait behind an operation of every inbox. */

@@ -59,7 +59,7 @@ export class Inbox {
     };
     let start = cursorStart;
     while (!this.isStopped) {
-      const queue = new InputQueue(this.#context.subscriptions, this.#stream, start);
+      const queue = new InputQueue(this.#context, this.#stream, start);
       [this.#queue, this.#cursors, this.#skippedEndOffset, start] = [
         queue,
         undefined,

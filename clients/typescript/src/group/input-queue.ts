@@ -2,12 +2,11 @@ import type { TandemError } from "../errors.js";
 import type { Start } from "../position.js";
 import type { StreamRecord } from "../record.js";
 import { ChangeSignal } from "../signal.js";
-import {
-  type FollowEvent,
-  Subscription,
-  type SubscriptionOwner,
-  type SubscriptionTable,
-} from "../subscriptions.js";
+import { type FollowEvent, Subscription, type SubscriptionOwner } from "../subscriptions.js";
+import type { GroupContext } from "./context.js";
+
+const SHARED_WINDOW_BYTES = 16 << 20;
+const MAX_WINDOW_BYTES = 1 << 20;
 
 /** The received inputs of one inbox. Its follow's credit bounds them. */
 export class InputQueue implements SubscriptionOwner {
@@ -18,15 +17,16 @@ export class InputQueue implements SubscriptionOwner {
   readonly subscription: Subscription;
   /** Why the follow has ended, after the queued inputs. */
   endError: TandemError | undefined;
-  readonly #table: SubscriptionTable;
+  readonly #context: GroupContext;
   readonly #inputs: [StreamRecord, (() => void) | undefined][] = [];
   readonly #changed = new ChangeSignal();
   #isClosed = false;
 
-  constructor(table: SubscriptionTable, stream: string, start: Start) {
-    this.#table = table;
+  constructor(context: GroupContext, stream: string, start: Start) {
+    this.#context = context;
+    context.openQueueCount++;
     this.subscription = new Subscription(this, stream, start);
-    table.openSubscription(this.subscription);
+    context.subscriptions.openSubscription(this.subscription);
   }
 
   /** Returns undefined after the follow's end or `close`. */
@@ -44,10 +44,17 @@ export class InputQueue implements SubscriptionOwner {
   }
 
   close(): void {
+    if (!this.#isClosed) this.#context.openQueueCount--;
     this.#isClosed = true;
     this.#inputs.length = 0;
-    this.#table.closeSubscription(this.subscription);
+    this.#context.subscriptions.closeSubscription(this.subscription);
     this.#changed.notifyAll();
+  }
+
+  /** With only `byteWindow`, a busy inbox would wait for its node before each batch. */
+  getBusyByteWindow(): number {
+    const shareBytes = Math.floor(SHARED_WINDOW_BYTES / this.#context.openQueueCount);
+    return Math.max(this.byteWindow, Math.min(shareBytes, MAX_WINDOW_BYTES));
   }
 
   admitRecord(): boolean {

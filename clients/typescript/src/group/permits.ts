@@ -4,7 +4,9 @@
  */
 export class ExpiringPermits {
   readonly #expiryMs: number;
-  readonly #waiters = new Set<() => void>();
+  /** Two stacks form the queue. A Set takes linear time to find its first element after deletes. */
+  #newWaiters: (() => void)[] = [];
+  #oldWaiters: (() => void)[] = [];
   #freeCount: number;
 
   constructor(permitCount: number, expiryMs: number) {
@@ -15,14 +17,16 @@ export class ExpiringPermits {
   /** Returns the function that releases the permit. */
   async acquirePermit(): Promise<() => void> {
     if (this.#freeCount > 0) this.#freeCount--;
-    else await new Promise<void>((resolve) => this.#waiters.add(resolve));
+    else await new Promise<void>((resolve) => this.#newWaiters.push(resolve));
     let isHeld = true;
     const releasePermit = () => {
       if (!isHeld) return;
       isHeld = false;
       clearTimeout(timer);
-      const [waiter] = this.#waiters;
-      if (waiter && this.#waiters.delete(waiter)) waiter();
+      if (this.#oldWaiters.length === 0)
+        [this.#oldWaiters, this.#newWaiters] = [this.#newWaiters.reverse(), this.#oldWaiters];
+      const waiter = this.#oldWaiters.pop();
+      if (waiter) waiter();
       else this.#freeCount++;
     };
     const timer = setTimeout(releasePermit, this.#expiryMs);
