@@ -141,7 +141,7 @@ async def test_a_read_continues_a_stream_whose_prefetch_is_refused_after_a_recon
         await client.commit(transaction)
         read = client.read(streams[:2])
         records = [await anext(read)]
-        await wait_until(lambda: read._opened[1][1]._consumer.queued_count > 0)
+        await wait_until(lambda: read._opened[1].consumer.queued_count > 0)
         await other_client.follow_many(streams[2:]).wait_opened()
         client._core.gateway._attempt.transport.abort()
         records += [record async for record in read]

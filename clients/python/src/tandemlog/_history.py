@@ -56,12 +56,11 @@ def read_history(reader: Reader) -> History:
         reader.read_varint(),
         reader.read_int32(),
     )
-    is_stamp_unknown = history[-3:] == (UNKNOWN_TIMESTAMP, 0, 0)
     if (
         len(history.branch) > _MAX_BRANCH_BYTES
         or not 0 <= history.end_offset <= MAX_INT64
         or not 0 <= history.ordinal <= _MAX_ORDINAL
-        or (history.timestamp < 0 and not is_stamp_unknown)
+        or (history.timestamp < 0 and history[-3:] != (UNKNOWN_TIMESTAMP, 0, 0))
     ):
         raise MalformedFrameError(f"invalid {history}")
     return history

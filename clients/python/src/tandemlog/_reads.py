@@ -11,9 +11,8 @@ from ._follows import FollowTable
 from ._history import History
 from ._iterators import ResumableIterator, ResumableRequest
 from ._limits import MAX_INT64
-from ._subscription import INITIAL_WINDOW
+from ._subscription import INITIAL_WINDOW, Consumer, Subscription
 from .errors import ErrorCode, TandemError, create_trimmed_error
-from .follow import Follow
 from .values import Ended, Position, Record, StartKind, StreamState
 
 _MAX_PREFETCH_RECORDS = 4096
@@ -22,8 +21,9 @@ _MAX_SNAPSHOT_COUNT = 8
 
 class StatResult(NamedTuple):
     states: dict[str, StreamState]
-    # For a snapshot, the history of each state, without an end.
-    histories: list[History]
+    cluster_id: int
+    # For each state, the branch of its stream's history.
+    branches: list[bytes]
     # For each state, the offset of each time in the request.
     time_offsets: list[int]
     # The streams that must end earlier than their states say.
@@ -46,27 +46,23 @@ class SnapshotSource(Protocol):
         """Moves to the next streams, after a snapshot with `has_more`."""
 
 
-class ReadRange(NamedTuple):
-    stream: str
-    start: Position
-    end_offset: int
-
-    @property
-    def prefetch_count(self) -> int:
-        """The number of records that its follow receives before its turn."""
-        return min(self.end_offset - self.start.value, INITIAL_WINDOW)
+# A stream, its start offset, and the history that ends where the read does.
+ReadRange = tuple[str, int, History]
 
 
 def plan_ranges(snapshot: StatResult, query: ReadQuery) -> deque[ReadRange]:
     ranges: deque[ReadRange] = deque()
     start, end, limit = query
+    starts_at_time, ends_at_tail = start.kind == StartKind.TIME, end.kind == StartKind.TAIL
     time_offsets = iter(snapshot.time_offsets)
-    for index, (stream, full_state) in enumerate(snapshot.states.items()):
-        time_offset = next(time_offsets) if start.kind == StartKind.TIME else None
+    for (stream, full_state), branch in zip(
+        snapshot.states.items(), snapshot.branches, strict=True
+    ):
+        time_offset = next(time_offsets) if starts_at_time else None
         state = _limit_end(full_state, snapshot.max_end_offsets.get(stream, MAX_INT64))
-        state = _limit_end(
-            state, next(time_offsets) if end.kind == StartKind.TIME else state.resolve_start(end)
-        )
+        if not ends_at_tail:
+            is_time = end.kind == StartKind.TIME
+            state = _limit_end(state, next(time_offsets) if is_time else state.resolve_start(end))
         offset = state.resolve_start(start) if time_offset is None else time_offset
         if offset < 0:
             message = (
@@ -79,9 +75,7 @@ def plan_ranges(snapshot: StatResult, query: ReadQuery) -> deque[ReadRange]:
             )
         end_offset = min(state.next_offset, offset + limit)
         if end_offset > offset:
-            history = snapshot.histories[index]._replace(end_offset=end_offset)
-            position = Position(StartKind.OFFSET, offset, history=history)
-            ranges.append(ReadRange(stream, position, end_offset))
+            ranges.append((stream, offset, History(snapshot.cluster_id, branch, end_offset)))
     return ranges
 
 
@@ -120,20 +114,23 @@ class SnapshotReader(ResumableIterator[Record]):
         self._max_open_count = _MAX_PREFETCH_RECORDS
         # None while the read has no snapshot.
         self._unopened: deque[ReadRange] | None = None
-        self._opened: deque[tuple[ReadRange, Follow]] = deque()
+        # Each has a consumer of its own, so that a stall rewinds only the later ones.
+        self._opened: deque[Subscription] = deque()
         self._prefetch_count = 0
         # The total of the waits since the last record, including the cancelled ones.
         self._waited_seconds = 0.0
         weakref.finalize(self, _close_abandoned_follows, table.loop, self._opened)
 
     async def _take_item(self) -> Record | None:
+        self._table.check_caller()
         while True:
             if self._unopened is None:
                 snapshot = await self._request.wait_for_result(self._source.request_snapshot)
                 self._unopened = plan_ranges(snapshot, self._query)
                 self._has_more = snapshot.has_more
                 self._snapshot_count += 1
-            self._open_ahead(self._unopened)
+            if self._prefetch_count < _MAX_PREFETCH_RECORDS:
+                self._open_ahead(self._unopened)
             if not self._opened and self._has_more:
                 self._source.advance_page()
                 self._unopened = None
@@ -142,22 +139,21 @@ class SnapshotReader(ResumableIterator[Record]):
                 continue
             if not self._opened:
                 return None
-            current_range, follow = self._opened[0]
-            follow._subscription.is_prefetch = False
-            event = follow._consumer.take_event()
+            current = self._opened[0]
+            current.is_prefetch = False
+            event = current.consumer.take_event()
             if type(event) is Record:
                 self._has_yielded = True
                 self._waited_seconds = 0
-                if event.offset + 1 == current_range.end_offset:
-                    follow.close()
-                    self._opened.popleft()
-                    self._prefetch_count -= current_range.prefetch_count
+                if event.offset + 1 == current.end_offset:
+                    self._opened.popleft().consumer.close()
+                    self._prefetch_count -= _get_prefetch_count(current)
                 return event
             if type(event) is Ended:
                 if not self._reduce_open_count(event.error, self._unopened):
                     self._restart_or_raise(event.error)
             elif event is None:
-                await self._wait_for_records(follow, current_range.stream)
+                await self._wait_for_records(current.consumer, current.stream)
 
     def _open_ahead(self, unopened: deque[ReadRange]) -> None:
         while (
@@ -165,12 +161,15 @@ class SnapshotReader(ResumableIterator[Record]):
             and self._prefetch_count < _MAX_PREFETCH_RECORDS
             and len(self._opened) < self._max_open_count
         ):
-            stream, start, end_offset = next_range = unopened.popleft()
-            follow = Follow(self._table, stream, start, False, end_offset)
-            follow._subscription.is_prefetch = bool(self._opened)
-            follow._subscription.is_continued_read = self._is_continued_read
-            self._opened.append((next_range, follow))
-            self._prefetch_count += next_range.prefetch_count
+            stream, offset, history = unopened.popleft()
+            start = Position(StartKind.OFFSET, offset, "", history)
+            consumer = Consumer(self._table, False)
+            subscription = Subscription(consumer, stream, start, history.end_offset)
+            subscription.is_prefetch = bool(self._opened)
+            subscription.is_continued_read = self._is_continued_read
+            self._opened.append(subscription)
+            self._prefetch_count += _get_prefetch_count(subscription)
+            consumer.add_subscription(subscription)
 
     def _reduce_open_count(self, error: TandemError, unopened: deque[ReadRange]) -> bool:
         """Opens fewer ranges ahead if `error` is the token's limit. Returns whether it does."""
@@ -180,11 +179,12 @@ class SnapshotReader(ResumableIterator[Record]):
         # It waits only with one follow, because its others could hold the room that it waits for.
         self._is_continued_read = self._max_open_count == 1
         self._max_open_count = max(1, len(self._opened) // 2)
-        for (stream, start, end_offset), follow in reversed(self._opened):
+        for subscription in reversed(self._opened):
+            start = subscription.start
+            assert start.history is not None
             # A range that is refused when it reopens has yielded its earlier records.
-            offset = max(start.value, follow._subscription.next_offset)
-            position = Position(StartKind.OFFSET, offset, history=start.history)
-            unopened.appendleft(ReadRange(stream, position, end_offset))
+            offset = max(start.value, subscription.next_offset)
+            unopened.appendleft((subscription.stream, offset, start.history))
         _close_follows(self._opened)
         self._prefetch_count = 0
         return True
@@ -197,11 +197,11 @@ class SnapshotReader(ResumableIterator[Record]):
         self._unopened = None
         self._prefetch_count = 0
 
-    async def _wait_for_records(self, follow: Follow, stream: str) -> None:
-        follow._consumer.raise_close_reason()
+    async def _wait_for_records(self, consumer: Consumer, stream: str) -> None:
+        consumer.raise_close_reason()
         if self._waited_seconds >= self._timeout:
             # On a slow link, one record or those of later streams can take longer than the timeout.
-            receive_time = max(follow._consumer.receive_time for _, follow in self._opened)
+            receive_time = max(opened.consumer.receive_time for opened in self._opened)
             self._waited_seconds = min(self._timeout, self._table.loop.time() - receive_time)
         if self._waited_seconds >= self._timeout:
             message = f'the read received no record of stream "{stream}" for {self._timeout:g} s'
@@ -210,7 +210,7 @@ class SnapshotReader(ResumableIterator[Record]):
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(self._timeout - self._waited_seconds):
-                    await follow._consumer.wait_for_change()
+                    await consumer.wait_for_change()
         finally:
             self._waited_seconds += self._table.loop.time() - start_time
 
@@ -219,14 +219,17 @@ class SnapshotReader(ResumableIterator[Record]):
         _close_follows(self._opened)
 
 
-def _close_follows(opened: deque[tuple[ReadRange, Follow]]) -> None:
+def _get_prefetch_count(subscription: Subscription) -> int:
+    """Returns the number of records that it receives before its turn."""
+    return min(subscription.end_offset - subscription.start.value, INITIAL_WINDOW)
+
+
+def _close_follows(opened: deque[Subscription]) -> None:
     while opened:
-        opened.popleft()[1].close()
+        opened.popleft().consumer.close()
 
 
-def _close_abandoned_follows(
-    loop: asyncio.AbstractEventLoop, opened: deque[tuple[ReadRange, Follow]]
-) -> None:
+def _close_abandoned_follows(loop: asyncio.AbstractEventLoop, opened: deque[Subscription]) -> None:
     """The garbage collector calls this on any thread, and in the middle of any operation."""
     if opened and not loop.is_closed():
         loop.call_soon_threadsafe(_close_follows, opened)

@@ -4,7 +4,6 @@ import heapq
 
 from . import _wire as wire
 from ._core import ClientCore
-from ._history import History
 from ._limits import MAX_LIST_PAGE_STREAMS
 from ._listing import StreamPages
 from ._reads import ReadQuery, StatResult
@@ -24,7 +23,7 @@ class NamedSnapshots:
 
     async def request_snapshot(self) -> StatResult:
         if not self._names:
-            return StatResult({}, [], [], {})
+            return StatResult({}, 0, [], [], {})
         body = encode_stat_request(self._names, is_read=True)
         if self._times:
             body += wire.encode_tagged_field(
@@ -35,8 +34,8 @@ class NamedSnapshots:
         )
         gateway = self._core.gateway
         gateway.seen_timestamp = max(gateway.seen_timestamp, timestamp)
-        histories = [History(gateway.cluster_id, branch) for branch in branches]
-        return StatResult(dict(zip(self._names, states, strict=True)), histories, time_offsets, {})
+        states_by_name = dict(zip(self._names, states, strict=True))
+        return StatResult(states_by_name, gateway.cluster_id, branches, time_offsets, {})
 
     def advance_page(self) -> None:
         raise AssertionError("named streams are one page")

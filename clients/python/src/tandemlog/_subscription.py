@@ -9,7 +9,7 @@ from typing import Protocol
 
 from ._history import UNKNOWN_TIMESTAMP, History
 from ._limits import MAX_INT64
-from ._wire import encode_bytes, encode_string, encode_tagged_field, encode_varints
+from ._wire import encode_bytes, encode_tagged_field, encode_varint, encode_varints
 from .errors import TandemError, copy_error
 from .values import CaughtUp, Ended, FollowEvent, Opened, Position, Record, StartKind
 
@@ -160,14 +160,16 @@ class Subscription:
         self.record_credit = self.byte_credit = 0
         self.record_credit = self._get_record_grant()
         self.byte_credit = self._get_byte_grant(byte_window)
-        return (
-            encode_varints(self.follow_id)
-            + encode_bytes(self.stream.encode())
-            + bytes([flags, start.kind])
-            + encode_varints(start.value)
-            + encode_string(start.cursor_name)
-            + encode_varints(self.record_credit, self.byte_credit)
-            + (encode_tagged_field(_HISTORY_TAG, start.history.encode()) if start.history else b"")
+        return b"%b%b%c%c%b%b%b%b%b" % (
+            encode_varint(self.follow_id),
+            encode_bytes(self.stream.encode()),
+            flags,
+            start.kind,
+            encode_varint(start.value),
+            encode_bytes(start.cursor_name.encode()),
+            encode_varint(self.record_credit),
+            encode_varint(self.byte_credit),
+            encode_tagged_field(_HISTORY_TAG, start.history.encode()) if start.history else b"",
         )
 
     def _get_receive_position(self) -> Position:

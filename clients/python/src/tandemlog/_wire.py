@@ -56,6 +56,7 @@ INT32 = struct.Struct(">i")
 INT64 = struct.Struct(">q")
 INT64_PAIR = struct.Struct(">qq")
 
+_BYTE_PAIR = struct.Struct("BB")
 _SINGLE_BYTES = [bytes([value]) for value in range(0x80)]
 # A frame's header, and the longest follow id.
 _RECORD_PREFIX_BYTES = 10
@@ -73,6 +74,8 @@ def encode_varint(value: int) -> bytes:
     """Encodes the non-negative `value` as unsigned LEB128."""
     if value < 0x80:
         return _SINGLE_BYTES[value]
+    if value < 0x4000:
+        return _BYTE_PAIR.pack(value & 0x7F | 0x80, value >> 7)
     encoded = bytearray()
     while value >= 0x80:
         encoded.append(value & 0x7F | 0x80)

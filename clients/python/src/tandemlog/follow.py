@@ -5,7 +5,7 @@ from typing import Self
 
 from ._follows import FollowTable
 from ._iterators import ResumableIterator
-from ._limits import MAX_INT64, encode_stream_name
+from ._limits import encode_stream_name
 from ._subscription import UNRESOLVED_OFFSET, Consumer, Subscription
 from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError, copy_error
 from .values import EARLIEST, Ended, FollowEvent, Position, Record, convert_position
@@ -95,18 +95,13 @@ class Follow(_RecordIterator):
     """
 
     def __init__(
-        self,
-        table: FollowTable,
-        stream: str,
-        start: Position,
-        is_headers_only: bool,
-        end_offset: int = MAX_INT64,
+        self, table: FollowTable, stream: str, start: Position, is_headers_only: bool
     ) -> None:
         encode_stream_name(stream)
         self._end_reason: ErrorCode | None = None
         super().__init__(table, is_headers_only)
         try:
-            self._subscription = Subscription(self._consumer, stream, start, end_offset)
+            self._subscription = Subscription(self._consumer, stream, start)
             self._consumer.add_subscription(self._subscription)
         except BaseException:
             self.close()
