@@ -59,7 +59,7 @@ final class RunOperation {
         completion.join();
       }
       case "lag" -> {
-        List<StreamLag> lags = client.listLags(prefix, "c", Integer.MAX_VALUE).join();
+        List<StreamLag> lags = client.listLags(prefix, "c", 1000).join();
         count.set(lags.stream().mapToLong(StreamLag::lag).sum());
       }
       case "delete-prefix" -> count.set(client.deletePrefix(prefix).join());

@@ -45,7 +45,7 @@ async def run_operation(client: Client, lines: list[str]) -> int:
         case "follow-prefix":
             return await count_records(client.follow_prefix(prefix), int(expected_count))
         case "lag":
-            return sum(lag.lag for lag in await client.list_lags(prefix, "c"))
+            return sum(lag.lag for lag in await client.list_lags(prefix, "c", limit=1000))
         case "delete-prefix":
             return await client.delete_prefix(prefix)
     raise ValueError(f"unknown operation {operation!r}")

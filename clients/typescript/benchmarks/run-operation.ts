@@ -36,7 +36,7 @@ const operations: Record<string, () => Promise<unknown>> = {
   },
   "follow-prefix": () => countRecords(client.followPrefix(prefix), Number(expectedCount)),
   async lag() {
-    for (const { lag } of await client.listLags(prefix, "c")) count += Number(lag);
+    for (const { lag } of await client.listLags(prefix, "c", { limit: 1000 })) count += Number(lag);
   },
   async "delete-prefix"() {
     count = await client.deletePrefix(prefix);
