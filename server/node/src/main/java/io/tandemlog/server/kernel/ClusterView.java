@@ -44,6 +44,14 @@ public interface ClusterView {
     return 1;
   }
 
+  /**
+   * Returns whether some partitions can lose their majority while the others serve. Only then is it
+   * worth latency to keep a transaction in doubt off a busy stream.
+   */
+  default boolean canHavePartialOutage() {
+    return getNodeCount() > 3;
+  }
+
   /** Returns the {@link ClusterTime}. It can step forward by years, so it measures no age. */
   long getClusterMicros();
 

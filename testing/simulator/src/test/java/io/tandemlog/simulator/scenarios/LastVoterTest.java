@@ -93,9 +93,7 @@ class LastVoterTest {
 
   @Test
   void busyInboxOfASenderIsFreedFromAnUnavailableReceiver() {
-    for (int index = 0; index < 10; index++) {
-      rawClient.commit(RawClient.Commit.of(10 + index, "", inbox, sender));
-    }
+    makeStreamBusy(sender);
     assertOutageOfReceiverFreesSender(RawClient.Commit.of(20, "lost", sender, inbox));
   }
 
@@ -115,10 +113,7 @@ class LastVoterTest {
 
   @Test
   void silentSenderWithAPredecessorDoesNotBlockABusyInbox() {
-    String otherSender = scenario.findStream(participant, "other");
-    for (int index = 0; index < 10; index++) {
-      rawClient.commit(RawClient.Commit.of(10 + index, "", otherSender, inbox));
-    }
+    makeStreamBusy(inbox);
     scenario.holdMessages(coordinator, participant);
     rawClient.sendCommit(RawClient.Commit.of(20, "slow", sender, inbox).withPredecessor());
     scenario.runFor(10 * MILLISECOND);
@@ -187,6 +182,12 @@ class LastVoterTest {
     scenario.runFor(STEP_NANOS);
 
     assertThat(other).isCompleted();
+  }
+
+  private void makeStreamBusy(String stream) {
+    for (int index = 0; index < 10; index++) {
+      rawClient.commit(RawClient.Commit.of(10 + index, "", "other-" + index, stream));
+    }
   }
 
   /** Heals the network 500 ms after another record for {@code stream} has begun to wait. */

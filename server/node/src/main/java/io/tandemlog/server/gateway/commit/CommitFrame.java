@@ -279,30 +279,46 @@ public final class CommitFrame {
    * one fails. See {@code journal/decisions/last-voter.md}.
    *
    * @param hasTwoPredecessors whether a participant that votes last would make a long chain serial
-   * @param overdueOrder see {@link CommitScheduler#compareOverdueTimes}. The other side votes last.
    */
-  void selectLastVoter(boolean hasTwoPredecessors, int overdueOrder) {
-    int coordinatorWrites = 0;
-    int participantWrites = 0;
+  void selectLastVoter(
+      GatewayCommit commit, boolean hasTwoPredecessors, CommitScheduler scheduler) {
+    int coordinatorWrites = getHighestInboxCount(/* isCoordinator= */ true);
+    int participantWrites = getHighestInboxCount(/* isCoordinator= */ false);
     for (int i = 0; i < streamCount; i++) {
-      int nameHash = getSortedPart(i).nameHash;
-      if (getSortedPartition(i) == coordinator) {
-        coordinatorWrites = Math.max(coordinatorWrites, inboxCounts.getCount(nameHash));
-      } else {
-        participantWrites = Math.max(participantWrites, inboxCounts.getCount(nameHash));
-      }
+      int nameHash = parts.get(i).nameHash;
       if (nameHash != senderNameHash) {
-        inboxCounts.recordWrite(nameHash);
+        inboxCounts.recordWrite(nameHash, senderNameHash);
       }
     }
+    boolean isCoordinatorBusier = InboxCounts.isBusier(coordinatorWrites, participantWrites);
+    boolean isParticipantBusier = InboxCounts.isBusier(participantWrites, coordinatorWrites);
+    int overdueOrder = scheduler.compareOverdue(commit, isCoordinatorBusier || isParticipantBusier);
     if (participantCount > 1 || overdueOrder != 0) {
       isCoordinatorLast = participantCount > 1 || overdueOrder < 0;
     } else if (previousDistance == 0) {
-      isCoordinatorLast = InboxCounts.isBusier(coordinatorWrites, participantWrites);
+      isCoordinatorLast = isCoordinatorBusier;
     } else {
-      isCoordinatorLast =
-          hasTwoPredecessors || !InboxCounts.isBusier(participantWrites, coordinatorWrites);
+      isCoordinatorLast = hasTwoPredecessors || !isParticipantBusier;
     }
+  }
+
+  /** Returns the count of the only participant's inbox if that should vote last, or else 0. */
+  int getBusyInboxCount() {
+    if (participantCount != 1) {
+      return 0;
+    }
+    int count = getHighestInboxCount(/* isCoordinator= */ false);
+    return InboxCounts.isBusier(count, getHighestInboxCount(/* isCoordinator= */ true)) ? count : 0;
+  }
+
+  private int getHighestInboxCount(boolean isCoordinator) {
+    int count = 0;
+    for (int i = 0; i < streamCount; i++) {
+      if ((getSortedPartition(i) == coordinator) == isCoordinator) {
+        count = Math.max(count, inboxCounts.getCount(getSortedPart(i).nameHash));
+      }
+    }
+    return count;
   }
 
   /** Writes the PREPARE message for one of the partitions from {@link #listPartitions}. */

@@ -31,6 +31,8 @@ public final class CommitScheduler {
   /** After this, the transactions for a stalled partition no longer fill the clients' windows. */
   private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   /** A successor enters a queue only after its predecessor was sent, but keeps its turn. */
   private static final Comparator<Ticket> TICKET_ORDER =
       Comparator.comparingLong(ticket -> ticket.commit.sequence());
@@ -110,6 +112,7 @@ public final class CommitScheduler {
                   && cluster.getLeader(stage.partitionId) == ClusterView.NO_NODE);
       if (!stage.queue.isEmpty()) {
         serveFirst(stage);
+        markReady(stage);
       }
       while (!stage.queue.isEmpty()
           && (hasNoRoute
@@ -138,7 +141,7 @@ public final class CommitScheduler {
   }
 
   static int getPartitionId(GatewayCommit commit, int stageIndex) {
-    return stageIndex == 0 ? WHOLE_GATEWAY : commit.partitions()[stageIndex - 1];
+    return stageIndex <= 0 ? WHOLE_GATEWAY : commit.partitions()[stageIndex - 1];
   }
 
   /** Returns the first stage from {@code startIndex} at which {@code commit} has to wait. */
@@ -155,14 +158,47 @@ public final class CommitScheduler {
   /**
    * Returns a positive value if the coordinator is more overdue than the first participant, and a
    * negative one in the opposite case. A silent failure shows here long before its route is lost.
+   *
+   * @param hasBusySide asks for more evidence, because a busy stream would then vote first
    */
-  int compareOverdueTimes(GatewayCommit commit) {
+  int compareOverdue(GatewayCommit commit, boolean hasBusySide) {
     int[] partitions = commit.partitions();
-    return partitions.length < 2
-        ? 0
-        : Long.compare(
-            getPartitionStage(partitions[0]).limit.getOverdueNanos(commit.sentNanos()),
-            getPartitionStage(partitions[1]).limit.getOverdueNanos(commit.sentNanos()));
+    if (partitions.length < 2) {
+      return 0;
+    }
+    boolean isCoordinatorOverdue = isOverdue(partitions[0], /* isEager= */ !hasBusySide);
+    boolean isParticipantOverdue = isOverdue(partitions[1], /* isEager= */ !hasBusySide);
+    return isCoordinatorOverdue && isParticipantOverdue && !hasBusySide
+        ? getPartitionStage(partitions[0])
+            .limit
+            .compareSilence(getPartitionStage(partitions[1]).limit)
+        : Boolean.compare(isCoordinatorOverdue, isParticipantOverdue);
+  }
+
+  /** Returns whether this loop has too little traffic to know if the coordinator has failed. */
+  boolean hasUntestedCoordinator(GatewayCommit commit) {
+    return getPartitionStage(commit.partitions()[0]).limit.isUntested(context.loop().getNanos());
+  }
+
+  /** Returns about how long a commit takes at present. */
+  long getLatencyNanos() {
+    return Math.max(MIN_LATENCY_NANOS, loopStage.limit.getLatestLatencyNanos());
+  }
+
+  /** Returns whether a partition of {@code commit} has committed nothing for unusually long. */
+  boolean hasOverduePartition(GatewayCommit commit) {
+    for (int partitionId : commit.partitions()) {
+      if (isOverdue(partitionId, /* isEager= */ !commit.isPipelined())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isOverdue(int partitionId, boolean isEager) {
+    return getPartitionStage(partitionId)
+        .limit
+        .isOverdue(context.loop().getNanos(), isEager && context.cluster().canHavePartialOutage());
   }
 
   /** Reports a transaction that has waited for an outage, and that many more will follow. */
@@ -241,10 +277,20 @@ public final class CommitScheduler {
     long nowNanos = context.loop().getNanos();
     while (!readyStages.isEmpty()) {
       Stage stage = readyStages.removeFirst();
-      while (!stage.queue.isEmpty() && stage.limit.hasCapacity(nowNanos)) {
+      while (!stage.queue.isEmpty() && stage.limit.hasCapacity(nowNanos) && !isSuspect(stage)) {
         serveFirst(stage);
       }
     }
+  }
+
+  /** The results that release a ticket can arrive just before their node stops being suspect. */
+  private boolean isSuspect(Stage stage) {
+    ClusterView cluster = context.cluster();
+    int nodeId =
+        stage.partitionId == WHOLE_GATEWAY
+            ? ClusterView.NO_NODE
+            : cluster.getLeader(stage.partitionId);
+    return nodeId != ClusterView.NO_NODE && cluster.isPeerSuspect(nodeId);
   }
 
   private static Ticket takeTicket(Stage stage) {
@@ -256,6 +302,11 @@ public final class CommitScheduler {
   private void serveFirst(Stage stage) {
     Ticket ticket = takeTicket(stage);
     int stageIndex = findFullStage(ticket.commit, ticket.stageIndex + 1, context.loop().getNanos());
+    for (int index = ticket.stageIndex + 1;
+        stageIndex == NO_STAGE && index <= ticket.commit.partitions().length;
+        index++) {
+      stageIndex = isSuspect(getStage(ticket.commit, index)) ? index : NO_STAGE;
+    }
     if (stageIndex == NO_STAGE) {
       ticket.sender.sendCommit(ticket.commit);
     } else {

@@ -130,12 +130,14 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       int chargedBytes = Math.max(frameBytes, frame.estimateMemoryBytes());
       sampledFrameBytes += frameBytes;
       sampledChargedBytes += chargedBytes;
+      GatewayCommit predecessor = findInFlight(frame.getPreviousSequence());
       GatewayCommit commit =
           new GatewayCommit(
               sequence,
               frame.getContentDigest(),
               chargedBytes,
               frame.getPreviousSequence() != 0,
+              predecessor != null && predecessor.isPipelined(),
               /* isBulk= */ false,
               partitions,
               nowNanos,
@@ -173,20 +175,21 @@ public final class ConnectionCommits implements HeldCommits.Owner {
   }
 
   @Override
-  public boolean isInFlight(long sequence) {
-    return inFlight.containsKey(sequence);
+  public @Nullable GatewayCommit findInFlight(long sequence) {
+    return sequence == 0 ? null : inFlight.get(sequence);
   }
 
   @Override
-  public void sendHeld(GatewayCommit commit, ByteBuf body) throws InvalidRequestException {
+  public void sendHeld(GatewayCommit commit, ByteBuf body, boolean isPipelined)
+      throws InvalidRequestException {
     frame.parseBody(clientId, commit.sequence(), body, access);
     frame.raiseWatermark(watermark);
     // After any other answer for its predecessor, it would have been refused.
-    if (frame.getPreviousSequence() != 0 && !isInFlight(frame.getPreviousSequence())) {
+    if (frame.getPreviousSequence() != 0 && findInFlight(frame.getPreviousSequence()) == null) {
       frame.replacePredecessor(services.upstream().getSeenTimestamp());
     }
     // The partition map may have changed.
-    GatewayCommit sent = commit.withRoute(frame.listPartitions(), context.loop().getNanos());
+    GatewayCommit sent = commit.withRoute(frame, isPipelined, context.loop().getNanos());
     checkRoutes(sent);
     checkDisks(sent);
     sendPrepares(sent, /* refusal= */ null);
@@ -231,7 +234,9 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       }
       beginResult(sequence).writeBytes(body);
       output.endFrame();
-      if (status != CommitStatus.COMMITTED) {
+      if (status == CommitStatus.COMMITTED) {
+        held.onCommitted(sequence);
+      } else {
         held.onNotCommitted(sequence);
       }
     }
@@ -448,8 +453,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
   /** Sends the transaction in the shared frame. With a {@code refusal}, no leader prepares it. */
   private void sendPrepares(GatewayCommit commit, @Nullable ErrorDetail refusal)
       throws InvalidRequestException {
-    long previousSequence = frame.getPreviousSequence();
-    GatewayCommit predecessor = previousSequence == 0 ? null : inFlight.get(previousSequence);
+    GatewayCommit predecessor = findInFlight(frame.getPreviousSequence());
     if (predecessor != null) {
       // Behind a predecessor in doubt, it would block its other streams until its hold times out.
       for (int partitionId : predecessor.partitions()) {
@@ -459,8 +463,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       }
     }
     validateContent();
-    frame.selectLastVoter(
-        predecessor != null && predecessor.hasPredecessor(), scheduler.compareOverdueTimes(commit));
+    frame.selectLastVoter(commit, predecessor != null && predecessor.hasPredecessor(), scheduler);
     // A successor must reach the coordinator after its predecessor, and so takes the same lane.
     int coordinator = commit.partitions()[0];
     boolean isBulk =

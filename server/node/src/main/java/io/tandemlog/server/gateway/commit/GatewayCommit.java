@@ -3,6 +3,7 @@ package io.tandemlog.server.gateway.commit;
 /**
  * A transmission that the gateway has accepted and not answered.
  *
+ * @param isPipelined whether its chain is too fast to wait for results; see {@link HeldCommits}
  * @param isBulk whether its coordinator's PREPARE was sent on the bulk lane
  * @param partitions the coordinator first
  * @param sentNanos when its PREPAREs were sent, or {@code arrivalNanos} while it is held
@@ -13,19 +14,22 @@ record GatewayCommit(
     int contentDigest,
     int chargedBytes,
     boolean hasPredecessor,
+    boolean isPipelined,
     boolean isBulk,
     int[] partitions,
     long arrivalNanos,
     long sentNanos) {
 
-  GatewayCommit withRoute(int[] newPartitions, long newSentNanos) {
+  /** Returns a held transaction as it is sent, now that {@code frame} has it again. */
+  GatewayCommit withRoute(CommitFrame frame, boolean isNowPipelined, long newSentNanos) {
     return new GatewayCommit(
         sequence,
         contentDigest,
         chargedBytes,
-        hasPredecessor,
+        frame.getPreviousSequence() != 0,
+        isNowPipelined,
         isBulk,
-        newPartitions,
+        frame.listPartitions(),
         arrivalNanos,
         newSentNanos);
   }
@@ -36,6 +40,7 @@ record GatewayCommit(
         contentDigest,
         chargedBytes,
         hasPredecessor,
+        isPipelined,
         /* isBulk= */ true,
         partitions,
         arrivalNanos,

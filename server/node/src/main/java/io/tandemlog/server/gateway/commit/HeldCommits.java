@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A coordinator aborts a transaction whose predecessor it does not know. So a successor waits
  * while its predecessor is held, and is refused here if that does not commit.
+ *
+ * <p>A participant of a pipelined chain votes first, and is then blocked for as long as the
+ * coordinator waits or is unavailable. So a successor waits for its predecessor's result if that
+ * has an overdue partition, or if its own inbox is busy. The busier the inbox, the more <em>chain
+ * delay</em> it justifies: the sum of the waits of the chain's transactions since it last had none
+ * held. A chain that reaches the highest is <em>pipelined</em> until it has none in flight.
  */
 final class HeldCommits implements CommitScheduler.Sender {
   static final ErrorDetail PREDECESSOR_REFUSED =
@@ -28,6 +34,10 @@ final class HeldCommits implements CommitScheduler.Sender {
   private static final long LONG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_REFUSED_SEQUENCES = 1024;
+
+  private static final long DELAY_NANOS_PER_INBOX_COUNT = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long MAX_CHAIN_DELAY_NANOS =
+      InboxCounts.MAX_COUNT * DELAY_NANOS_PER_INBOX_COUNT;
 
   private final CommitServices services;
   private final CommitScheduler scheduler;
@@ -43,6 +53,10 @@ final class HeldCommits implements CommitScheduler.Sender {
   /** The transactions that have waited for an outage take turns with the connection's others. */
   private final Flow backlogFlow = new Flow();
 
+  /** The transactions that wait only for a result. They have the turns of {@code newFlow}. */
+  private final Flow resultFlow = new Flow();
+
+  private final List<Flow> flows = List.of(newFlow, backlogFlow, resultFlow);
   private boolean hasRefusalSinceTick;
 
   /** The transactions that share one turn in each queue. */
@@ -77,21 +91,41 @@ final class HeldCommits implements CommitScheduler.Sender {
 
   /** The connection, which has the transactions in flight and answers the client. */
   interface Owner {
-    boolean isInFlight(long sequence);
+    @Nullable GatewayCommit findInFlight(long sequence);
 
     /** {@code body} starts after the frame's sequence, and is valid during the call. */
-    void sendHeld(GatewayCommit commit, ByteBuf body) throws InvalidRequestException;
+    void sendHeld(GatewayCommit commit, ByteBuf body, boolean isPipelined)
+        throws InvalidRequestException;
 
     void refuseHeld(GatewayCommit commit, ErrorDetail error);
   }
 
-  /**
-   * A held transaction.
-   *
-   * @param awaitedPartition what it, or its first held predecessor, waited for at its arrival
-   */
-  private record Held(
-      Ticket ticket, Flow flow, long previousSequence, int awaitedPartition, ByteBuf body) {}
+  /** A held transaction. */
+  private static final class Held {
+    final Ticket ticket;
+    final Flow flow;
+    final long previousSequence;
+    final ByteBuf body;
+
+    /** What it, or its first held predecessor, waited for at its arrival. */
+    int awaitedPartition;
+
+    /** The chain delay up to which it waits for its predecessor's result. */
+    long maxDelayNanos;
+
+    long chainDelayNanos;
+    boolean mayBeInDoubt;
+
+    /** Whether its ticket is queued only once its predecessor, which is in flight, commits. */
+    boolean awaitsResult;
+
+    Held(Ticket ticket, Flow flow, long previousSequence, ByteBuf body) {
+      this.ticket = ticket;
+      this.flow = flow;
+      this.previousSequence = previousSequence;
+      this.body = body;
+    }
+  }
 
   HeldCommits(CommitServices services, Owner owner) {
     this.services = services;
@@ -121,52 +155,117 @@ final class HeldCommits implements CommitScheduler.Sender {
         mayBeInDoubt
             ? CommitScheduler.NO_STAGE
             : scheduler.findFullStage(commit, 0, commit.arrivalNanos());
-    if (stageIndex == CommitScheduler.NO_STAGE && !hasHeld()) {
-      return false;
-    }
-    Flow flow = frame.isBacklog() ? backlogFlow : newFlow;
-    Held predecessor = findHeld(previousSequence);
+    Held predecessor = previousSequence != 0 && hasHeld() ? findHeld(previousSequence) : null;
     // Once a predecessor's result has reached the client, its coordinator may forget it.
-    boolean isPredecessorAnswered = previousSequence != 0 && !owner.isInFlight(previousSequence);
-    if (predecessor == null && (stageIndex == CommitScheduler.NO_STAGE || isPredecessorAnswered)) {
-      flow.passedCount++;
+    boolean isPredecessorAnswered =
+        previousSequence != 0
+            && predecessor == null
+            && owner.findInFlight(previousSequence) == null;
+    long maxDelayNanos =
+        previousSequence == 0 || commit.isPipelined()
+            ? 0
+            : frame.getBusyInboxCount() * DELAY_NANOS_PER_INBOX_COUNT;
+    boolean isChained =
+        predecessor != null || shouldAwaitResult(previousSequence, mayBeInDoubt, maxDelayNanos);
+    boolean isPredecessorLimited = predecessor != null && !predecessor.flow.equals(resultFlow);
+    boolean isLimited =
+        isPredecessorLimited || (stageIndex != CommitScheduler.NO_STAGE && !isPredecessorAnswered);
+    Flow turnFlow = frame.isBacklog() ? backlogFlow : newFlow;
+    if (!isLimited && !isChained) {
+      boolean hasLimited = newFlow.heldBytes + backlogFlow.heldBytes > 0;
+      turnFlow.passedCount += hasLimited || stageIndex != CommitScheduler.NO_STAGE ? 1 : 0;
       return false;
     }
-    flow.blockedCount++;
     int awaitedPartition =
-        predecessor != null
-            ? predecessor.awaitedPartition
+        isPredecessorLimited
+            ? requireNonNull(predecessor).awaitedPartition
             : CommitScheduler.getPartitionId(commit, stageIndex);
-    // A backlog gets half of the window, so each flow keeps half of its part for other partitions.
-    long maxHeldBytes = services.budget().getMaxWindowBytes() / 4;
-    if (awaitedPartition != CommitScheduler.WHOLE_GATEWAY
-        && flow.delaysOthers(maxHeldBytes, commit.arrivalNanos())) {
-      throw new InvalidRequestException(services.createOverloadError(awaitedPartition));
+    if (isLimited) {
+      checkDelayOfOthers(turnFlow, awaitedPartition, commit.arrivalNanos());
     }
-    Ticket ticket = new Ticket(commit, flow, this);
     int length = body.writerIndex() - startIndex;
     ByteBuf copy = services.context().loop().getAllocator().buffer(length, length);
-    addHeld(
+    Held held =
         new Held(
-            ticket,
-            flow,
+            new Ticket(commit, turnFlow, this),
+            isLimited ? turnFlow : resultFlow,
             previousSequence,
-            awaitedPartition,
-            copy.writeBytes(body, startIndex, length)));
+            copy.writeBytes(body, startIndex, length));
+    held.awaitedPartition = awaitedPartition;
+    held.mayBeInDoubt = mayBeInDoubt;
+    held.maxDelayNanos = maxDelayNanos;
+    addHeld(held);
     if (predecessor == null) {
-      scheduler.addTicket(ticket, stageIndex);
+      queueOrAwaitResult(held, commit.isPipelined() ? MAX_CHAIN_DELAY_NANOS : 0, stageIndex);
     }
     return true;
   }
 
+  /** Records that {@code sequence} has committed, so that a successor that waits for it is sent. */
+  void onCommitted(long sequence) {
+    Held first = hasHeld() ? heldByPredecessor.get(sequence) : null;
+    if (first != null && first.awaitsResult) {
+      first.awaitsResult = false;
+      for (Held held = first;
+          held != null && first.chainDelayNanos < MAX_CHAIN_DELAY_NANOS;
+          held = heldByPredecessor.get(held.ticket.commit.sequence())) {
+        first.chainDelayNanos += scheduler.getLatencyNanos();
+      }
+      scheduler.addTicket(first.ticket, /* stageIndex= */ 0);
+    }
+  }
+
+  /** Refuses a transaction that has to wait for a limit, if it should wait in the client. */
+  private void checkDelayOfOthers(Flow flow, int awaitedPartition, long nowNanos)
+      throws InvalidRequestException {
+    flow.blockedCount++;
+    // A backlog gets half of the window, so each flow keeps half of its part for other partitions.
+    long maxHeldBytes = services.budget().getMaxWindowBytes() / 4;
+    if (awaitedPartition != CommitScheduler.WHOLE_GATEWAY
+        && flow.delaysOthers(maxHeldBytes, nowNanos)) {
+      throw new InvalidRequestException(services.createOverloadError(awaitedPartition));
+    }
+  }
+
+  /** Continues with {@code held}, whose predecessor is not held. */
+  private void queueOrAwaitResult(Held held, long chainDelayNanos, int stageIndex) {
+    held.chainDelayNanos = chainDelayNanos;
+    held.awaitsResult = shouldAwaitResult(held);
+    if (held.awaitsResult) {
+      services.context().counters().increment("commit.held_for_predecessor");
+    } else {
+      scheduler.addTicket(held.ticket, Math.max(0, stageIndex));
+    }
+  }
+
+  private boolean shouldAwaitResult(Held held) {
+    return shouldAwaitResult(
+        held.previousSequence, held.mayBeInDoubt, held.maxDelayNanos - held.chainDelayNanos);
+  }
+
+  /** {@code allowedNanos} is how much more chain delay the successor's inbox justifies. */
+  private boolean shouldAwaitResult(
+      long previousSequence, boolean mayBeInDoubt, long allowedNanos) {
+    GatewayCommit predecessor = owner.findInFlight(previousSequence);
+    if (predecessor == null || !services.context().cluster().canHavePartialOutage()) {
+      return false;
+    }
+    // Its predecessor may wait for a retransmission. But a client that has just moved here can
+    // have long chains for a failed coordinator.
+    return mayBeInDoubt
+        ? scheduler.hasUntestedCoordinator(predecessor)
+        : allowedNanos > scheduler.getLatencyNanos() || scheduler.hasOverduePartition(predecessor);
+  }
+
   @Override
   public void sendCommit(GatewayCommit commit) {
+    long chainDelayNanos = requireNonNull(findHeld(commit.sequence())).chainDelayNanos;
     ByteBuf body = removeHeld(commit.sequence());
     try {
-      owner.sendHeld(commit, body);
+      owner.sendHeld(commit, body, chainDelayNanos >= MAX_CHAIN_DELAY_NANOS);
       Held successor = heldByPredecessor.get(commit.sequence());
       if (successor != null) {
-        scheduler.addTicket(successor.ticket, /* stageIndex= */ 0);
+        queueOrAwaitResult(successor, chainDelayNanos, /* stageIndex= */ 0);
       }
     } catch (InvalidRequestException e) {
       owner.refuseHeld(commit, e.getError());
@@ -202,7 +301,7 @@ final class HeldCommits implements CommitScheduler.Sender {
   /** Returns the bytes that wait for a partition, and not only for the whole loop. */
   long countBytesForPartitions() {
     long bytes = 0;
-    for (Flow flow : List.of(newFlow, backlogFlow)) {
+    for (Flow flow : flows) {
       for (Held held : flow.heldBySequence.values()) {
         boolean waitsForPartition =
             held.awaitedPartition != CommitScheduler.WHOLE_GATEWAY
@@ -219,12 +318,17 @@ final class HeldCommits implements CommitScheduler.Sender {
       refusedSequences.trim();
     }
     hasRefusalSinceTick = false;
+    for (Held held : resultFlow.heldBySequence.values()) {
+      if (held.awaitsResult && !shouldAwaitResult(held)) {
+        queueOrAwaitResult(held, held.chainDelayNanos, /* stageIndex= */ 0);
+      }
+    }
     newFlow.decayCounts();
     backlogFlow.decayCounts();
   }
 
   void close() {
-    for (Flow flow : List.of(newFlow, backlogFlow)) {
+    for (Flow flow : flows) {
       while (!flow.heldBySequence.isEmpty()) {
         removeHeld(flow.heldBySequence.firstLongKey()).release();
       }
@@ -232,12 +336,13 @@ final class HeldCommits implements CommitScheduler.Sender {
   }
 
   private boolean hasHeld() {
-    return newFlow.heldBytes + backlogFlow.heldBytes > 0;
+    return newFlow.heldBytes + backlogFlow.heldBytes + resultFlow.heldBytes > 0;
   }
 
   private @Nullable Held findHeld(long sequence) {
     Held held = newFlow.heldBySequence.get(sequence);
-    return held != null ? held : backlogFlow.heldBySequence.get(sequence);
+    held = held != null ? held : backlogFlow.heldBySequence.get(sequence);
+    return held != null ? held : resultFlow.heldBySequence.get(sequence);
   }
 
   private void checkPredecessor(long sequence, long previousSequence)

@@ -45,6 +45,8 @@ final class InFlightLimit {
   private static final int STALL_COUNT = 16;
   private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long EAGER_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final long UNKNOWN_NANOS = Long.MAX_VALUE / 16;
 
   private final LongSupplier getClusterMicros;
@@ -58,6 +60,8 @@ final class InFlightLimit {
   // The first transmission since the last commit. Unlike a stall, no abort or timeout ends that.
   private boolean awaitsCommit;
   private long firstUncommittedNanos;
+  private long lastSentNanos;
+  private long lastCommitNanos;
 
   private long latestLatencyNanos;
   private long lowestLatencyNanos = UNKNOWN_NANOS;
@@ -100,6 +104,7 @@ final class InFlightLimit {
     limitBytes = this.maxLimitBytes;
     roundStartNanos = nowNanos;
     nextProbeNanos = nowNanos;
+    lastCommitNanos = nowNanos - UNKNOWN_NANOS;
   }
 
   /**
@@ -123,12 +128,35 @@ final class InFlightLimit {
         : nowNanos - firstUnansweredNanos - MIN_STALL_NANOS - 2 * baseLatencyNanos;
   }
 
-  /** Returns the time without a commit if one is overdue, even of one transaction, or else 0. */
-  long getOverdueNanos(long nowNanos) {
-    long allowedNanos =
-        MIN_STALL_NANOS + 2 * (baseLatencyNanos == UNKNOWN_NANOS ? 0 : baseLatencyNanos);
-    long elapsedNanos = nowNanos - firstUncommittedNanos;
-    return awaitsCommit && elapsedNanos > allowedNanos ? elapsedNanos : 0;
+  /**
+   * Returns whether a commit is overdue, even of one transaction.
+   *
+   * @param isEager allows a short margin, for a choice that costs little if the path is only slow
+   */
+  boolean isOverdue(long nowNanos, boolean isEager) {
+    return awaitsCommit && nowNanos - firstUncommittedNanos > getAllowedSilenceNanos(isEager);
+  }
+
+  /** Returns whether no commit has shortly preceded the present transmissions, or followed them. */
+  boolean isUntested(long nowNanos) {
+    long idleNanos = (awaitsCommit ? firstUncommittedNanos : nowNanos) - lastCommitNanos;
+    return idleNanos > getAllowedSilenceNanos(/* isEager= */ false);
+  }
+
+  private long getAllowedSilenceNanos(boolean isEager) {
+    return isEager && latestLatencyNanos > 0
+        ? EAGER_MARGIN_NANOS + 2 * Math.max(baseLatencyNanos, latestLatencyNanos)
+        : MIN_STALL_NANOS + 2 * (baseLatencyNanos == UNKNOWN_NANOS ? 0 : baseLatencyNanos);
+  }
+
+  /** Returns a positive value if this path has awaited a commit for longer than {@code other}. */
+  int compareSilence(InFlightLimit other) {
+    return Long.signum(other.firstUncommittedNanos - firstUncommittedNanos);
+  }
+
+  /** Returns the lowest latency of the last round, or 0. */
+  long getLatestLatencyNanos() {
+    return latestLatencyNanos;
   }
 
   void chargeBytes(int bytes, long nowNanos) {
@@ -136,6 +164,7 @@ final class InFlightLimit {
       awaitsCommit = true;
       firstUncommittedNanos = nowNanos;
     }
+    lastSentNanos = nowNanos;
     inFlightBytes += bytes;
     peakBytes = Math.max(peakBytes, inFlightBytes);
     if (unansweredCount == 0) {
@@ -160,7 +189,13 @@ final class InFlightLimit {
     if (nowNanos - nextProbeNanos >= 0) {
       startProbeIfNeeded(nowNanos);
     }
-    awaitsCommit = false;
+    // A result can wait long for a publication, and then arrive from a partition that has failed.
+    // So an overdue path recovers only by its last transaction, or by one that was sent since.
+    awaitsCommit =
+        isOverdue(nowNanos, /* isEager= */ true)
+            && !isOverdue(sentNanos, /* isEager= */ true)
+            && sentNanos != lastSentNanos;
+    lastCommitNanos = nowNanos;
     long latencyNanos = nowNanos - sentNanos;
     totalLatencyNanos += latencyNanos;
     commitCount++;

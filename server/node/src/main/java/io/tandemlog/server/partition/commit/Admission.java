@@ -41,6 +41,9 @@ final class Admission {
   /** A smaller payload would keep the buffer of a whole batch of messages. */
   private static final int MAX_COPIED_BYTES = 256 << 10;
 
+  /** A stream with this many unpublished writes counts as busy. */
+  private static final int BUSY_PENDING_COUNT = 4;
+
   final Conditions conditions;
 
   /** Whether a {@link SplitDrain} is running. */
@@ -148,20 +151,34 @@ final class Admission {
           attempt.getPrepare().getKey() == null
               ? null
               : new KeyChecker.Lookup(attempt.getPrepare(), candidate);
+      loadStreams(candidate);
       candidate.awaitsVote =
           attempt.isLastVoter()
               && !attempt.isCoordinator()
               && (attempt.getPrepare().hasLargePeers()
+                  || hasBusyStream(attempt)
                   || lateCoordinators.get(attempt.votes.getPartition(0)));
       attempt.outcomeDueNanos =
           overlay.getNanos() + Timeouts.getRecoveryNanos(attempt.getPrepare());
-      loadStreams(candidate);
       if (isReady(candidate)) {
         executePrepare(candidate);
       } else {
         holdCandidate(candidate);
       }
     }
+  }
+
+  /**
+   * A PREPARE row without the vote would make such a stream wait for its slowest sender, and a next
+   * leader could not abort it.
+   */
+  private boolean hasBusyStream(Attempt attempt) {
+    for (PendingWrite write : attempt.writes) {
+      if (write.stream.getOverlay().getPendingCount() >= BUSY_PENDING_COUNT) {
+        return context.cluster().canHavePartialOutage();
+      }
+    }
+    return false;
   }
 
   /** Holds the coordinator's next PREPAREs until their votes arrive, as long as those are late. */
@@ -366,6 +383,10 @@ final class Admission {
     if (reason == null) {
       driver.logPrepare(
           attempt, overlay.clock.takeProposal(candidate.seenTimestamp), candidate.payload);
+      if (candidate.awaitsVote && attempt.isDecided() && !attempt.isAborted()) {
+        // The next leader then needs no vote either.
+        driver.logTimestamp(attempt);
+      }
     } else {
       driver.logFence(attempt, reason);
     }
@@ -412,16 +433,9 @@ final class Admission {
     if (rangeError != null) {
       return new AbortReason.Refusal(rangeError);
     }
-    int blockingPartition = overlay.findBlockingPartition(attempt);
-    if (blockingPartition >= 0) {
-      // Queued here, it would take the budgets of its client and its gateway for the whole outage.
-      overlay.countEvent("commit.refused_behind_outage");
-      String message =
-          "a stream of the transaction waits for an overdue vote of partition %d"
-              .formatted(blockingPartition);
-      return new AbortReason.Refusal(
-          new ErrorDetail(
-              ErrorCode.UNAVAILABLE, message, "", ErrorDetail.OUTAGE_CONDITION, blockingPartition));
+    ErrorDetail outageError = overlay.blockedStreams.checkWrites(attempt);
+    if (outageError != null) {
+      return new AbortReason.Refusal(outageError);
     }
     ErrorDetail error = conditions.checkWrites(attempt.writes, overlay.getNanos());
     return error != null ? new AbortReason.Refusal(error) : attempt.votes.getAbortReason();

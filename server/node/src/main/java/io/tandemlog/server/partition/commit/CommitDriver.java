@@ -328,8 +328,13 @@ public final class CommitDriver {
       return;
     }
     overlay.countEvent("commit.prepare_repeated");
-    if (!prepare.hasFlag(Prepare.VOTES_LAST_FLAG)) {
-      resolver.releaseLastVote(attempt);
+    if (attempt.isLastVoter() && !prepare.hasFlag(Prepare.VOTES_LAST_FLAG)) {
+      // The peer may withhold its vote too. A query releases that, and keeps the right to abort.
+      if (attempt.stage == Attempt.Stage.PREPARED) {
+        resolver.requestQuery(attempt);
+      } else {
+        resolver.releaseLastVote(attempt);
+      }
     }
     if (prepare.isCoordinator()
         && attempt.isComplete()
@@ -358,7 +363,7 @@ public final class CommitDriver {
       // Every peer of a commit has logged its PREPARE, so this query for offsets fences nothing.
       attempt.needsQuery |= attempt.isDecided();
       driver.advanceAttempt(attempt);
-      if (overlay.findBlockingPartition(attempt) >= 0) {
+      if (overlay.blockedStreams.isBlocked(attempt)) {
         messages.sendResend(gatewayNodeId, gatewayLoopIndex, attempt, prepare.contentDigest);
       }
     }

@@ -264,7 +264,7 @@ final class InDoubtResolver {
   }
 
   private boolean waitsForOutage(Attempt attempt) {
-    return overlay.findLeaderlessPeer(attempt) >= 0 || overlay.findBlockingPartition(attempt) >= 0;
+    return overlay.findLeaderlessPeer(attempt) >= 0 || overlay.blockedStreams.isBlocked(attempt);
   }
 
   /** A successor's vote takes up to three replication rounds, which slow syncs make long. */

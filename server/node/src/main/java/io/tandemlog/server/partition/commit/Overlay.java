@@ -34,6 +34,7 @@ final class Overlay {
   final LeaderMemory memory;
   final EntryWriter entries;
   final Watermarks watermarks;
+  final BlockedStreams blockedStreams;
   final Timeouts timeouts = new Timeouts();
 
   final RecentAttempts recentAttempts;
@@ -60,6 +61,7 @@ final class Overlay {
         new RecentAttempts(state.getTransactions().getMark(), context.loop().getNanos());
     clock = new LeaderClock(context.cluster(), state.getCeiling());
     dependencies = new DependencyLogger(services.peerWatermarks());
+    blockedStreams = new BlockedStreams(context);
     memory = new LeaderMemory(services);
     entries =
         new EntryWriter(
@@ -165,34 +167,6 @@ final class Overlay {
     for (int i = 0; i < attempt.votes.getCount(); i++) {
       if (context.cluster().getLeader(attempt.votes.getPartition(i)) == ClusterView.NO_NODE) {
         return attempt.votes.getPartition(i);
-      }
-    }
-    return -1;
-  }
-
-  /**
-   * Returns a partition for which one of the attempt's streams has waited longer than a failover
-   * takes, or -1. If it has a leader, it may itself wait for a third partition, which only time
-   * shows.
-   */
-  int findBlockingPartition(Attempt attempt) {
-    for (PendingWrite write : attempt.writes) {
-      PendingWrite first = write.stream.getFirstPending();
-      if (write.offset == PendingWrite.UNPUBLISHED
-          && first != null
-          && first.transaction instanceof Attempt blocker
-          && !blocker.isDecided()
-          && getNanos() - blocker.startNanos >= Timeouts.RECOVERY_NANOS) {
-        long overdueNanos =
-            Timeouts.MAX_RECOVERY_NANOS + Timeouts.getRecoveryNanos(blocker.getPrepare());
-        boolean isOverdue = getNanos() - blocker.startNanos >= overdueNanos;
-        for (int i = 0; i < blocker.votes.getCount(); i++) {
-          int peer = blocker.votes.getPartition(i);
-          if (!blocker.votes.hasAnyFlag(i, PeerVotes.VOTED)
-              && (isOverdue || context.cluster().getLeader(peer) == ClusterView.NO_NODE)) {
-            return peer;
-          }
-        }
       }
     }
     return -1;

@@ -40,6 +40,19 @@ class InFlightLimitTest {
   }
 
   @Test
+  void lateResultOfAnEarlierTransactionLeavesThePathOverdue() {
+    InFlightLimit limit = new InFlightLimit(1 << 20, () -> 0, 0);
+    limit.chargeBytes(100, MILLISECOND);
+    limit.chargeBytes(100, 200 * MILLISECOND);
+
+    limit.recordCommit(MILLISECOND, 300 * MILLISECOND);
+    assertThat(limit.isOverdue(300 * MILLISECOND, /* isEager= */ false)).isTrue();
+
+    limit.recordCommit(200 * MILLISECOND, 300 * MILLISECOND);
+    assertThat(limit.isOverdue(300 * MILLISECOND, /* isEager= */ false)).isFalse();
+  }
+
+  @Test
   void longerDistanceDuringAnOverloadCostsOnlyTheProbes() {
     limits = createLimits(4);
     runLoad(5_000);
