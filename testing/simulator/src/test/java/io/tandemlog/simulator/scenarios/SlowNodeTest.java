@@ -93,10 +93,15 @@ class SlowNodeTest {
     slowNodes.forEach(node -> setSlow(node, Cause.LINK, true));
     load.runFor(5 * SECOND);
     long transferCount = countTransfersExceptForLoad();
-    load.runFor(10 * SECOND);
+    for (int step = 0; step < 500; step++) {
+      load.runFor(20 * MILLISECOND);
+      assertThat(slowNodes).allMatch(node -> countLeaderships(node) == 0);
+    }
 
-    assertThat(slowNodes).allMatch(node -> countLeaderships(node) + load.countClients(node) == 0);
-    assertThat(countTransfersExceptForLoad()).isEqualTo(transferCount);
+    assertThat(slowNodes).allMatch(node -> load.countClients(node) == 0);
+    // If two nodes pass groups to the same third, one of them may take its own back.
+    assertThat(countTransfersExceptForLoad() - transferCount)
+        .isBetween(0L, scenario.getCount("cluster.leader_moved_for_load") / 2);
     assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(slowNodes.size());
 
     transferCount = scenario.getCount(TRANSFER_COUNTER);
