@@ -12,3 +12,6 @@ Seeds 202309 and 202338 later showed a fourth. The check of `HISTORY_CHANGED` to
 
 Seeds 9202892 and 9205130 (7ba909f6), the only failures among 20,000, showed a fifth. The recovery from an inconsistent replica had to finish within 90 s, while the simulator went on crashing nodes, 198 times in the first. A halted follower
 never had the time for its snapshot. The crashes now end after 90 s, and the usual limit starts then. In both seeds the snapshot is installed within 1 s. A recovery that is stuck without faults still fails.
+
+Seed 10003867 (305da8ed) reported a duplicate, and showed a sixth. A client with `failFast` got "the commit may still take effect" for its final probe, during a split. The simulator then committed a new object with the same content and no key,
+which is a second transaction. It now commits the same object again. In that seed the retry returns the first commit's offsets, and the checker is unchanged.

@@ -217,7 +217,8 @@ public final class Workload {
   /** Has every client commit once more. Only a definite answer about the content may stop it. */
   public void issueProbes() {
     for (RecordingClient client : clients) {
-      issueProbe(client, generator.createContent(generator.pickStream(), null));
+      Content content = generator.createContent(generator.pickStream(), null);
+      issueProbe(client, content, toTransaction(content));
     }
   }
 
@@ -432,11 +433,12 @@ public final class Workload {
     return cluster.getSettings().data().keyWindow().compareTo(LONG_TIMEOUT) < 0;
   }
 
-  private void issueProbe(RecordingClient client, Content content) {
+  /** A retry commits the same object, because the previous call may still take effect. */
+  private void issueProbe(RecordingClient client, Content content, Transaction transaction) {
     client.discardFailed(content.sender());
     client.commit(
         content,
-        toTransaction(content),
+        transaction,
         LONG_TIMEOUT,
         outcome -> {
           if (isRetryable(outcome)
@@ -447,7 +449,7 @@ public final class Workload {
                 100 * MILLISECOND,
                 () -> {
                   waitingProbeCount--;
-                  issueProbe(client, content);
+                  issueProbe(client, content, transaction);
                 });
           } else if (isRetryable(outcome)) {
             scheduler.schedule(
