@@ -58,3 +58,6 @@ My first guess was that overlapping the waits would let the followers catch up c
 A load above a follower's rate still leaves it at its backlog limit, and the status then says that it is catching up.
 
 `CheckpointBatchTest` has 12 partitions on one loop, and syncs and jobs of 10 ms. The follower's highest backlog is 29 entries. It was 137, and still growing.
+
+The kind of timeout remains. With quotas forced on, seed 1349 at 28b6f95d had syncs and reads of 12.8 ms, and a follower that read its unapplied entries back from the log, one or two at a time, 43 times a second.
+It applied 44% of its leader's entries. One read was always running, so reading ahead would not help, and the size of a read is that seed's memory budget. It is a known issue.
