@@ -1,8 +1,11 @@
 package io.tandemlog.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.kernel.NodeLoop;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's ordered event queues to every loop of its node, itself included. The events of an
@@ -12,62 +15,79 @@ import java.util.List;
 final class Mailboxes {
   private final List<? extends NodeLoop> loops;
   private final NodeLoop loop;
-  private final List<List<Runnable>> queues = new ArrayList<>();
+  private final int ownIndex;
+  private final @Nullable Events[] queues;
   private final Runnable flushTask = this::flushToOtherLoops;
   private final Runnable ownEventsTask = this::runOwnEvents;
 
   private boolean isFlushDeferred;
 
+  /** A class, because a capturing lambda is allocated by a native call; see server-jvm.options. */
+  private static final class Events implements Runnable {
+    private Runnable[] events = new Runnable[4];
+    private int count;
+
+    void addEvent(Runnable event) {
+      if (count == events.length) {
+        events = Arrays.copyOf(events, 4 * count);
+      }
+      events[count++] = event;
+    }
+
+    @Override
+    public void run() {
+      for (int i = 0; i < count; i++) {
+        events[i].run();
+      }
+    }
+  }
+
   Mailboxes(List<? extends NodeLoop> loops, int loopIndex) {
     this.loops = loops;
     this.loop = loops.get(loopIndex);
-    loops.forEach(_ -> queues.add(new ArrayList<>()));
+    this.ownIndex = loopIndex;
+    queues = new Events[loops.size()];
   }
 
   /** Runs {@code event} on the loop {@code loopIndex}, never before this call returns. */
   void post(int loopIndex, Runnable event) {
-    List<Runnable> queue = queues.get(loopIndex);
-    if (loopIndex == getOwnIndex()) {
-      if (queue.isEmpty()) {
+    Events queue = queues[loopIndex];
+    if (queue == null) {
+      queue = new Events();
+      queues[loopIndex] = queue;
+      if (loopIndex == ownIndex) {
         loop.deferWork(ownEventsTask);
+      } else if (!isFlushDeferred) {
+        isFlushDeferred = true;
+        loop.deferHandOver(flushTask);
       }
-    } else if (!isFlushDeferred) {
-      isFlushDeferred = true;
-      loop.deferHandOver(flushTask);
     }
-    queue.add(event);
+    queue.addEvent(event);
   }
 
   /** Returns whether {@code event} is the last one posted to the loop, and is still here. */
   boolean isLastEvent(int loopIndex, Runnable event) {
-    List<Runnable> queue = queues.get(loopIndex);
-    return !queue.isEmpty() && queue.getLast().equals(event);
-  }
-
-  private int getOwnIndex() {
-    return loop.getIndex();
+    Events queue = queues[loopIndex];
+    return queue != null && queue.events[queue.count - 1].equals(event);
   }
 
   private void runOwnEvents() {
-    runEvents(takeEvents(getOwnIndex()));
+    takeEvents(ownIndex).run();
   }
 
   private void flushToOtherLoops() {
     isFlushDeferred = false;
 
-    for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
-      if (loopIndex != getOwnIndex() && !queues.get(loopIndex).isEmpty()) {
-        List<Runnable> events = takeEvents(loopIndex);
-        loops.get(loopIndex).execute(() -> runEvents(events));
+    for (int loopIndex = 0; loopIndex < queues.length; loopIndex++) {
+      if (loopIndex != ownIndex && queues[loopIndex] != null) {
+        loops.get(loopIndex).execute(takeEvents(loopIndex));
       }
     }
   }
 
-  private List<Runnable> takeEvents(int loopIndex) {
-    return queues.set(loopIndex, new ArrayList<>());
-  }
-
-  private static void runEvents(List<Runnable> events) {
-    events.forEach(Runnable::run);
+  private Events takeEvents(int loopIndex) {
+    Events queue = requireNonNull(queues[loopIndex]);
+    queues[loopIndex] = null;
+    return queue;
   }
 }
