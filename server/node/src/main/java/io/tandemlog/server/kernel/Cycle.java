@@ -143,7 +143,11 @@ public final class Cycle {
 
   /** Returns whether loops may share threads: they iterate per cycle, and expect no burst. */
   public boolean canShareThreads(long nowNanos) {
-    return getLengthNanos() > 0 && nowNanos - expectedLoadEndNanos >= 0;
+    return getLengthNanos() > 0 && !isLoadExpected(nowNanos);
+  }
+
+  public boolean isLoadExpected(long nowNanos) {
+    return nowNanos - expectedLoadEndNanos < 0;
   }
 
   /** Returns the average of about the last 80 ms, after {@code elapsedNanos} at {@code value}. */

@@ -55,6 +55,21 @@ class GatewayBalanceTest {
   }
 
   @Test
+  void imbalanceThatNoMoveCanReduceLetsLoopsShareThreads() {
+    for (int i = 0; i < 4; i++) {
+      FollowEvents.followStream(scenario.connectClient(), "inbox", Position.earliest());
+    }
+    scenario.runFor(20 * SECOND);
+
+    for (int step = 0; step < 10; step++) {
+      scenario.runFor(SECOND);
+      assertThat(scenario.cluster.getNodes())
+          .map(node -> node.getProcess().getLoop(0))
+          .noneMatch(loop -> loop.getCycle().isLoadExpected(loop.getNanos()));
+    }
+  }
+
+  @Test
   void lightClientsLeaveTheGatewayOfAHeavyOne() {
     SimulatedNode crowded = scenario.cluster.getNode(0);
     TandemClient heavy = scenario.connectClient(crowded);

@@ -29,10 +29,6 @@ import java.util.function.LongSupplier;
  * journal/decisions/gateway-balance.md}.
  */
 public final class GatewayBalancer {
-  /** Offers clients, and states the sender's load. */
-  private static final MessageType<Long> CLIENT_OFFER =
-      MessageType.ofLong(MessageId.CLIENT_OFFER, Lane.CONTROL);
-
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A node that has just started runs uncompiled code, and one that just woke may pause again. */
@@ -90,6 +86,20 @@ public final class GatewayBalancer {
     }
   }
 
+  /** States the sender's load, and the weight of its lightest movable client. */
+  private record ClientOffer(long load, long lightestWeight) {
+    static final MessageType<ClientOffer> TYPE =
+        MessageType.of(MessageId.CLIENT_OFFER, Lane.CONTROL, ClientOffer::read, ClientOffer::write);
+
+    private static ClientOffer read(ByteBuf input) {
+      return new ClientOffer(input.readLong(), input.readLong());
+    }
+
+    private void write(ByteBuf output) {
+      output.writeLong(load).writeLong(lightestWeight);
+    }
+  }
+
   /** Accepts an offer. */
   private record ClientRequest(long maxWeight, boolean isImbalanceSustained, long maxFollowBytes) {
     static final MessageType<ClientRequest> TYPE =
@@ -133,7 +143,7 @@ public final class GatewayBalancer {
     rebalancingEndNanos = lastTickNanos;
     Messenger messenger = context.messenger();
     messenger.register(BalancerMessages.ClientLoad.TYPE, (_, _, report) -> onLoad(report));
-    messenger.register(CLIENT_OFFER, (source, _, load) -> onOffer(source, load));
+    messenger.register(ClientOffer.TYPE, (source, _, offer) -> onOffer(source, offer));
     messenger.register(ClientRequest.TYPE, (source, _, request) -> onRequest(source, request));
     context.runPeriodically(INTERVAL_NANOS, this::onTick);
   }
@@ -150,7 +160,8 @@ public final class GatewayBalancer {
     }
     lastTickNanos = nowNanos;
     long load = getLoad();
-    if (findBusiestLoop((long) (MAX_WEIGHT_SHARE * load)) < 0 || view.isRecoveringFromFault()) {
+    long lightestWeight = Arrays.stream(lightestMovableWeights).min().orElseThrow();
+    if (lightestWeight > MAX_WEIGHT_SHARE * load || view.isRecoveringFromFault()) {
       return;
     }
     List<ProbeState> probeStates = List.copyOf(probes.getProbeStates());
@@ -158,7 +169,8 @@ public final class GatewayBalancer {
       ProbeState probeState =
           probeStates.get(context.loop().getRandom().nextInt(probeStates.size()));
       if (!probeState.isDown()) {
-        context.sendMessage(probeState.nodeId, CLIENT_OFFER, load);
+        context.sendMessage(
+            probeState.nodeId, ClientOffer.TYPE, new ClientOffer(load, lightestWeight));
       }
     }
   }
@@ -167,10 +179,12 @@ public final class GatewayBalancer {
     return context.getNanos() - lastTickNanos > INTERVAL_NANOS + PeerMonitor.PAUSE_NANOS;
   }
 
-  private void onOffer(int sourceId, long sourceLoad) {
-    long difference = sourceLoad - getLoad();
+  private void onOffer(int sourceId, ClientOffer offer) {
+    long difference = offer.load - getLoad();
+    long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
     boolean isRebalancing = context.getNanos() - rebalancingEndNanos < 0;
-    if (difference <= sourceLoad * (isRebalancing ? STOP_SHARE : START_SHARE)
+    if (difference <= offer.load * (isRebalancing ? STOP_SHARE : START_SHARE)
+        || offer.lightestWeight > maxWeight
         || context.getNanos() - nextAcceptNanos < 0
         || wasPaused()
         || !view.isAcceptingWrites()
@@ -189,7 +203,6 @@ public final class GatewayBalancer {
           // Catching up keeps the loops busy, and a new client would wait for them.
           if (report.replicas().stream()
               .allMatch(replica -> replica.isLeader() || replica.isCaughtUp())) {
-            long maxWeight = (long) (MAX_WEIGHT_SHARE * difference);
             if (isImbalanceSustained) {
               view.expectLoad();
             }
