@@ -58,6 +58,28 @@ public final class Wire {
   }
 
   public static long readVarint(ByteBuf input) {
+    int index = input.readerIndex();
+    // Each call of a buffer checks its bounds, so up to eight bytes are read together.
+    if (input.capacity() - index >= Long.BYTES) {
+      long word = input.getLongLE(index);
+      long endBits = ~word & 0x8080808080808080L;
+      int byteCount = Long.numberOfTrailingZeros(endBits) / Byte.SIZE + 1;
+      if (endBits != 0 && byteCount <= input.readableBytes()) {
+        input.readerIndex(index + byteCount);
+        return gatherBits(word & (endBits ^ (endBits - 1)));
+      }
+    }
+    return readVarintByBytes(input);
+  }
+
+  /** Returns the lower 7 bits of each byte of {@code word} as one value. */
+  private static long gatherBits(long word) {
+    long pairs = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+    long quads = (pairs & 0x00003FFF00003FFFL) | (pairs & 0x3FFF00003FFF0000L) >>> 2;
+    return (quads & 0x000000000FFFFFFFL) | (quads & 0x0FFFFFFF00000000L) >>> 4;
+  }
+
+  private static long readVarintByBytes(ByteBuf input) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = readByte(input);

@@ -1,6 +1,7 @@
 package io.tandemlog.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -26,7 +27,20 @@ class VarintTest {
         ByteBuf encoded = encodeVarint(value);
         assertThat(Wire.readVarint(encoded)).isEqualTo(value);
         assertThat(encoded.readerIndex()).isEqualTo(Wire.getVarintSize(value));
+
+        ByteBuf followed = Unpooled.buffer().writeBytes(encodeVarint(value));
+        assertThat(Wire.readVarint(followed.writeLong(random.nextLong()))).isEqualTo(value);
+        assertThat(followed.readableBytes()).isEqualTo(Long.BYTES);
       }
+    }
+  }
+
+  @Test
+  void bytesBeyondTheWriterIndexDoNotCompleteAValue() {
+    ByteBuf input = Unpooled.buffer(16).writeBytes(encodeVarint(624_485));
+    for (int length = 0; length < 3; length++) {
+      input.setIndex(0, length);
+      assertThatThrownBy(() -> Wire.readVarint(input)).isInstanceOf(MalformedFrameException.class);
     }
   }
 
