@@ -153,10 +153,13 @@ final class LogFollower {
 
   private void acknowledgeWhenDurable(long probeSequence, EntryDigest entry) {
     state.runWhenDurableInTerm(
-        () -> {
-          durableProbeSequence = Math.max(durableProbeSequence, probeSequence);
-          durableEntry = entry;
-          isAcknowledgementDue = true;
+        new Runnable() {
+          @Override
+          public void run() {
+            durableProbeSequence = Math.max(durableProbeSequence, probeSequence);
+            durableEntry = entry;
+            isAcknowledgementDue = true;
+          }
         });
   }
 

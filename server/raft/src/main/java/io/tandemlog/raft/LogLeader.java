@@ -114,9 +114,12 @@ final class LogLeader {
       updateFollowers();
     }
     state.runWhenDurableInTerm(
-        () -> {
-          durableIndex = index;
-          acknowledgeOwnLog();
+        new Runnable() {
+          @Override
+          public void run() {
+            durableIndex = index;
+            acknowledgeOwnLog();
+          }
         });
   }
 

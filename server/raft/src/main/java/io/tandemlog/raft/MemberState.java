@@ -95,9 +95,12 @@ final class MemberState {
     long term = getTerm();
     int expectedRewriteCount = rewriteCount;
     environment.runWhenDurable(
-        () -> {
-          if (term == getTerm() && rewriteCount == expectedRewriteCount) {
-            task.run();
+        new Runnable() {
+          @Override
+          public void run() {
+            if (term == getTerm() && rewriteCount == expectedRewriteCount) {
+              task.run();
+            }
           }
         });
   }

@@ -297,11 +297,14 @@ final class GroupMember implements RaftEnvironment {
     EntryId lastEntry =
         state.detached.isEmpty() ? state.raftLog.getLastEntry() : state.detached.getRequiredEntry();
     group.writer.runWhenDurable(
-        () -> {
-          if (!isClosed) {
-            host.continuity.recordDurableEntry(state.groupId, lastEntry);
-            task.run();
-            scheduleUpdate();
+        new Runnable() {
+          @Override
+          public void run() {
+            if (!isClosed) {
+              host.continuity.recordDurableEntry(state.groupId, lastEntry);
+              task.run();
+              scheduleUpdate();
+            }
           }
         });
   }

@@ -55,10 +55,17 @@ final class LocalMessages {
         int bytes = bytesByLane[laneIndex];
         if (bytes > 0) {
           Outbox outbox = messenger.getOutbox(localNodeId, PeerFrames.LANES.get(laneIndex));
-          batch.addDeliveryCallback(() -> messenger.recordDelivered(outbox, bytes));
+          batch.addDeliveryCallback(new Delivery(messenger, outbox, bytes));
           bytesByLane[laneIndex] = 0;
         }
       }
+    }
+  }
+
+  private record Delivery(LoopMessenger messenger, Outbox outbox, int bytes) implements Runnable {
+    @Override
+    public void run() {
+      messenger.recordDelivered(outbox, bytes);
     }
   }
 

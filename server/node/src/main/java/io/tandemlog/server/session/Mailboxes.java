@@ -22,7 +22,6 @@ final class Mailboxes {
 
   private boolean isFlushDeferred;
 
-  /** A class, because a capturing lambda is allocated by a native call; see server-jvm.options. */
   private static final class Events implements Runnable {
     private Runnable[] events = new Runnable[4];
     private int count;

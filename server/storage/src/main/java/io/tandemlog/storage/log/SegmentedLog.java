@@ -50,6 +50,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   private final Runnable syncRequestListener;
   private final List<Runnable> syncListeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isSyncRequested = new AtomicBoolean();
+  private final Runnable writeStep = this::sealAndWrite;
   private final Object writeLock = new Object();
   private final Object syncLock = new Object();
   private final Object releaseLock = new Object();
@@ -221,7 +222,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
       if (getUnsealedBytes() == 0) {
         return false;
       }
-      sealAndWrite();
+      runStep(writeStep);
       return true;
     }
   }
@@ -237,7 +238,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
       if (!needsMark()) {
         return false;
       }
-      sealAndWrite();
+      runStep(writeStep);
       return true;
     }
   }
@@ -250,7 +251,13 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
       if (end == syncedPosition) {
         return;
       }
-      runStep(() -> writer.syncRange(syncedPosition, end));
+      runStep(
+          new Runnable() {
+            @Override
+            public void run() {
+              writer.syncRange(syncedPosition, end);
+            }
+          });
       syncedPosition = end;
       // Not earlier: a reader that misses the ring uses the disk only below the synced position.
       discardRingPages(getRing(), end);
@@ -527,14 +534,11 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   private void sealAndWrite() {
     AppendRing current = getRing();
-    runStep(
-        () -> {
-          long start = writtenPosition;
-          long end = current.sealBatch(syncedPosition);
-          writer.writeRange(current, start, end);
-          hasUnmarkedRecords = !current.isSealedBatchEmpty();
-          writtenPosition = end;
-        });
+    long start = writtenPosition;
+    long end = current.sealBatch(syncedPosition);
+    writer.writeRange(current, start, end);
+    hasUnmarkedRecords = !current.isSealedBatchEmpty();
+    writtenPosition = end;
   }
 
   private void runStep(Runnable step) {

@@ -140,6 +140,14 @@ public final class CountingStore extends ForwardingStore {
         && Arrays.compareUnsigned(endKey, tableStart) > 0;
   }
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Put(byte[] key, byte[] value) implements Consumer<Batch> {
+    @Override
+    public void accept(Batch batch) {
+      batch.put(key, value);
+    }
+  }
+
   /** Collects the changes, because the values of deleted chunks are read before the write. */
   private final class CountingBatch implements Batch {
     final List<Consumer<Batch>> operations = new ArrayList<>();
@@ -163,7 +171,7 @@ public final class CountingStore extends ForwardingStore {
         operations.removeLast();
       }
       lastDeletedKey = null;
-      operations.add(batch -> batch.put(key, value));
+      operations.add(new Put(key, value));
       hasTrim |= TrimQueue.isPageKey(key);
       if (isChunkKey(key)) {
         addedChunks.add(value);
