@@ -114,10 +114,10 @@ final class HttpCall {
     }
   }
 
-  /** Event streams and WebSockets have their own limit, so that they block no read or commit. */
-  void countAsViewer(String credential) {
-    services.viewers().acquire(credential, 1);
-    addEndListener(() -> services.viewers().release(credential, 1));
+  /** Counts this call in {@code shares} until it ends, or throws {@link HttpError}. */
+  void countCall(TokenShares shares, String credential) {
+    shares.acquire(credential, 1);
+    addEndListener(() -> shares.release(credential, 1));
   }
 
   boolean isViewer() {
@@ -130,7 +130,7 @@ final class HttpCall {
             RequestChecks.findCredential(request.headers()),
             path.equals(CommitEndpoint.PATH) && getQuery().getBoolean(CommitEndpoint.FAIL_FAST));
     if (isViewer()) {
-      countAsViewer(caller.credential());
+      countCall(services.viewers(), caller.credential());
       client = connection.pool.acquireForViewer(caller);
     } else {
       client = connection.pool.acquire(caller, isRead);

@@ -62,8 +62,12 @@ final class StreamEndpoints {
             });
     Consumer<StreamRecord> consumer =
         record -> {
-          if (!end.isDone()) {
-            writeRecord(call, output, record);
+          try {
+            if (!end.isDone()) {
+              writeRecord(call, output, record);
+            }
+          } catch (HttpError e) {
+            end.complete(e);
           }
         };
     CompletableFuture<?> read =
@@ -95,7 +99,12 @@ final class StreamEndpoints {
 
   /** The response starts with the first record, so that an early error gets its own status. */
   private static void writeRecord(HttpCall call, BatchedOutput output, StreamRecord record) {
-    call.beginJsonLines();
+    if (!call.isResponseStarted()) {
+      // Until now any other read could have replaced this one.
+      call.countCall(
+          call.services.startedReads(), RequestChecks.findCredential(call.request.headers()));
+      call.beginJsonLines();
+    }
     output.writeItem(
         buffer -> JsonOutput.writeLine(buffer, json -> JsonOutput.writeRecord(json, record)));
   }

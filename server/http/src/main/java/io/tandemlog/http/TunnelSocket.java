@@ -45,7 +45,7 @@ final class TunnelSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   static void start(HttpCall call) {
     // The credential arrives later, in HELLO.
-    call.countAsViewer(/* credential= */ "");
+    call.countCall(call.services.viewers(), /* credential= */ "");
     WebSockets.acceptHandshake(call, MAX_FRAME_BYTES);
     Server server = call.services.server();
     List<NodeLoop> loops = server.getLoops();

@@ -13,6 +13,7 @@ import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.server.node.NodeSettings;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
+import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.testkit.LoopbackAddresses;
 import java.io.IOException;
@@ -105,21 +106,21 @@ final class HttpCluster implements AutoCloseable {
                   plain.cycle(),
                   plain.stopTimeout(),
                   storageEditor.apply(plain.storage()),
-                  !isSecure
-                      ? node
-                      : new NodeSettings(
-                          address,
-                          addresses,
-                          node.cluster(),
-                          "",
-                          new SharedSecret(
+                  new NodeSettings(
+                      address,
+                      addresses,
+                      node.cluster(),
+                      "",
+                      !isSecure
+                          ? node.authenticator()
+                          : new SharedSecret(
                               isFirstNodeOpen && servers.isEmpty() ? "" : SECRET, true),
-                          node.sessions(),
-                          node.data(),
-                          node.replication(),
-                          node.control(),
-                          node.scrub(),
-                          node.memoryPoolBytes()),
+                      limitConnections(node.sessions()),
+                      node.data(),
+                      node.replication(),
+                      node.control(),
+                      node.scrub(),
+                      node.memoryPoolBytes()),
                   tls,
                   null),
               failures::add));
@@ -145,6 +146,19 @@ final class HttpCluster implements AutoCloseable {
     }
     client = clientBuilder.build();
     http = httpBuilder.build();
+  }
+
+  /** HTTP has limits of its own, so the tests' viewers may exceed this one. */
+  private static SessionSettings limitConnections(SessionSettings base) {
+    return new SessionSettings(
+        base.handshakeTimeout(),
+        base.keepaliveInterval(),
+        base.silenceTimeout(),
+        base.laneWindowBytes(),
+        base.softLimitBytes(),
+        base.hardLimitBytes(),
+        MAX_VIEWER_COUNT / 2,
+        base.isRelayEnabled());
   }
 
   HttpCluster initialize() throws Exception {

@@ -84,6 +84,20 @@ class ViewerTest {
   }
 
   @Test
+  void stalledReadsOfOneTokenLeaveClientsForOthers() throws Exception {
+    for (int index = 0; index < 4; index++) {
+      cluster.append("long", Collections.nCopies(128, "x".repeat(8 << 10)).toArray(String[]::new));
+    }
+    String token = "Authorization: Bearer tdm_first\r\n";
+    for (int index = 0; index < 14; index++) {
+      assertThat(startCall("/v1/read?stream=long", token)).contains(" 200 ");
+    }
+    assertThat(startCall("/v1/read?stream=long", token)).contains(" 503 ");
+    assertThat(startCall("/v1/read?stream=long", "Authorization: Bearer tdm_second\r\n"))
+        .contains(" 200 ");
+  }
+
+  @Test
   void stalledViewersShareOneBudgetAndTheOldestAreClosed() throws Exception {
     int viewerCount = 100;
     for (int index = 0; index < viewerCount; index++) {
@@ -101,10 +115,13 @@ class ViewerTest {
     return cluster.getServices().viewers().quota.getUsedAmount();
   }
 
-  /** Returns the status line. */
   private String openViewer(String stream, String headers) throws IOException {
-    sockets.add(
-        cluster.sendRaw("GET /v1/follow?stream=" + stream + " HTTP/1.1\r\n" + headers + "\r\n"));
+    return startCall("/v1/follow?stream=" + stream, headers);
+  }
+
+  /** Returns the status line. */
+  private String startCall(String path, String headers) throws IOException {
+    sockets.add(cluster.sendRaw("GET " + path + " HTTP/1.1\r\n" + headers + "\r\n"));
     return new BufferedReader(new InputStreamReader(sockets.getLast().getInputStream(), UTF_8))
         .readLine();
   }
