@@ -212,6 +212,9 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Credentials and TLS](decisions/security.md) | Current |
 | [Making a revocation hold at stale nodes](decisions/revocation.md) | Current |
 | [A restore or a recovery of the controller suspends all tokens](decisions/token-suspension.md) | Current |
+| [Tokens expire by cluster time](decisions/token-expiry.md) | Current |
+| [Quotas: gateways refuse, and the controller keeps the balance](decisions/quotas.md) | Current |
+| [HTTP viewers have a limit of their own](decisions/viewers.md) | Current |
 
 ### Code, formats and packaging
 

@@ -1,23 +1,37 @@
 #!/usr/bin/env python3
-"""Event streams fill one loop's share of `max-connections`, and native clients are then refused
+"""Tunnels fill one loop's share of `max-connections`, and native clients are then refused
 below the node's limit.
 
-The control has one loop. Each trial assigns its event streams to loops at random.
+The control has one loop. Each trial assigns its tunnels to loops at random.
 """
 
 import asyncio
 import contextlib
+import os
 import socket
 import time
 
 from rig import IS_CONTROL, Cluster, run_test
 
-from tandemlog import TandemError, connect
+from tandemlog import TandemError, _wire, connect
 
 MAX_CONNECTION_COUNT = 120
-EVENT_STREAM_COUNT = 60
+TUNNEL_COUNT = 60
 EXPECTED_CLIENT_COUNT = 50
 TRIAL_COUNT = 3
+
+
+def open_tunnel(connection):
+    connection.sendall(
+        b"GET /v1/tunnel HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\n"
+        b"Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+        b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+    )
+    assert b" 101 " in connection.recv(4096)
+    hello = bytes([_wire.HELLO]) + _wire.encode_hello(0, "", os.urandom(16))
+    frame = len(hello).to_bytes(4, "big") + hello
+    connection.sendall(bytes([0x82, 0x80 | len(frame)]) + bytes(4) + frame)
+    assert connection.recv(4096)[6] == _wire.WELCOME
 
 
 async def count_accepted_clients(address):
@@ -38,21 +52,17 @@ def test_connection_limit():
     client_counts = []
     for _ in range(TRIAL_COUNT):
         with contextlib.ExitStack() as stack:
-            for index in range(EVENT_STREAM_COUNT):
+            for _ in range(TUNNEL_COUNT):
                 connection = stack.enter_context(
                     socket.create_connection(("127.0.0.1", cluster.port + 1000), timeout=10)
                 )
-                connection.sendall(
-                    f"GET /v1/follow?stream=agent-{index} HTTP/1.1\r\nHost: "
-                    f"localhost\r\n\r\n".encode()
-                )
-                connection.recv(4096)
+                open_tunnel(connection)
             client_counts.append(asyncio.run(count_accepted_clients(cluster.get_addresses())))
         time.sleep(2)
     return (
         min(client_counts) < EXPECTED_CLIENT_COUNT,
-        f"with max-connections {MAX_CONNECTION_COUNT} and {EVENT_STREAM_COUNT} event "
-        f"streams, the node accepted "
+        f"with max-connections {MAX_CONNECTION_COUNT} and {TUNNEL_COUNT} tunnels, "
+        f"the node accepted "
         f"{client_counts} of {EXPECTED_CLIENT_COUNT} native clients",
     )
 
