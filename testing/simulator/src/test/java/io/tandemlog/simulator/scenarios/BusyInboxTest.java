@@ -7,6 +7,7 @@ import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,12 +33,36 @@ class BusyInboxTest extends TwoPartitionFixture {
 
   @Test
   void chainOfASilentSenderBlocksNoInboxAtItsNextGateway() {
+    String otherSender = scenario.findStream(coordinator, "other");
     coordinator.getProcess().pause();
     RawClient moved = new RawClient(scenario, gateway);
     scenario.runFor(STEP_NANOS);
     moved.connectTo(thirdLeader);
     moved.sendCommit(RawClient.Commit.of(1, "first", sender, receiver));
     moved.sendCommit(RawClient.Commit.of(2, "second", sender, receiver).withPredecessor());
+    moved.shiftSubmitTime(Duration.ofSeconds(1));
+    moved.sendCommit(RawClient.Commit.of(3, "new", otherSender, receiver));
+    moved.sendCommit(RawClient.Commit.of(4, "next", otherSender, receiver).withPredecessor());
+    scenario.runFor(4 * SECOND);
+
+    assertCommitsAtOnce(receiver);
+  }
+
+  @Test
+  void overdueInboxStillVotesLastForASenderThatHasJustFallenSilent() {
+    commitFromOtherSenders();
+    for (int round = 0; round < 2; round++) {
+      scenario.runFor(3 * STEP_NANOS);
+      scenario.commit(client, appendToAll("base latency", sender));
+    }
+    scenario.holdMessages(participant, gateway);
+    var _ = startCommit(client, appendToAll("overdue", receiver));
+    scenario.runFor(STEP_NANOS);
+    coordinator.getProcess().pause();
+    var _ = startCommit(otherClient, appendToAll("early", sender));
+    scenario.runFor(20 * MILLISECOND);
+    var _ = startCommit(client, appendToAll("late", sender, receiver));
+    scenario.network.heal();
     scenario.runFor(4 * SECOND);
 
     assertCommitsAtOnce(receiver);

@@ -166,18 +166,28 @@ public final class CommitScheduler {
     if (partitions.length < 2) {
       return 0;
     }
-    boolean isCoordinatorOverdue = isOverdue(partitions[0], /* isEager= */ !hasBusySide);
-    boolean isParticipantOverdue = isOverdue(partitions[1], /* isEager= */ !hasBusySide);
-    return isCoordinatorOverdue && isParticipantOverdue && !hasBusySide
-        ? getPartitionStage(partitions[0])
-            .limit
-            .compareSilence(getPartitionStage(partitions[1]).limit)
-        : Boolean.compare(isCoordinatorOverdue, isParticipantOverdue);
+    boolean isCoordinatorOverdue = isOverdue(partitions[0], /* isEager= */ true);
+    boolean isParticipantOverdue = isOverdue(partitions[1], /* isEager= */ true);
+    if (isCoordinatorOverdue && isParticipantOverdue) {
+      InFlightLimit participant = getPartitionStage(partitions[1]).limit;
+      return hasBusySide ? 0 : getPartitionStage(partitions[0]).limit.compareSilence(participant);
+    }
+    int order = Boolean.compare(isCoordinatorOverdue, isParticipantOverdue);
+    return order == 0
+            || !hasBusySide
+            || isOverdue(partitions[order > 0 ? 0 : 1], /* isEager= */ false)
+        ? order
+        : 0;
   }
 
-  /** Returns whether this loop has too little traffic to know if the coordinator has failed. */
-  boolean hasUntestedCoordinator(GatewayCommit commit) {
-    return getPartitionStage(commit.partitions()[0]).limit.isUntested(context.loop().getNanos());
+  /** Returns whether this loop has too little traffic to know if a partition has failed. */
+  boolean hasUntestedPartition(GatewayCommit commit) {
+    for (int partitionId : commit.partitions()) {
+      if (getPartitionStage(partitionId).limit.isUntested(context.loop().getNanos())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns about how long a commit takes at present. */

@@ -33,6 +33,9 @@ final class HeldCommits implements CommitScheduler.Sender {
   /** A held transaction keeps its client's watermark back, and so the leaders' memory. */
   private static final long LONG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** For this long after a retransmission, an untested partition counts as overdue. */
+  private static final long FAULT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final int MAX_REFUSED_SEQUENCES = 1024;
 
   private static final long DELAY_NANOS_PER_INBOX_COUNT = TimeUnit.MILLISECONDS.toNanos(3);
@@ -58,6 +61,9 @@ final class HeldCommits implements CommitScheduler.Sender {
 
   private final List<Flow> flows = List.of(newFlow, backlogFlow, resultFlow);
   private boolean hasRefusalSinceTick;
+
+  /** A client that has just moved here can have long chains for a partition that has failed. */
+  private long faultEndNanos;
 
   /** The transactions that share one turn in each queue. */
   private static final class Flow {
@@ -131,6 +137,7 @@ final class HeldCommits implements CommitScheduler.Sender {
     this.services = services;
     this.owner = owner;
     scheduler = services.scheduler();
+    faultEndNanos = services.context().loop().getNanos();
   }
 
   boolean containsSequence(long sequence) {
@@ -150,6 +157,9 @@ final class HeldCommits implements CommitScheduler.Sender {
     checkPredecessor(commit.sequence(), previousSequence);
     if (frame.isBacklog()) {
       scheduler.onBacklog(commit);
+    }
+    if (mayBeInDoubt) {
+      faultEndNanos = commit.arrivalNanos() + FAULT_NANOS;
     }
     int stageIndex =
         mayBeInDoubt
@@ -250,11 +260,11 @@ final class HeldCommits implements CommitScheduler.Sender {
     if (predecessor == null || !services.context().cluster().canHavePartialOutage()) {
       return false;
     }
-    // Its predecessor may wait for a retransmission. But a client that has just moved here can
-    // have long chains for a failed coordinator.
-    return mayBeInDoubt
-        ? scheduler.hasUntestedCoordinator(predecessor)
-        : allowedNanos > scheduler.getLatencyNanos() || scheduler.hasOverduePartition(predecessor);
+    // The transactions in flight may wait for a retransmission, so a busy inbox does not delay it.
+    return (!mayBeInDoubt && allowedNanos > scheduler.getLatencyNanos())
+        || scheduler.hasOverduePartition(predecessor)
+        || (services.context().loop().getNanos() - faultEndNanos < 0
+            && scheduler.hasUntestedPartition(predecessor));
   }
 
   @Override
