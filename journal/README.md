@@ -251,6 +251,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 - [CPU per exchange on three nodes](measurements/three-node-cpu.md)
 - [Machines of one core](measurements/one-core-machines.md)
 - [Mixed retention on nearly full disks](measurements/nearly-full-disks.md)
+- [Each feature through each interface](measurements/interfaces.md)
 - [Figures that left the performance page](measurements/earlier-figures.md)
 
 ### Speed of earlier releases

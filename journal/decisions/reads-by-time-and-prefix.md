@@ -17,7 +17,7 @@ consumers that are behind, or removing a test's streams, took a script too.
 
 ## Time through each interface
 
-`bin/bench-streams interfaces`, one run on one node with 9 partitions and 14 cores. Each stream has two records, and a read returns one.
+[Later figures](../measurements/interfaces.md) cover every interface. These are from an earlier script, one run on one node with 9 partitions and 14 cores. Each stream has two records, and a read returns one.
 The times are seconds for 10 streams and for 200,000. The command's include the start of its JVM.
 
 | Operation | Python | Command | HTTP |

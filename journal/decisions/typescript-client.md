@@ -36,7 +36,7 @@ in-process connection of the HTTP bridge was rejected: it hands over whole frame
 
 ## Checks
 
-Each is one run on three local nodes of a busy machine, so the times are only indicative.
+Each is one run on three local nodes of a busy machine, so the times are only indicative. [Later runs](../measurements/interfaces.md) have three TypeScript hosts, and time the client.
 
 | Check | Result |
 |---|---|
