@@ -10,16 +10,20 @@ import java.util.function.Predicate;
 
 /**
  * Visits stored index chunks of many streams. Starting a scan of the store costs as much as
- * stepping over about 30 chunks, so streams that are close together share one. Blocks.
+ * stepping over about 60 chunks, so streams that are close together share one. Blocks.
  */
 public final class ChunkScan {
-  private static final int MAX_SKIPPED_CHUNKS = 16;
+  private static final int MAX_SKIPPED_CHUNKS = 64;
+  private static final int MIN_SKIPPED_CHUNKS = 4;
 
   private final KeyValueReader store;
   private final int partitionId;
   private final List<Request> requests = new ArrayList<>();
   private int requestIndex;
   private int skippedChunkCount;
+
+  /** Halves after each gap that needed a new scan, and doubles after each shorter one. */
+  private int skipLimit = MAX_SKIPPED_CHUNKS;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Request(byte[] startKey, byte[] endKey, Predicate<IndexChunk> visitor) {}
@@ -47,10 +51,14 @@ public final class ChunkScan {
       return;
     }
     requests.sort(Comparator.comparing(Request::startKey, Arrays::compareUnsigned));
-    do {
+    while (true) {
       skippedChunkCount = 0;
       store.scan(requests.get(requestIndex).startKey, requests.getLast().endKey, this::visitEntry);
-    } while (skippedChunkCount == MAX_SKIPPED_CHUNKS);
+      if (skippedChunkCount < skipLimit) {
+        return;
+      }
+      skipLimit = Math.max(MIN_SKIPPED_CHUNKS, skipLimit / 2);
+    }
   }
 
   private boolean visitEntry(byte[] key, byte[] value) {
@@ -59,10 +67,13 @@ public final class ChunkScan {
     }
     Request request = requests.get(requestIndex);
     if (Arrays.compareUnsigned(key, request.startKey) < 0) {
-      return ++skippedChunkCount < MAX_SKIPPED_CHUNKS;
+      return ++skippedChunkCount < skipLimit;
     }
 
-    skippedChunkCount = 0;
+    if (skippedChunkCount > 0) {
+      skipLimit = Math.min(MAX_SKIPPED_CHUNKS, 2 * skipLimit);
+      skippedChunkCount = 0;
+    }
     IndexChunk chunk = IndexChunk.decode(PartitionKeys.getChunkEndOffset(key), value);
     return request.visitor.test(chunk) || ++requestIndex < requests.size();
   }

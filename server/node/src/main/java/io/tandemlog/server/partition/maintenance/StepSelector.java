@@ -14,6 +14,8 @@ final class StepSelector {
   /** Copies take space before any is freed, and the log buffer needs the rest of the reserve. */
   private static final int FREE_BYTES_PER_TARGET_BYTE = 8;
 
+  private static final int HEADROOM_BYTES_PER_TARGET_BYTE = 4;
+
   /** The hard limit, for a single segment or for large batches at the edges of the segments. */
   static final int FREE_BYTES_PER_COPIED_BYTE = 2;
 
@@ -75,6 +77,10 @@ final class StepSelector {
   /** Also selects steps of about {@code stepBytes} to copy. Blocks. */
   void selectSteps(long stepBytes, int maxStepCount) {
     long targetBytes = Math.min(stepBytes, log.getFreeBytes() / FREE_BYTES_PER_TARGET_BYTE);
+    if (!log.isNearlyFull()) {
+      // The copies of one step must not be what makes the node refuse commits.
+      targetBytes = Math.min(targetBytes, log.getHeadroomBytes() / HEADROOM_BYTES_PER_TARGET_BYTE);
+    }
     remainingBytes = log.getFreeBytes() / FREE_BYTES_PER_COPIED_BYTE;
     while (!candidates.isEmpty() && steps.size() < maxStepCount) {
       List<Long> segments = usage.limitCandidates(candidates, targetBytes, remainingBytes);
