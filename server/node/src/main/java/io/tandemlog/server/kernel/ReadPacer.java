@@ -74,12 +74,15 @@ public final class ReadPacer {
   }
 
   private static final class JobGroup {
+    final Priority priority;
     final ArrayDeque<Runnable> waitingJobs;
     final Consumer<Optional<RuntimeException>> completion;
     Optional<RuntimeException> failure = Optional.empty();
     int runningCount;
 
-    JobGroup(List<Runnable> jobs, Consumer<Optional<RuntimeException>> completion) {
+    JobGroup(
+        Priority priority, List<Runnable> jobs, Consumer<Optional<RuntimeException>> completion) {
+      this.priority = priority;
       waitingJobs = new ArrayDeque<>(jobs);
       this.completion = completion;
     }
@@ -109,10 +112,15 @@ public final class ReadPacer {
    * the first exception, after which the jobs that had not started were dropped.
    */
   public void runJobs(List<Runnable> jobs, Consumer<Optional<RuntimeException>> completion) {
+    runJobs(Priority.MAINTENANCE, jobs, completion);
+  }
+
+  public void runJobs(
+      Priority priority, List<Runnable> jobs, Consumer<Optional<RuntimeException>> completion) {
     if (jobs.isEmpty()) {
       completion.accept(Optional.empty());
     } else {
-      groups.add(new JobGroup(jobs, completion));
+      groups.add(new JobGroup(priority, jobs, completion));
       startJobs();
     }
   }
@@ -126,8 +134,7 @@ public final class ReadPacer {
       }
       group.runningCount++;
       groupShare.onJobStarted();
-      loop.runBlocking(
-          Priority.MAINTENANCE, () -> runJob(job), failure -> finishJob(group, failure));
+      loop.runBlocking(group.priority, () -> runJob(job), failure -> finishJob(group, failure));
     }
   }
 

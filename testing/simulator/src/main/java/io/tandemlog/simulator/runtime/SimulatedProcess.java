@@ -44,6 +44,7 @@ public final class SimulatedProcess {
   private boolean isSlicing;
   private boolean isDescheduled;
   private boolean areWorkersBlocked;
+  private long backgroundDelayNanos;
 
   SimulatedProcess(SimulatedHost host, int loopCount) {
     this.host = host;
@@ -139,6 +140,11 @@ public final class SimulatedProcess {
     }
   }
 
+  /** Sets a further delay for disk jobs of low priority, as on a machine that lacks CPU. */
+  public void setBackgroundDelayNanos(long delayNanos) {
+    backgroundDelayNanos = delayNanos;
+  }
+
   /** Sets the typical delay before a worker's job runs, and before it completes. */
   public void setWorkDelayNanos(long workDelayNanos) {
     this.workDelayNanos = workDelayNanos;
@@ -204,7 +210,9 @@ public final class SimulatedProcess {
 
   <T> void runBlocking(
       SimulatedLoop loop, Priority priority, Supplier<T> work, Consumer<T> completion) {
-    Runnable job = createJob(loop, work, completion, () -> finishDiskJob(priority));
+    Runnable undelayedJob = createJob(loop, work, completion, () -> finishDiskJob(priority));
+    boolean isDelayed = backgroundDelayNanos > 0 && priority.compareTo(Priority.COMMIT) > 0;
+    Runnable job = isDelayed ? () -> schedule(backgroundDelayNanos, undelayedJob) : undelayedJob;
     if (workQueue.submitJob(priority, job)) {
       scheduleJob(job);
     }

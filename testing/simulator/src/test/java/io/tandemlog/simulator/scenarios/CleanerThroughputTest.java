@@ -91,6 +91,20 @@ class CleanerThroughputTest {
   }
 
   @Test
+  void fullDiskIsCleanedAlthoughBackgroundThreadsGetNoCpu() {
+    writeMixedLog(400, 16 << 10);
+    trimTemporaryStream();
+    scenario.cluster.waitUntil("the plan", this::hasStoredPlan);
+    node.getProcess().setBackgroundDelayNanos(3600 * SECOND);
+    storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + (256 << 10));
+    assertThat(storage.getLog().isNearlyFull()).isTrue();
+
+    scenario.runFor(10 * SECOND);
+
+    assertThat(storage.getLog().isNearlyFull()).isFalse();
+  }
+
+  @Test
   void segmentsWhoseRecordsAreAllTrimmedAreFreedWithoutScansOfTheIndex() {
     writeMixedLog(0, 1 << 20);
     String[] streams =

@@ -281,6 +281,14 @@ public final class Cleaner {
     }
   }
 
+  /**
+   * Returns the priority of a run's jobs. On a full disk every commit waits for them, and a machine
+   * that lacks CPU would give a background thread almost none.
+   */
+  static Priority selectPriority(SharedLog log) {
+    return log.isNearlyFull() ? Priority.COMMIT : Priority.MAINTENANCE;
+  }
+
   /** On a full disk the log does not grow by a segment, so idle runs keep their pauses. */
   static long getPauseBytes(SharedLog log) {
     return Math.max(log.getHeadroomBytes() / HEADROOM_BYTES_PER_PAUSE_BYTE, log.getSegmentBytes());

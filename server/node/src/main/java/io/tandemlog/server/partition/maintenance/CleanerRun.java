@@ -2,7 +2,6 @@ package io.tandemlog.server.partition.maintenance;
 
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.PayloadLocation;
@@ -174,7 +173,7 @@ final class CleanerRun {
     context
         .loop()
         .runBlocking(
-            Priority.MAINTENANCE,
+            Cleaner.selectPriority(context.log()),
             () -> selectSteps(referencedRanges, unindexedRanges, liveBytes),
             selector -> {
               needsRepeat |= selector.hasPinnedGarbage;
@@ -237,7 +236,7 @@ final class CleanerRun {
     context.counters().increment("cleaner.listed_moves");
     MovePlan plan = new MovePlan(context.store(), steps, pageBytes);
     new IndexScan(
-            context.loop(),
+            context,
             context.store(),
             (partitionId, name, chunk, liveOffset) ->
                 plan.addRecords(
@@ -354,7 +353,7 @@ final class CleanerRun {
     context
         .loop()
         .runBlocking(
-            Priority.MAINTENANCE,
+            Cleaner.selectPriority(context.log()),
             () -> {
               work.run();
               return true;

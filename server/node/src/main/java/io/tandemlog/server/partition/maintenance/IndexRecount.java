@@ -36,7 +36,7 @@ final class IndexRecount implements IndexScan.Visitor {
             },
             view ->
                 new IndexScan(
-                        context.loop(),
+                        context,
                         view,
                         this,
                         chunkCount -> {

@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.maintenance;
 
-import io.tandemlog.server.kernel.NodeLoop;
-import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * omit archived chunks.
  */
 final class IndexScan {
-  private final NodeLoop loop;
+  private final LoopContext context;
   private final KeyValueReader store;
   private final Visitor visitor;
   private final LongConsumer onDone;
@@ -34,24 +33,26 @@ final class IndexScan {
   }
 
   /** {@code onDone} gets the number of chunks. */
-  IndexScan(NodeLoop loop, KeyValueReader store, Visitor visitor, LongConsumer onDone) {
-    this.loop = loop;
+  IndexScan(LoopContext context, KeyValueReader store, Visitor visitor, LongConsumer onDone) {
+    this.context = context;
     this.store = store;
     this.visitor = visitor;
     this.onDone = onDone;
   }
 
   void scanRemainingPages() {
-    loop.runBlocking(
-        Priority.MAINTENANCE,
-        this::scanPage,
-        hasMore -> {
-          if (hasMore) {
-            visitor.finishPage(partitionId, this::scanRemainingPages);
-          } else {
-            onDone.accept(chunkCount);
-          }
-        });
+    context
+        .loop()
+        .runBlocking(
+            Cleaner.selectPriority(context.log()),
+            this::scanPage,
+            hasMore -> {
+              if (hasMore) {
+                visitor.finishPage(partitionId, this::scanRemainingPages);
+              } else {
+                onDone.accept(chunkCount);
+              }
+            });
   }
 
   private boolean scanPage() {

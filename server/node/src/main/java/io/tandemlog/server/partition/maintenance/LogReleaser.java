@@ -1,7 +1,6 @@
 package io.tandemlog.server.partition.maintenance;
 
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
@@ -95,7 +94,7 @@ final class LogReleaser {
     context
         .loop()
         .runBlocking(
-            Priority.MAINTENANCE,
+            Cleaner.selectPriority(context.log()),
             () -> {
               boolean hasFreedSegment = false;
               for (LogRange range : ranges) {

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.partition.index.RecordBatch;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.storage.LogRange;
@@ -79,7 +78,9 @@ final class SegmentCompaction {
   }
 
   void moveNextBatch() {
-    context.loop().runBlocking(Priority.MAINTENANCE, this::fillBatch, this::moveBatch);
+    context
+        .loop()
+        .runBlocking(Cleaner.selectPriority(context.log()), this::fillBatch, this::moveBatch);
   }
 
   /** Returns the jobs that read the new batch. */
@@ -137,6 +138,7 @@ final class SegmentCompaction {
                 context
                     .readPacer()
                     .runJobs(
+                        Cleaner.selectPriority(context.log()),
                         readJobs,
                         failure -> {
                           if (failure.isPresent()) {
@@ -145,7 +147,7 @@ final class SegmentCompaction {
                           context
                               .loop()
                               .runBlocking(
-                                  Priority.MAINTENANCE,
+                                  Cleaner.selectPriority(context.log()),
                                   this::readMissingRecords,
                                   _ -> appendBatch(releaseHeap));
                         }));
@@ -155,7 +157,7 @@ final class SegmentCompaction {
     context
         .loop()
         .runBlocking(
-            Priority.MAINTENANCE,
+            Cleaner.selectPriority(context.log()),
             this::appendCopies,
             hasMore -> {
               if (hasMore) {
