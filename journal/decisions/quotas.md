@@ -50,4 +50,11 @@ A full quota never ends by waiting. A sender whose transaction was in doubt woul
 
 In the first run with a quota, the flooder also got up to 21 `UNAVAILABLE` errors, whose cause I did not find.
 
+Without a quota, the main job ran at 40,000 exchanges a second on three nodes and nine cores, five times with each build in turns. The host's load varied, and the difference is within that noise.
+
+| Build | CPU per exchange, µs | Median p99, ms |
+|---|---|---|
+| Before quotas | 67.7, 72.8, 72.1, 71.9, 73.0 | 28, 27, 31, 55, 40 |
+| With them | 76.6, 77.9, 69.2, 72.7, 68.9 | 22, 24, 19, 27, 50 |
+
 700 seeds with changing quotas on the main workload had 186,000 refusals and 16,500 forwarded ones, and no wrong answer. One timed out, with a follower that tiny limits had saturated.
