@@ -115,6 +115,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [The cleaner frees any segment](decisions/cleaner-segments.md) | Current |
 | [A cleaner that keeps up with small records](decisions/cleaner-throughput.md) | Partly current. Its index scans are mostly superseded by [cleaner-counts](decisions/cleaner-counts.md). |
 | [The cleaner counts live bytes as the index changes](decisions/cleaner-counts.md) | Current |
+| [The cleaner appends its copies in bursts](decisions/cleaner-bursts.md) | Current |
 | [Erasure compares two counts per segment](decisions/erasure.md) | Current |
 
 ### Membership and placement

@@ -26,3 +26,20 @@ The heap's cache holds 700,000 streams on such a node, because each is an object
 ## Limits
 
 An entry has at most 255 bytes, so a stream with many cursors or much metadata is still looked up. A trim adds about 20 bytes. The cache is empty after a start, and a new name still costs a lookup on each replica.
+
+## Measured
+
+Three nodes of 2 GB had 10 million streams and 6,000 exchanges in flight, for 30 s. The first three columns ran at the same time, on 9 cores each. The last had 10 cores of another machine, on which 0.2.0 had carried 31,400 and 34,100/s.
+No run had a violation.
+
+| One run each | 0.2.0 | With the cache | Also fewer objects and earlier checkpoints | The new defaults |
+|---|---|---|---|---|
+| Exchanges per second | 27,000 | 53,900 | 54,300 | 65,300 |
+| The collector's two busiest kinds of thread, cores | 0.67 | 1.32 | 0.66 | 1.39 |
+| p99 at 20,000/s, ms | 472 | 395 | 85 | |
+| Resident memory, MiB | 1,230 | 1,740 | 1,490 | 1,780 |
+
+In an earlier run, 7% of the leaders' writes still needed a lookup. Creating the streams is hardly faster: 111 to 141 s against 134.
+
+The collector is now the largest cost after the loops, because a changed stream stays an object until its checkpoint. With 3 million streams, a quarter of the objects gave 77,300/s against 69,400, in one run each, of which the slower had a profiler attached.
+That is the new default of `cached-streams`. Its price is that fewer streams with many cursors stay in memory. Halving `recent-records` too gave 71,400/s, so that default stays.

@@ -112,3 +112,26 @@ Both figures are from the progress bar of a run of 6 s, whose first 2 s went to 
 - Each backup walks the whole index, and stores the state of every stream.
 - An interrupted restore reads the whole backup again.
 - The command ends after 30 attempts, which a cluster with many moves or splits can reach. A repeat resumes it.
+
+## Where the time goes
+
+A later attempt at 100 MB/s per node changed only two copies in the command, whose gain was not measurable. Each figure is one run of 1.3 GB with 3 nodes on 9 cores and the command on 5, on a host with much steal time.
+
+| Run | Whole command, MB/s per node | After its first 3 s |
+|---|---|---|
+| Backup from the disk | 59 to 72 | 105 to 135 |
+| Backup from the page cache | 82 to 90 | 120 to 125 |
+| Backup with all files in memory | 89 to 97 | 145 |
+| Restore onto 3 nodes, on the disk; in memory | 46 to 54; 55 to 56 | About 85; 95 |
+
+- The command needs 0.6 s to start and connect, and the streams' states take 0.4 to 0.8 s more.
+- A backup from the disk reads 2.6 times its size, because each node's log has all replicas. Its first 2.5 s are small reads that fill the page cache.
+- G1, the parallel collector, a young generation of 128 to 512 MB, larger chunks in Netty's pool, objects of 2 MB and 32 transfers each changed nothing beyond the noise. With 32 transfers each one took twice as long.
+- No thread was saturated in a profile, and the compilers took more than a third of a new node's CPU during a restore. The limit of a restore was not found.
+
+Under 20,000 exchanges/s, one backup ran at 29 MB/s per node, and raised the p99 from 32 to 90 ms.
+
+## Keys after a longer window
+
+One seed lengthened the key window just before a backup, and the simulator then missed a key that the shorter window had rightly let expire. The manifest states the expiry under the present window, and cannot state the earlier one:
+a restore drops the keys below it, and some of those are still promised. So the model now expects only the keys that the first window still covers.

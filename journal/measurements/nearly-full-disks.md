@@ -1,5 +1,7 @@
 # Mixed retention on nearly full disks
 
+Superseded by [cleaner-bursts.md](../decisions/cleaner-bursts.md).
+
 The goal is no refused write while under 70% of the disk is live. Three nodes had a size limit, and 13% of the streams were permanent, so the live share rose steadily. It is computed from the
 committed bytes, and leaves out the records that retention has not trimmed yet. Each row is **one run**, and no run had a violation. "Shared" cores also ran other jobs, at a load of about 40 on 32 cores.
 
