@@ -34,8 +34,8 @@ MAX_CREDIT = 2**31 - 1
 ABORTED, REFUSED, RESEND, EXPIRED = 3, 4, 5, 6
 WHOLE_GATEWAY = -1
 MAX_SUBMIT_LEAD_MICROS = 86_400_000_000
-NEW_TIMELINE_MESSAGE = "has started a new timeline"
-"""Identifies the only retryable end of a follow that the audit's load and faults justify."""
+RETRYABLE_END_MESSAGES = ("has started a new timeline", "has been split")
+"""Identify the only retryable ends of a follow that the audit's load and faults justify."""
 FOLLOW_FRAME_TYPES = (
     FrameType.FOLLOW_OPENED,
     FrameType.RECORD,
@@ -187,7 +187,8 @@ class Client(Connection):
             return
         if frame_type == FrameType.FOLLOW_ENDED:
             error = body.read_error()
-            if error.name == "UNAVAILABLE" and NEW_TIMELINE_MESSAGE in error.message:
+            is_justified = any(text in error.message for text in RETRYABLE_END_MESSAGES)
+            if error.name == "UNAVAILABLE" and is_justified:
                 self.send(FrameType.FOLLOW_CLOSE, encode_var(follow_id))
             else:
                 state.follow.end_error = error.name

@@ -92,7 +92,9 @@ class Cluster:
         self._clock_library = build_library("wall_clock", directory)
         self._stall_library = build_library("stalled_sync", directory)
         self._block_counts: collections.Counter[tuple[Node, Node]] = collections.Counter()
-        self._directory = directory
+        self.directory = directory
+        self.slow_sync_file = directory / "slow-syncs"
+        """While it exists, the syncs of all nodes take 30 to 80 ms longer."""
         self._history = history
         self._secret_file = directory / "secret"
         self._secret_file.write_text(secrets.token_hex(32))
@@ -124,7 +126,7 @@ class Cluster:
             f"route add default via {subnet}.1",
             enter_namespace,
         )
-        directory = self._directory / f"node-{index}"
+        directory = self.directory / f"node-{index}"
         continuity_directory = self._memory_directory / directory.name
         directory.mkdir()
         continuity_directory.mkdir()
@@ -133,10 +135,10 @@ class Cluster:
 
     def _create_certificates(self) -> None:
         """Backdates them, so that they are valid on every wrong clock."""
-        clock = WallClock(self._clock_library, self._directory / "clock-offset")
+        clock = WallClock(self._clock_library, self.directory / "clock-offset")
         clock.set_offset(-MAX_OFFSET_SECONDS - DAY_SECONDS)
         hosts = [node.host for node in [*self.members, self.spare, *self.copy_nodes]]
-        command = [LAUNCHER, "tls", "create", f"--dir={self._directory}/tls", *hosts]
+        command = [LAUNCHER, "tls", "create", f"--dir={self.directory}/tls", *hosts]
         environment = {**os.environ, **clock.environment}
         subprocess.run(command, env=environment, check=True, capture_output=True)
 
@@ -167,7 +169,7 @@ class Cluster:
             self.start_node(node)
 
     def start_node(self, node: Node, join_addresses: list[str] | None = None) -> None:
-        certificate = self._directory / "tls" / node.host
+        certificate = self.directory / "tls" / node.host
         options = {
             "data-dir": node.data_directory,
             "listen": node.address,
@@ -179,11 +181,12 @@ class Cluster:
         }
         command = [*node.enter_namespace, LAUNCHER, "server", *SERVER_OPTIONS.split()]
         command += [f"--{name}={value}" for name, value in options.items()]
-        java_options = f"-Xms512m -Xmx512m -Djava.io.tmpdir={self._directory}"
+        java_options = f"-Xms512m -Xmx512m -Djava.io.tmpdir={self.directory}"
         java_options += " " + os.environ.get("TANDEM_JAVA_OPTS", "")
         environment = {**os.environ, **node.clock.environment, "TANDEM_JAVA_OPTS": java_options}
         environment["LD_PRELOAD"] += f":{self._stall_library}"
         environment["AUDIT_STALL_FILE"] = str(node.stall_file)
+        environment["AUDIT_SLOW_SYNC_FILE"] = str(self.slow_sync_file)
         # Release 0.1.0 ignores the variable, but would refuse the flag.
         environment["TANDEM_CONTINUITY_DIR"] = str(node.continuity_directory)
         if node not in self.copy_nodes:

@@ -1,4 +1,4 @@
-"""Records the product's own client, through `tandem commit` and `tandem follow`."""
+"""Records the product's Java and TypeScript clients, through processes that print JSON lines."""
 
 import asyncio
 import json
@@ -20,13 +20,22 @@ class CommandError(RuntimeError):
 
 
 async def start_command(endpoint: Endpoint, *arguments: str) -> Process:
+    return await start_process(endpoint, LAUNCHER, *arguments)
+
+
+async def start_typescript(endpoint: Endpoint, *arguments: str) -> Process:
+    script = Path(__file__).with_name("typescript_client.mjs")
+    return await start_process(endpoint, "node", str(script), *arguments)
+
+
+async def start_process(endpoint: Endpoint, *command: str) -> Process:
     environment = {**os.environ, "TANDEM_SERVERS": ",".join(endpoint.addresses)}
     if endpoint.credential:
         environment["TANDEM_TOKEN"] = endpoint.credential
     if endpoint.ca_file:
         environment["TANDEM_TLS_CA"] = endpoint.ca_file
     return await asyncio.create_subprocess_exec(
-        LAUNCHER, *arguments, stdin=PIPE, stdout=PIPE, stderr=PIPE, env=environment, limit=2**24
+        *command, stdin=PIPE, stdout=PIPE, stderr=PIPE, env=environment, limit=2**24
     )
 
 
@@ -62,15 +71,16 @@ async def read_line(process: Process) -> bytes:
 
 
 class CommitCommand:
-    def __init__(self, process: Process, history: History) -> None:
+    def __init__(self, process: Process, history: History, name: str) -> None:
         self.process = process
+        self._name = name
         self.pending: dict[int, Submission] = {}
         self._history = history
         self._line_count = 0
 
     def submit(self, submission: Submission) -> None:
         assert self.process.stdin is not None
-        self._history.add_submission(submission, "command-line")
+        self._history.add_submission(submission, self._name)
         self._line_count += 1
         self.pending[self._line_count] = submission
         self.process.stdin.write(encode_transaction(submission) + b"\n")

@@ -12,6 +12,7 @@ from . import (
     copy_faults,
     damage,
     disk_faults,
+    feature_faults,
     move_faults,
     order_faults,
     retention_faults,
@@ -209,6 +210,11 @@ OVERLAPPING_FAULTS: dict[str, InjectFault] = {
     "stop-with-cut-links": stop_faults.stop_beside_cut_links,
     "stop-with-stalled-disk": stop_faults.stop_beside_stalled_disk,
     "stop-full-node": stop_faults.stop_node_with_full_disk,
+    "split-in-outage": feature_faults.split_partition,
+    "quota-in-outage": feature_faults.limit_agents,
+    "backup-in-outage": feature_faults.restore_backup,
+    "group-in-outage": feature_faults.take_over_inboxes,
+    "slow-disk-overload": feature_faults.overload_slow_disks,
 }
 FAULTS: dict[str, InjectFault] = {
     "kill": FaultInjector.kill_node,

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import time
 
 import tandemlog
@@ -16,6 +17,7 @@ from .history import (
     History,
     Read,
     StreamChange,
+    StreamState,
     Submission,
 )
 from .wire import RETRYABLE_ERRORS
@@ -29,6 +31,7 @@ class PythonClient:
             endpoint.addresses,
             credential=endpoint.credential,
             tls=endpoint.ca_file,
+            placement_key="k1",
         )
 
     def submit(self, submission: Submission) -> None:
@@ -120,6 +123,52 @@ class PythonClient:
             raise
         change.end_time = time.monotonic()
         return True
+
+    async def record_streams(self, streams: list[str]) -> list[StreamState]:
+        """Records all records of untrimmed `streams` as deliveries, and returns their states."""
+        states = {stream: StreamState(stream, 0, 0, 0) for stream in streams}
+        follow_ids = {
+            stream: self._history.add_follow(Follow(stream, "offset", 0, time.monotonic()))
+            for stream in streams
+        }
+        async for record in self._client.read(streams):
+            self._record_delivery(follow_ids[record.stream], record)
+            states[record.stream].next_offset += 1
+        return list(states.values())
+
+    def copy_inputs_to_senders(self, prefix: str, group: str) -> tandemlog.GroupMember:
+        async def copy_to_sender(record: tandemlog.Record, reply: tandemlog.Transaction) -> None:
+            reply.append(record.sender, record.data)
+
+        return self._client.consume(prefix, group=group, handler=copy_to_sender)
+
+    async def send_inputs(self, senders_by_inbox: dict[str, str]) -> None:
+        """Runs until cancelled."""
+        for number, (inbox, sender) in enumerate(itertools.cycle(senders_by_inbox.items())):
+            await self._client.commit(
+                tandemlog.Transaction(sender=sender).append(inbox, str(number))
+            )
+            await asyncio.sleep(0.01)
+
+    async def read_consumed_streams(
+        self, senders_by_inbox: dict[str, str], group: str
+    ) -> tuple[list[list[str]], list[list[str]]]:
+        """Returns one snapshot of the inboxes and their senders, once `group` has no lag in it."""
+        streams = [*senders_by_inbox, *senders_by_inbox.values()]
+        while True:
+            states = await self._client.stat_many(streams)
+            if all(
+                states[inbox].cursors.get(group, 0) == states[inbox].next_offset
+                for inbox in senders_by_inbox
+            ):
+                break
+            await asyncio.sleep(0.2)
+        texts: dict[str, list[str]] = {stream: [] for stream in streams}
+        async for record in self._client.read(streams):
+            if record.offset < states[record.stream].next_offset:
+                texts[record.stream].append(record.text)
+        lists = list(texts.values())
+        return lists[: len(senders_by_inbox)], lists[len(senders_by_inbox) :]
 
     async def close(self) -> None:
         await self._client.close()

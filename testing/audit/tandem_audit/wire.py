@@ -63,8 +63,11 @@ ERROR_NAMES = (
     "CLIENT_CLOSED",
     "HISTORY_CHANGED",
     "STREAM_NOT_FOUND",
+    "RECORD_DAMAGED",
+    "STREAM_CLOSED",
+    "QUOTA_EXCEEDED",
 )
-RETRYABLE_ERRORS = frozenset([*ERROR_NAMES[8:14], "TIMEOUT"])
+RETRYABLE_ERRORS = frozenset([*ERROR_NAMES[8:14], "TIMEOUT", "QUOTA_EXCEEDED"])
 START_KINDS = ("offset", "earliest", "tail", "last", "cursor")
 
 

@@ -10,7 +10,7 @@ from asyncio.subprocess import Process
 from collections.abc import Callable, Coroutine, Iterator
 
 from .client import MAX_CREDIT, Client
-from .command_line import CommitCommand, record_follow_command, start_command
+from .command_line import CommitCommand, record_follow_command, start_command, start_typescript
 from .connection import Endpoint, stop_task
 from .curl_client import commit_with_curl
 from .history import ConnectionSample, Follow, History, Submission
@@ -42,8 +42,12 @@ class Workload:
         self._rate = rate
         self._load_enabled = asyncio.Event()
         self._load_enabled.set()
-        self._prefix = prefix = f"audit/{time.time_ns() // 1000:x}/"
-        self.agents = [f"{prefix}agent-{index}" for index in range(24)]
+        self.prefix = prefix = f"audit/{time.time_ns() // 1000:x}/"
+        self.agents = [
+            f"{prefix}agent-{index}" + (f"{{k{index % 4}}}" if index % 3 == 0 else "")
+            for index in range(24)
+        ]
+        """Every third one has a placement key."""
         self._counters = [f"{prefix}cursor", f"{prefix}expected-offset"]
         self._trimmed = [f"{prefix}trimmed-{index}" for index in range(2)]
         self._streams = [*self.agents, *self._counters, *self._trimmed]
@@ -116,16 +120,27 @@ class Workload:
             self._stalled_client.open_follow(Follow(stream, "offset", 0, time.monotonic()))
         commit = await start_command(self._endpoint, "commit")
         follow = await start_command(self._endpoint, "follow", "--json", *self.agents)
-        self._processes = {"tandem commit": commit, "tandem follow": follow}
-        commit_command = CommitCommand(commit, self._history)
-        self._pipelining_clients.append(commit_command)
+        typescript_commit = await start_typescript(self._endpoint, "commit")
+        typescript_follow = await start_typescript(self._endpoint, "follow", *self.agents)
+        self._processes = {
+            "tandem commit": commit,
+            "tandem follow": follow,
+            "TypeScript commit": typescript_commit,
+            "TypeScript follow": typescript_follow,
+        }
+        commit_commands = [
+            CommitCommand(commit, self._history, "command-line"),
+            CommitCommand(typescript_commit, self._history, "typescript"),
+        ]
+        self._pipelining_clients += commit_commands
         self._readers = [
             self._task_group.create_task(coroutine)
             for coroutine in (
-                commit_command.record_results(),
+                *(command.record_results() for command in commit_commands),
                 self._python_client.record_follows(self.agents),
                 self._http_client.record_follow(self.agents[0]),
                 record_follow_command(follow, self.agents, self._history),
+                record_follow_command(typescript_follow, self.agents, self._history),
                 self._sample_connections(),
             )
         ]
@@ -207,7 +222,7 @@ class Workload:
             # Other partitions may not have published the delivered transaction yet.
             self._follower.record_received.clear()
             await self._follower.record_received.wait()
-            await client.list_streams(self._prefix)
+            await client.list_streams(self.prefix)
 
     async def _run_reads(self, client: HttpClient | PythonClient) -> None:
         while True:
