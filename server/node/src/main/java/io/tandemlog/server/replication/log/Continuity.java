@@ -74,6 +74,7 @@ public final class Continuity {
   private static final int HAS_PEERS = 8;
 
   private static final int SLOT_LENGTH = 9;
+  private static final int NO_GROUP = -1;
 
   private final IntFunction<ByteBuffer> memoryMapper;
   private final AtomicReference<LongBuffer> memory;
@@ -87,7 +88,9 @@ public final class Continuity {
   private final Set<Integer> openSlots = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastStartId;
   private volatile EntryLoss diskLoss;
-  private volatile boolean isMemoryFull;
+
+  /** The group for which the last attempt to extend the memory has failed. */
+  private volatile int refusedGroupId = NO_GROUP;
 
   /**
    * What a start has found on its disk.
@@ -335,17 +338,21 @@ public final class Continuity {
       getSlot(groupId);
       return true;
     } catch (UncheckedIOException e) {
-      if (!isMemoryFull) {
+      if (refusedGroupId == NO_GROUP) {
         LOGGER.warn("Group {} waits for continuity-dir: {}", groupId, String.valueOf(e.getCause()));
       }
-      isMemoryFull = true;
+      refusedGroupId = groupId;
       return false;
     }
   }
 
-  /** Returns whether the last attempt to extend the memory has failed. */
+  /**
+   * Returns whether the memory cannot be extended. It repeats a failed attempt, because nothing
+   * else does if that group has moved to another node.
+   */
   public boolean isMemoryFull() {
-    return isMemoryFull;
+    int groupId = refusedGroupId;
+    return groupId != NO_GROUP && !reserveSlot(groupId);
   }
 
   /** Several loops can call this at once. {@code slotCount} rises last. */
@@ -358,7 +365,7 @@ public final class Continuity {
           slot, null, new ReplicaProof(lastStartId.incrementAndGet(), EntryId.NONE));
     }
     slotCount.accumulateAndGet(partitionIdLimit + 1, Math::max);
-    isMemoryFull = false;
+    refusedGroupId = NO_GROUP;
   }
 
   private static int getIndex(int slot, int field) {

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.replication.log.Continuity.DiskState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +31,25 @@ class ContinuityTest {
     assertThat(beginStart(100, 4096, 200).getReplicaProof(0).proof()).isEqualTo(PROOF);
     assertThat(beginStart(100, 8192, 300).getReplicaProof(0).proof()).isEqualTo(PROOF);
     assertThat(beginStart(300, 8192, 400).getReplicaProof(0).proof()).isEqualTo(PROOF);
+  }
+
+  @Test
+  void fullMemoryIsReportedOnlyUntilItsFileSystemHasSpace() {
+    AtomicBoolean isFull = new AtomicBoolean(true);
+    IntFunction<ByteBuffer> mapper =
+        byteCount -> {
+          if (isFull.get()) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+          }
+          return ByteBuffer.allocate(byteCount);
+        };
+    Continuity continuity = new Continuity(memory, mapper, new DiskState(100, 4096, false), 200);
+    assertThat(continuity.reserveSlot(10)).isFalse();
+    assertThat(continuity.isMemoryFull()).isTrue();
+
+    isFull.set(false);
+
+    assertThat(continuity.isMemoryFull()).isFalse();
   }
 
   @Test
