@@ -210,8 +210,8 @@ public final class Node {
   }
 
   /**
-   * While {@code isWarmingUp} is true, a node of a busy cluster requests no leaderships and no
-   * clients. May be called on any thread.
+   * While {@code isWarmingUp} is true, an empty node joins no cluster, and a node of a busy cluster
+   * requests no leaderships and no clients. May be called on any thread.
    */
   public void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;

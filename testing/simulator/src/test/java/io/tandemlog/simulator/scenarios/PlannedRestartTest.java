@@ -86,6 +86,19 @@ class PlannedRestartTest {
   }
 
   @Test
+  void addedNodeJoinsAfterItsWarmUp() {
+    SimulatedNode node = scenario.cluster.addNode();
+    node.start();
+    node.getNode().setWarmingUp(true);
+    scenario.runFor(3 * SECOND);
+    assertThat(node.getNode().getNodeId()).isZero();
+
+    node.getNode().setWarmingUp(false);
+    scenario.runFor(SECOND);
+    assertThat(node.getNode().getNodeId()).isEqualTo(4);
+  }
+
+  @Test
   void restartedNodeThatStaysSlowBlocksARolloutOnlyForAWhile() {
     SimulatedNode node = nodes.get(0);
     scenario.network.setExtraDelay(node.getHost(), 30 * MILLISECOND);

@@ -93,7 +93,8 @@ public final class ClusterJoiner implements CommandHandler {
     if (isAdmitted) {
       return;
     }
-    String address = contacts.takeAddress();
+    // The moves that follow an admission give this node votes and leaderships at once.
+    String address = services.isWarmingUp().getAsBoolean() ? null : contacts.takeAddress();
     if (address != null) {
       AdminCall.startCall(
           services,
