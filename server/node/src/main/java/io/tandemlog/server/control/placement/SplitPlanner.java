@@ -21,6 +21,9 @@ final class SplitPlanner {
   /** Each split copies an index, and flushes the store. */
   private static final int MAX_SPLITS_PER_NODE = 4;
 
+  /** A split pauses its partition, and the senders that use it, so few may do that at once. */
+  private static final int MIN_PARTITIONS_PER_SPLIT = 8;
+
   private SplitPlanner() {}
 
   /**
@@ -34,7 +37,16 @@ final class SplitPlanner {
     List<PartitionSplit> pendingSplits = partitions.listPendingSplits();
     int loopCount = metadata.growth().foundingLoopCount();
     int goalCount = InitialPlacement.getDefaultPartitionCount(nodeCount, loopCount);
-    int missingCount = goalCount - partitions.getCount() - pendingSplits.size();
+    int maxPendingCount = Math.max(1, partitions.getCount() / MIN_PARTITIONS_PER_SPLIT);
+    int activeCount =
+        (int)
+            pendingSplits.stream()
+                .filter(split -> isSettled.test(metadata.getPlacement(split.parentId())))
+                .count();
+    int missingCount =
+        Math.min(
+            goalCount - partitions.getCount() - pendingSplits.size(),
+            maxPendingCount - activeCount);
     // An operator's own choice holds until the cluster has outgrown the default of that time.
     // With 3 loops, 4 nodes have a higher default than 5, so nodeCount itself must have grown.
     if (missingCount <= 0

@@ -136,6 +136,17 @@ class PlacementTest {
     assertThat(metadata.partitions().listPendingSplits()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 6, 1", "24, 48, 6"})
+  void fewPartitionsSplitAtOnce(int nodeCount, int partitionCount, int expectedSplitCount) {
+    formCluster(nodeCount, partitionCount, 3, _ -> "");
+
+    editMetadata(editor -> SplitPlanner.startSplits(editor, 4 * nodeCount, _ -> true));
+    editMetadata(editor -> SplitPlanner.startSplits(editor, 4 * nodeCount, _ -> true));
+
+    assertThat(metadata.partitions().listPendingSplits()).hasSize(expectedSplitCount);
+  }
+
   @Property(tries = 40)
   void grownClusterHasTheShapeOfANewOne(
       @ForAll @IntRange(min = 1, max = 4) int oldPerZone,
