@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stops and starts under load abort nothing, and keep the leaderships even. */
 class PlannedRestartTest {
@@ -37,9 +38,10 @@ class PlannedRestartTest {
     assertThat(scenario.getCount("commit.fence_deferred")).isPositive();
   }
 
-  @Test
-  void busyNodeStopsInSteps() {
-    nodes.forEach(node -> node.getHost().setLoopUtilization(0.5));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void busyNodeStopsInSteps(int busyNodeCount) {
+    nodes.subList(0, busyNodeCount).forEach(node -> node.getHost().setLoopUtilization(0.5));
     load.runFor(6 * SECOND);
     SimulatedNode node = nodes.get(0);
     node.stop();

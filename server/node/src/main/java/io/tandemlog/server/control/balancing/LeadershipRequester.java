@@ -74,7 +74,11 @@ public final class LeadershipRequester {
    * not wait.
    */
   public long getStepNanos() {
-    int tickCount = detector.getMedianUtilizationPercent() / UTILIZATION_PERCENT_PER_TICK;
+    // Added nodes are idle, and can be the majority.
+    int utilizationPercent =
+        Math.max(
+            detector.getMedianUtilizationPercent(), detector.getOwnDelay().utilizationPercent());
+    int tickCount = utilizationPercent / UTILIZATION_PERCENT_PER_TICK;
     return detector.isSlow()
         ? 0
         : Math.min(tickCount, MAX_TICKS_PER_STEP) * PeerMonitor.INTERVAL_NANOS;
