@@ -40,8 +40,8 @@ class LeaderLoadTest {
     nodes.subList(1, 3).forEach(node -> setDelay(node, 50 * MILLISECOND));
     runLoad(4);
     assertThat(listLoads()).containsExactly(2, 0, 0, 5, 3, 2, 2, 2, 2);
-    runLoad(20);
-    assertThat(listLoads()).containsExactly(2, 0, 0, 3, 3, 3, 3, 2, 2);
+    runLoad(14);
+    assertThat(listLoads()).containsExactlyInAnyOrder(2, 0, 0, 3, 3, 3, 3, 2, 2);
     assertNoTransferFor(10);
     long moveCount = scenario.getCount(LOAD_COUNTER);
     assertThat(moveCount).isBetween(3L, 4L);

@@ -5,7 +5,9 @@ import io.tandemlog.server.control.balancing.ReplicaSummary.LedGroup;
 import io.tandemlog.server.control.liveness.SlowNodeDetector;
 import io.tandemlog.server.control.routing.LeaderLoad;
 import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.kernel.ClusterView;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +36,7 @@ public final class LeaderLoadBalancer {
   /** A partition returns once its transfer would reach less than this share of any limit above. */
   private static final double RETURN_LIMIT_SHARE = 0.4;
 
-  /** An imbalance must last this long, plus a random time that keeps peers from acting at once. */
   private static final int MIN_IMBALANCE_TICK_COUNT = 30;
-
-  private static final int JITTER_TICK_COUNT = 20;
 
   /** Each new report costs one heartbeat per peer. */
   private static final int TICKS_PER_REPORT = 10;
@@ -56,8 +55,7 @@ public final class LeaderLoadBalancer {
   /** The last delay that this node had as a leader without a successor, in this slow period. */
   private int loadedDelayMicros;
 
-  /** The ticks until the next transfer, or 0 without an imbalance. */
-  private int remainingTickCount;
+  private int imbalanceTickCount;
 
   public record Transfer(int groupId, int successorId) {}
 
@@ -83,29 +81,56 @@ public final class LeaderLoadBalancer {
    */
   LeaderLoad onTick(ReplicaSummary total, boolean acceptsLoad) {
     boolean hasNewLeaderCount = total.ledGroups.size() != reportedLeaderCount;
-    Transfer transfer =
-        hasNewLeaderCount || view.isRecoveringFromFault() || !isAvailable(view.getLocalNodeId())
-            ? null
-            : findBestTransfer(total);
-    if (transfer == null) {
-      remainingTickCount = 0;
-    } else if (remainingTickCount == 0) {
-      remainingTickCount =
-          MIN_IMBALANCE_TICK_COUNT + view.getLoop().getRandom().nextInt(JITTER_TICK_COUNT);
-    } else if (--remainingTickCount == 0) {
-      transferStarter.accept(transfer);
+    boolean hasImbalance =
+        !hasNewLeaderCount
+            && !view.isRecoveringFromFault()
+            && isAvailable(view.getLocalNodeId())
+            && findBestTransfer(total, donorId -> donorId != ClusterView.NO_NODE) != null;
+    imbalanceTickCount =
+        hasImbalance ? Math.min(imbalanceTickCount + 1, MIN_IMBALANCE_TICK_COUNT) : 0;
+    if (imbalanceTickCount == MIN_IMBALANCE_TICK_COUNT) {
+      Transfer transfer = findBestTransfer(total, donorId -> donorId == view.getLocalNodeId());
+      if (transfer != null) {
+        imbalanceTickCount = 0;
+        transferStarter.accept(transfer);
+      }
     }
 
     int delayMicros = estimateDelayMicros(total.ledGroups.size());
     if (++ticksSinceReport >= TICKS_PER_REPORT
         || hasNewLeaderCount
-        || acceptsLoad != report.acceptsLoad()
+        || (!acceptsLoad && report.donorId() != ClusterView.NO_NODE)
         || (delayMicros == 0) != (report.delayMicros() == 0)) {
       ticksSinceReport = 0;
       reportedLeaderCount = total.ledGroups.size();
-      report = new LeaderLoad(total.sumLedRecordsPerSecond(), delayMicros, acceptsLoad);
+      report =
+          new LeaderLoad(
+              total.sumLedRecordsPerSecond(),
+              delayMicros,
+              acceptsLoad ? selectDonor(total) : ClusterView.NO_NODE);
     }
     return report;
+  }
+
+  /**
+   * Two peers that handed over at once would each see this node's load without the other's part.
+   */
+  private int selectDonor(ReplicaSummary total) {
+    int ownRate = total.sumLedRecordsPerSecond();
+    int donorId = ClusterView.NO_NODE;
+    int donorRate = 0;
+    for (FollowedGroup group : total.followedGroups) {
+      int groupRate = group.recordsPerSecond();
+      int leaderRate = getLoad(group.leaderId()).recordsPerSecond();
+      if (leaderRate > donorRate
+          && isAvailable(group.leaderId())
+          && hasMovableShare(groupRate, leaderRate, 1)
+          && ownRate + groupRate <= leaderRate * (1 + MAX_EXCESS_SHARE)) {
+        donorId = group.leaderId();
+        donorRate = leaderRate;
+      }
+    }
+    return donorId;
   }
 
   /** A slow node measures less delay without work, which must not attract that work again. */
@@ -120,7 +145,7 @@ public final class LeaderLoadBalancer {
     return detector.isSlow() || detector.isDelayed() ? Math.max(delayMicros, loadedDelayMicros) : 0;
   }
 
-  private @Nullable Transfer findBestTransfer(ReplicaSummary total) {
+  private @Nullable Transfer findBestTransfer(ReplicaSummary total, IntPredicate donorFilter) {
     int ownRate = total.sumLedRecordsPerSecond();
     Transfer bestTransfer = null;
     long bestScore = 0;
@@ -131,7 +156,7 @@ public final class LeaderLoadBalancer {
         long score =
             (long) groupRate
                 * computeGain(total, groupRate, ownRate, successorId, load.recordsPerSecond(), 1);
-        if (load.acceptsLoad() && score > bestScore) {
+        if (donorFilter.test(load.donorId()) && score > bestScore) {
           bestTransfer = new Transfer(group.groupId(), successorId);
           bestScore = score;
         }
@@ -173,11 +198,15 @@ public final class LeaderLoadBalancer {
   private boolean isWorthTransfer(
       int groupRate, int leaderRate, int successorRate, double limitShare) {
     return detector.getOwnDelay().utilizationPercent() >= limitShare * MIN_UTILIZATION_PERCENT
-        && groupRate > limitShare * MIN_PARTITION_SHARE * leaderRate
-        && limitShare * groupRate <= MAX_PARTITION_SHARE * leaderRate
+        && hasMovableShare(groupRate, leaderRate, limitShare)
         && leaderRate - groupRate - successorRate
             >= limitShare
                 * Math.max(MIN_GAIN_SHARE * leaderRate, NOISE_FACTOR * Math.sqrt(leaderRate));
+  }
+
+  private static boolean hasMovableShare(int groupRate, int leaderRate, double limitShare) {
+    return groupRate > limitShare * MIN_PARTITION_SHARE * leaderRate
+        && limitShare * groupRate <= MAX_PARTITION_SHARE * leaderRate;
   }
 
   private boolean isAvailable(int nodeId) {
