@@ -25,12 +25,13 @@ Bytes are not counted, because no replica counts them per partition. Utilization
 | Each leader compares itself with its followers' heartbeats, and waits a random 3 to 5 s | The first version. In the simulator two leaders chose one successor within 0.2 s, and one of them took its partition back. |
 | The same after 3 s, but each follower names the one leader that may hand it a partition | Chosen. It needs no round trip, and the work per node is constant. |
 
-A transfer must leave the successor 18% below the leader's present load. The preferred leader applies the same function with 40% of each limit, and does not request a partition that it would pass on. The gap between the two is the hysteresis, so no timer is needed against oscillation.
+A transfer must leave the successor 18% below the leader's present load. The preferred leader applies the same function with 40% of each limit, and does not request a partition that it would pass on. The gap between the two is the hysteresis, so no backoff is needed against oscillation.
 
 **The first version stopped at a gradient.** With 2 partitions per node and two slow neighbors, the loads behind them were 5, 3, 2, 2. Transfers that lower the higher of two loads can end at 4, 3, 3, 2, since no neighbor is two below the other.
 A node now also makes a neutral transfer if that lets a busier leader hand it a partition. The simulator then reaches 3, 3, 3, 3 after 10 s and four transfers, and returns to the preferred leaders once the slow nodes do.
 
-The second version undid such a neutral transfer after 2 s, because the return used the same limit for "the busier leader needs no room". That test now has the hysteresis too. A gradient over more than three nodes remains.
+The second version undid such a neutral transfer after 2 s, because the return used the same limit for "the busier leader needs no room". That test now has the hysteresis too. A return also raced with the transfer for which it had made room, while neither node reported that partition, so its condition must now hold for a second.
+At 35 records per second and node, a margin of three times the rate's square root still let noise move a partition every 25 s; it is five times now. A gradient over more than three nodes remains.
 
 The first successors of a slow or stopping node are still planned by counts. Their reported loads lag behind the transfers in progress, which was [the cause of uneven plans](leadership-handover.md#even-counts) before, and the rule above corrects a bad choice within about 3 s.
 

@@ -20,7 +20,7 @@ class LeaderLoadTest {
   private static final String TRANSFER_COUNTER = "cluster.leader_transfer_started";
   private static final String LOAD_COUNTER = "cluster.leader_moved_for_load";
   private static final int NODE_COUNT = 9;
-  private static final int RECORDS_PER_WEIGHT = 20;
+  private static final int RECORDS_PER_WEIGHT = 40;
   private static final long INTERVAL_NANOS = 200 * MILLISECOND;
 
   private final Scenario scenario =
@@ -28,7 +28,7 @@ class LeaderLoadTest {
   private final List<SimulatedNode> nodes = scenario.cluster.getNodes();
   private final TandemClient client = scenario.connectClient(nodes.getFirst());
 
-  /** One stream of each partition. A weight of 1 is 100 records per second. */
+  /** One stream of each partition. A weight of 1 is 200 records per second. */
   private final Map<String, Integer> weightsByStream = createEqualWeights();
 
   @Test

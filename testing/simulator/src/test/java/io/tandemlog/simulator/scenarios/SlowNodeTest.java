@@ -92,21 +92,15 @@ class SlowNodeTest {
     List<SimulatedNode> slowNodes = List.of(nodes.get(0), nodes.get(1), nodes.get(5), nodes.get(8));
     slowNodes.forEach(node -> setSlow(node, Cause.LINK, true));
     load.runFor(5 * SECOND);
-    long transferCount = countTransfersExceptForLoad();
+    long transferCount = scenario.getCount(TRANSFER_COUNTER);
     for (int step = 0; step < 500; step++) {
       load.runFor(20 * MILLISECOND);
       assertThat(slowNodes).allMatch(node -> countLeaderships(node) == 0);
     }
 
     assertThat(slowNodes).allMatch(node -> load.countClients(node) == 0);
-    // If two nodes pass groups to the same third, one of them may take its own back.
-    assertThat(countTransfersExceptForLoad() - transferCount)
-        .isBetween(0L, scenario.getCount("cluster.leader_moved_for_load") / 2);
-    assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(slowNodes.size());
-
-    transferCount = scenario.getCount(TRANSFER_COUNTER);
-    load.runFor(10 * SECOND);
     assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
+    assertThat(scenario.getCount(SLOW_COUNTER)).isEqualTo(slowNodes.size());
   }
 
   @Test
@@ -121,10 +115,10 @@ class SlowNodeTest {
     load.runUntil(() -> countLeaderships(nodes.get(3)) == 0, 4 * SECOND);
     load.runUntil(() -> load.countClients(nodes.get(3)) == 0, 6 * SECOND);
     load.takeMaxLatencyNanos();
-    long transferCount = countTransfersExceptForLoad();
+    long transferCount = scenario.getCount(TRANSFER_COUNTER);
     load.runFor(3 * SECOND);
     assertThat(load.takeMaxLatencyNanos()).isLessThan(40 * MILLISECOND);
-    assertThat(countTransfersExceptForLoad()).isEqualTo(transferCount);
+    assertThat(scenario.getCount(TRANSFER_COUNTER)).isEqualTo(transferCount);
   }
 
   @Test
@@ -406,10 +400,6 @@ class SlowNodeTest {
       case CPU -> node.getProcess().setStoppedShare(isSlow ? 0.7 : 0);
       case DISK -> node.getDisk().setExtraSyncDelayNanos(isSlow ? 400 * MILLISECOND : 0);
     }
-  }
-
-  private long countTransfersExceptForLoad() {
-    return scenario.getCount(TRANSFER_COUNTER) - scenario.getCount("cluster.leader_moved_for_load");
   }
 
   private String getStatus() {

@@ -6,6 +6,9 @@ import io.tandemlog.server.control.liveness.SlowNodeDetector;
 import io.tandemlog.server.control.routing.LeaderLoad;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.ClusterView;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,7 @@ public final class LeaderLoadBalancer {
   private static final double MIN_GAIN_SHARE = 0.18;
 
   /** The gain must also exceed the noise of a low rate, which is a multiple of its square root. */
-  private static final double NOISE_FACTOR = 3;
+  private static final double NOISE_FACTOR = 5;
 
   /** A partition with less than this share of the node's load is not worth a transfer. */
   private static final double MIN_PARTITION_SHARE = 0.02;
@@ -38,6 +41,9 @@ public final class LeaderLoadBalancer {
 
   private static final int MIN_IMBALANCE_TICK_COUNT = 30;
 
+  /** During a transfer, neither node's load may include the partition for this long. */
+  private static final long RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Each new report costs one heartbeat per peer. */
   private static final int TICKS_PER_REPORT = 10;
 
@@ -47,6 +53,7 @@ public final class LeaderLoadBalancer {
   private final LoopView view;
   private final SlowNodeDetector detector;
   private final Consumer<Transfer> transferStarter;
+  private final Map<Integer, Long> returnNanosByGroup = new HashMap<>();
   private LeaderLoad report = LeaderLoad.NONE;
   private int reportedLeaderCount;
   private int ticksSinceReport;
@@ -71,9 +78,14 @@ public final class LeaderLoadBalancer {
     int groupRate = group.recordsPerSecond();
     int ownRate = total.sumLedRecordsPerSecond() + groupRate;
     int peerRate = Math.max(0, getLoad(group.leaderId()).recordsPerSecond() - groupRate);
-    return isAvailable(group.leaderId())
+    long nowNanos = view.getLoop().getNanos();
+    returnNanosByGroup.values().removeIf(returnNanos -> nowNanos - returnNanos >= 0);
+    if (isAvailable(group.leaderId())
         && computeGain(total, groupRate, ownRate, group.leaderId(), peerRate, RETURN_LIMIT_SHARE)
-            > 0;
+            > 0) {
+      returnNanosByGroup.put(group.groupId(), nowNanos + RETURN_DELAY_NANOS);
+    }
+    return returnNanosByGroup.containsKey(group.groupId());
   }
 
   /**
