@@ -205,24 +205,6 @@ class SlowNodeTest {
   }
 
   @Test
-  void oldNodesOfAGrowingClusterAreNotSlowBesideIdleOnes() {
-    scenario = Scenario.startCluster(3, 96);
-    List<SimulatedNode> oldNodes = List.copyOf(scenario.cluster.getNodes());
-    oldNodes.forEach(node -> node.getHost().setLoopUtilization(0.5));
-    oldNodes.forEach(node -> setSlow(node, Cause.CPU, true));
-    scenario.runFor(2 * SECOND);
-    for (int count = 0; count < 9; count++) {
-      scenario.cluster.addNode().start();
-    }
-
-    scenario.cluster.waitUntil(
-        "most moves",
-        () -> oldNodes.stream().anyMatch(node -> node.getReplicaStatuses().size() <= 52));
-
-    assertThat(scenario.getCount(SLOW_COUNTER)).isZero();
-  }
-
-  @Test
   void shortPausesMoveNothing() {
     startCluster(3, 0);
     for (int count = 0; count < 4; count++) {

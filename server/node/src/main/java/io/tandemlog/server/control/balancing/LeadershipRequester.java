@@ -95,7 +95,6 @@ public final class LeadershipRequester {
     boolean isComplete = summariesByLoop.size() == loopCount;
     isCatchingUp = !isComplete || !total.laggingGroupIds.isEmpty();
     detector.setHasInheritedWork(total.ledGroups.size() > total.preferredCount);
-    detector.setHasExcessReplicas(total.isRebalancing && hasExcessReplicas(total));
     total.missingGroups.removeIf(group -> balancer.isBetterElsewhere(group, total));
     IntList requestedIds = IntList.of();
     // Cold code delays no one in an idle cluster, whose steps have no interval.
@@ -137,13 +136,6 @@ public final class LeadershipRequester {
     if (!hasRejoined && isComplete && !total.isVoterMissing) {
       hasRejoined = total.missingGroups.isEmpty() || ++votingTickCount == MAX_REJOIN_TICK_COUNT;
     }
-  }
-
-  /** Returns whether this node has over twice the mean number of replicas. */
-  private boolean hasExcessReplicas(ReplicaSummary total) {
-    long replicaCount = (long) total.ledGroups.size() + total.followedGroups.size();
-    return replicaCount * view.getNodeCount()
-        > 2L * view.getMetadata().replicationFactor() * view.getMetadata().placements().size();
   }
 
   /** Returns the groups that are requested and still missing, and {@code addedCount} others. */

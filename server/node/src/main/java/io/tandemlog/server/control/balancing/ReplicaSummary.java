@@ -27,9 +27,6 @@ final class ReplicaSummary {
 
   int preferredCount;
 
-  /** Whether a group of this node moves or splits. */
-  boolean isRebalancing;
-
   /** Whether a voter lags behind a leader that it knows. */
   boolean isCatchingUp;
 
@@ -67,8 +64,6 @@ final class ReplicaSummary {
                 && status.leaderId() != ClusterView.NO_NODE
                 && status.rebuildState() != RebuildState.HALTED;
       }
-      summary.isRebalancing |=
-          placement.isMoving() || metadata.partitions().getSplits().findSplit(groupId) != null;
       int rate = rates.getRecordsPerSecond(groupId);
       if (isLeader) {
         summary.ledGroups.add(new LedGroup(groupId, rate, successorFinder.apply(status)));
@@ -98,7 +93,6 @@ final class ReplicaSummary {
     followedGroups.addAll(other.followedGroups);
     ledGroups.addAll(other.ledGroups);
     preferredCount += other.preferredCount;
-    isRebalancing |= other.isRebalancing;
     isCatchingUp |= other.isCatchingUp;
     isVoterMissing |= other.isVoterMissing;
   }

@@ -84,7 +84,6 @@ public final class SlowNodeDetector {
   private int medianUtilizationPercent;
   private int medianCpuWaitPercent;
   private boolean hasInheritedWork;
-  private boolean hasExcessReplicas;
   private int starvedTickCount;
   private boolean isStarved;
   private @Nullable Long lastStarvedNanos;
@@ -149,11 +148,6 @@ public final class SlowNodeDetector {
   /** Records whether this node leads more partitions than prefer it. */
   public void setHasInheritedWork(boolean hasInheritedWork) {
     this.hasInheritedWork = hasInheritedWork;
-  }
-
-  /** Records whether this node is still passing most of its replicas to added, idle nodes. */
-  public void setHasExcessReplicas(boolean hasExcessReplicas) {
-    this.hasExcessReplicas = hasExcessReplicas;
   }
 
   /** Returns whether this node is likely to be slow again once it has work. */
@@ -271,9 +265,7 @@ public final class SlowNodeDetector {
     } else if (hasHighDelay) {
       // The work that a busy node has inherited would fill its successor too.
       boolean isLoadTheCause =
-          medianUtilizationPercent > MAX_UTILIZATION_PERCENT
-              || (isBusy() && hasInheritedWork)
-              || hasExcessReplicas;
+          medianUtilizationPercent > MAX_UTILIZATION_PERCENT || (isBusy() && hasInheritedWork);
       return (isStarved || !isLoadTheCause) && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
     }
     return starvedTickCount == STARVED_TICK_COUNT
