@@ -56,7 +56,9 @@ final class BacklogWindow {
     long latencyNanos = nowNanos - commit.sentNanos;
     if (isCommitted && commit.isBacklog) {
       if (latencyNanos > usualLatencyNanos + QUEUEING_NANOS) {
-        limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - commit.chargedBytes / 2);
+        // A successor also waits for its predecessor, so its latency does not prove a queue.
+        long excessBytes = commit.wasSentAsSuccessor ? 0 : commit.chargedBytes / 2;
+        limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - excessBytes);
       } else if (2 * inFlightBytes >= limitBytes) {
         limitBytes += commit.chargedBytes / 2;
       }

@@ -519,6 +519,7 @@ final class CommitPipeline {
         Wire.endFrame(output, startIndex) - 1 + body.savedBytes + Limits.COMMIT_OVERHEAD_BYTES;
     chargedBytes += commit.chargedBytes;
     commit.sentNanos = loop.getNanos();
+    commit.wasSentAsSuccessor = previousSequence != 0;
     backlogWindow.recordTransmission(commit);
     if (commit.isRetransmitted) {
       context.statistics.increment(Counter.RESENDS);

@@ -78,6 +78,9 @@ final class PendingCommit {
   /** Whether the transmission in flight belongs to the backlog of an outage. */
   boolean isBacklog;
 
+  /** Whether its last transmission named a predecessor. */
+  boolean wasSentAsSuccessor;
+
   @Nullable Waiter waiters;
   @Nullable SenderChain chain;
   @Nullable PendingCommit previous;

@@ -121,6 +121,7 @@ final class HeldCommits implements CommitScheduler.Sender {
 
     long chainDelayNanos;
     boolean mayBeInDoubt;
+    boolean isBacklog;
 
     /** Whether its ticket is queued only once its predecessor, which is in flight, commits. */
     boolean awaitsResult;
@@ -176,7 +177,9 @@ final class HeldCommits implements CommitScheduler.Sender {
             ? 0
             : frame.getBusyInboxCount() * DELAY_NANOS_PER_INBOX_COUNT;
     boolean isChained =
-        predecessor != null || shouldAwaitResult(previousSequence, mayBeInDoubt, maxDelayNanos);
+        predecessor != null
+            || (!frame.isBacklog()
+                && shouldAwaitResult(previousSequence, mayBeInDoubt, maxDelayNanos));
     boolean isPredecessorLimited = predecessor != null && !predecessor.flow.equals(resultFlow);
     boolean isLimited =
         isPredecessorLimited || (stageIndex != CommitScheduler.NO_STAGE && !isPredecessorAnswered);
@@ -203,6 +206,7 @@ final class HeldCommits implements CommitScheduler.Sender {
             copy.writeBytes(body, startIndex, length));
     held.awaitedPartition = awaitedPartition;
     held.mayBeInDoubt = mayBeInDoubt;
+    held.isBacklog = frame.isBacklog();
     held.maxDelayNanos = maxDelayNanos;
     addHeld(held);
     if (predecessor == null) {
@@ -249,8 +253,10 @@ final class HeldCommits implements CommitScheduler.Sender {
   }
 
   private boolean shouldAwaitResult(Held held) {
-    return shouldAwaitResult(
-        held.previousSequence, held.mayBeInDoubt, held.maxDelayNanos - held.chainDelayNanos);
+    // A client sizes its backlog's window by the latency, and would take the wait for a queue.
+    return !held.isBacklog
+        && shouldAwaitResult(
+            held.previousSequence, held.mayBeInDoubt, held.maxDelayNanos - held.chainDelayNanos);
   }
 
   /** {@code allowedNanos} is how much more chain delay the successor's inbox justifies. */
