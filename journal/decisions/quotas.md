@@ -34,7 +34,7 @@ A full quota never ends by waiting. A sender whose transaction was in doubt woul
 ## What clients do
 
 - Libraries wait, as for a full disk, because a refusal that lets a sender go on would break its order.
-- A keyed transaction normally stays pending after its timeout. Under a quota it would then be written after its caller had seen `QUOTA_EXCEEDED`, so Java and Python drop it. TypeScript cannot stop a sender, and keeps it pending.
+- A keyed transaction normally stays pending after its timeout. Under a quota it would then be written after its caller had seen `QUOTA_EXCEEDED`, so Java and Python drop it. TypeScript cannot stop a sender, and at first kept it pending, which gave one error code two meanings. It now drops the transaction with its successors; their promises are rejected before the application can make another call, so the order is kept without a stopped sender.
 - A single HTTP commit gets 429 at once. My first plan did that for JSON lines too, but each repeat of a long request would spend the quota on its committed lines, and never reach the rest. So lines wait.
 
 ## Measurements

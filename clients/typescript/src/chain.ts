@@ -31,6 +31,8 @@ export class PendingCommit {
   firstCallTime = this.callTime;
   /** The time from `callTime` to the assignment of `sequence`. */
   pendingMillis = 0;
+  /** The latest deadline of its calls, by `performance.now()`. */
+  deadlineMs = 0;
   outcome: CommitOutcome | undefined;
   /** Whether a call has received `outcome`. */
   isReported = false;

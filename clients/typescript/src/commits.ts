@@ -12,6 +12,8 @@ const [COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED] = 
 ];
 const COMMIT_OVERHEAD_BYTES = 512;
 const COMMITS_PER_TURN = 32;
+/** A transmission that starts this close to the deadline could still be unanswered at it. */
+const QUOTA_DEADLINE_MARGIN_MS = 100;
 /** The actual value of a refusal that concerns no particular partition. */
 const WHOLE_GATEWAY = -1n;
 /** The final errors that precede the check of a key, which an earlier copy may have committed. */
@@ -20,7 +22,10 @@ const KEY_UNCHECKED_CODES: ErrorCode[] = ["EXPIRED", "PERMISSION_DENIED"];
 /** The latest submission of each transaction, through any client. */
 const submissions = new WeakMap<EncodedTransaction, PendingCommit>();
 
-/** Sends transactions until they have a final result. A timeout ends only the call. */
+/**
+ * Sends transactions until they have a final result. A timeout ends only the call, unless the
+ * transaction waits for a quota.
+ */
 export class CommitPipeline implements ConnectionListener {
   readonly #gateway: GatewayConnection;
   readonly #sequences: SequenceTable;
@@ -47,8 +52,10 @@ export class CommitPipeline implements ConnectionListener {
 
   commitTransaction(content: EncodedTransaction, timeoutMs: number): Promise<CommitResult> {
     const commit = this.#getSubmission(content);
+    commit.deadlineMs = Math.max(commit.deadlineMs, performance.now() + timeoutMs);
     return new Promise((resolve, reject) => {
       const timer = setTimeout(() => {
+        if (commit.waiters.size === 1 && this.#dropIfOverQuota(commit)) return;
         commit.waiters.delete(onOutcome);
         reject(
           createTimeoutError(
@@ -249,7 +256,27 @@ export class CommitPipeline implements ConnectionListener {
   }
 
   #shouldFailFast(error: TandemError): boolean {
-    return this.#failsFast && (error.code === "DISK_FULL" || error.condition === "outage");
+    return (
+      this.#failsFast &&
+      (error.code === "DISK_FULL" ||
+        error.code === "QUOTA_EXCEEDED" ||
+        error.condition === "outage")
+    );
+  }
+
+  /**
+   * Drops `commit` if it has no sequence and its chain waits for a quota. Its successors are dropped
+   * with it, so that none overtakes its retry.
+   */
+  #dropIfOverQuota(commit: PendingCommit): boolean {
+    const cause = commit.chain.lastError;
+    if (commit.state !== "unsent" || cause?.code !== "QUOTA_EXCEEDED") return false;
+    for (let dropped: PendingCommit | undefined = commit; dropped;) {
+      const next: PendingCommit | undefined = dropped.next;
+      this.#finishCommit(dropped, copyError(cause, !dropped.content.isKeyed));
+      dropped = next;
+    }
+    return true;
   }
 
   /**
@@ -305,6 +332,10 @@ export class CommitPipeline implements ConnectionListener {
     chain.backoffTimer ??= setTimeout(
       () => {
         chain.backoffTimer = undefined;
+        const head = chain.head;
+        if (head?.waiters.size && head.deadlineMs - performance.now() < QUOTA_DEADLINE_MARGIN_MS) {
+          this.#dropIfOverQuota(head);
+        }
         this.#enqueueChain(chain);
       },
       getBackoffMs(chain.failureCount++),
@@ -409,6 +440,7 @@ function canStartAgain({ outcome, isReported, content }: PendingCommit): boolean
   return (
     outcome instanceof TandemError &&
     isReported &&
-    (outcome.isOutcomeKnown || (content.isKeyed && KEY_UNCHECKED_CODES.includes(outcome.code)))
+    (outcome.isOutcomeKnown ||
+      (content.isKeyed && (outcome.isRetryable || KEY_UNCHECKED_CODES.includes(outcome.code))))
   );
 }

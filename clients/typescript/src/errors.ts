@@ -85,7 +85,5 @@ export function createTimeoutError(
   const outcome = isOutcomeKnown ? "" : ", and may still take effect";
   const suffix = cause ? `; the last error was ${cause.code}: ${cause.message}` : "";
   const message = `${operation} did not finish in ${timeoutMs} ms${outcome}${suffix}`;
-  return cause?.code === "QUOTA_EXCEEDED"
-    ? new TandemError(cause.code, message, { ...cause, isOutcomeKnown })
-    : new TandemError("TIMEOUT", message, { isOutcomeKnown });
+  return new TandemError("TIMEOUT", message, { isOutcomeKnown });
 }

@@ -1,9 +1,9 @@
-/** Placement keys and failing fast, against a scripted gateway. */
+/** Placement keys, failing fast and quotas, against a scripted gateway. */
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setTimeout as sleep, setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { Client, type ClientSettings } from "../src/client.js";
-import { ERROR_CODES } from "../src/errors.js";
+import { ERROR_CODES, type ErrorCode } from "../src/errors.js";
 import { parsePosition } from "../src/position.js";
 import { Transaction } from "../src/transaction.js";
 import type { Transport, TransportHandler } from "../src/transport.js";
@@ -18,6 +18,7 @@ class FakeCluster {
   lastHello = "";
   commitCount = 0;
   commitMode: "commit" | "refuse" | "ignore" = "commit";
+  refusalCode: ErrorCode = "UNAVAILABLE";
   handler: TransportHandler | undefined;
 
   constructor(readonly leaderAddress = "first:1") {}
@@ -72,8 +73,9 @@ class FakeCluster {
       if (this.commitMode === "commit") {
         result.writeByte(COMMITTED).writeInt64(clusterMicros).writeVarints(1, 0);
       } else {
-        result.writeByte(REFUSED).writeVarints(ERROR_CODES.indexOf("UNAVAILABLE"));
-        result.writeString("no leader").writeString("").writeString("outage").writeInt64(3);
+        const condition = this.refusalCode === "UNAVAILABLE" ? "outage" : "write_rate";
+        result.writeByte(REFUSED).writeVarints(ERROR_CODES.indexOf(this.refusalCode));
+        result.writeString("refused").writeString("").writeString(condition).writeInt64(3);
       }
       if (this.commitMode !== "ignore") this.sendFrame(FrameType.COMMIT_RESULT, result);
     }
@@ -132,6 +134,56 @@ test("keeps a transaction that was in flight when the outage began", async (cont
   await assert.rejects(client.append("a", "1"), { code: "UNAVAILABLE", isOutcomeKnown: true });
   cluster.commitMode = "commit";
   assert.deepEqual((await client.commit(transaction)).offsets, [0]);
+});
+
+test("starts a keyed transaction again after it has failed fast", async (context) => {
+  for (const code of ["UNAVAILABLE", "DISK_FULL", "QUOTA_EXCEEDED"] as const) {
+    const cluster = new FakeCluster();
+    const client = await cluster.connectClient(context, { failFast: true, timeoutMs: 5000 });
+    const transaction = new Transaction({ idempotencyKey: "k" }).append("a", "0");
+    [cluster.commitMode, cluster.refusalCode] = ["refuse", code];
+    await assert.rejects(client.commit(transaction), { code, isOutcomeKnown: false });
+    cluster.commitMode = "commit";
+    assert.deepEqual([(await client.commit(transaction)).offsets, cluster.commitCount], [[0], 2]);
+  }
+});
+
+test("drops a transaction and its successors when it times out over a quota", async (context) => {
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, {});
+  [cluster.commitMode, cluster.refusalCode] = ["refuse", "QUOTA_EXCEEDED"];
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const results = Promise.allSettled(
+    [60_000, 70_000].map((timeoutMs) => client.append("a", "x", { timeoutMs })),
+  );
+  while (cluster.commitCount < 2) await yieldToEventLoop();
+  await yieldToEventLoop();
+  cluster.commitMode = "commit";
+  context.mock.timers.tick(70_000);
+  context.mock.timers.reset();
+  const errors = (await results).map((result) => result.status === "rejected" && result.reason);
+  await client.append("a", "next");
+  assert.deepEqual(
+    [cluster.commitCount, ...errors.map((error) => [error.code, error.isOutcomeKnown])],
+    [3, ["QUOTA_EXCEEDED", true], ["QUOTA_EXCEEDED", true]],
+  );
+});
+
+test("reports TIMEOUT for a transaction that is in flight after a quota's refusal", async (context) => {
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, {});
+  [cluster.commitMode, cluster.refusalCode] = ["refuse", "QUOTA_EXCEEDED"];
+  const transaction = new Transaction().append("a", "0");
+  const result = client.commit(transaction);
+  await waitUntil(() => cluster.commitCount > 0);
+  cluster.commitMode = "ignore";
+  const refusedCount = cluster.commitCount;
+  await waitUntil(() => cluster.commitCount > refusedCount);
+  const timeoutResult = client.commit(transaction, { timeoutMs: 1 });
+  await assert.rejects(timeoutResult, { code: "TIMEOUT", isOutcomeKnown: false });
+  cluster.commitMode = "commit";
+  cluster.handler?.onClosed("reset");
+  assert.deepEqual((await result).offsets, [0]);
 });
 
 test("parses the times of the command line", () => {

@@ -50,8 +50,11 @@ test("a token works within its scope and its quota until it is revoked", async (
   await assert.rejects(client.append("other/1", "x"), { code: "PERMISSION_DENIED" });
   await runTandem(["quota", "set", "--prefix", "team/slow", "--write-rate", "1B", ...options]);
   await client.append("team/slow", "x".repeat(1000));
-  await assert.rejects(client.append("team/slow", "x", { timeoutMs: 500 }), {
+  const failFastClient = await connect(cluster.addresses, { tls, credential, failFast: true });
+  context.after(() => failFastClient.close());
+  await assert.rejects(failFastClient.append("team/slow", "x"), {
     code: "QUOTA_EXCEEDED",
+    isOutcomeKnown: true,
     isRetryable: true,
     stream: "team/slow",
   });
