@@ -61,3 +61,4 @@ A load above a follower's rate still leaves it at its backlog limit, and the sta
 
 The kind of timeout remains. With quotas forced on, seed 1349 at 28b6f95d had syncs and reads of 12.8 ms, and a follower that read its unapplied entries back from the log, one or two at a time, 43 times a second.
 It applied 44% of its leader's entries. One read was always running, so reading ahead would not help, and the size of a read is that seed's memory budget. It is a known issue.
+`SaturatedFollowerTest` stages it, and asserts the lag so that a fix fails it: 314 entries after 1,000 commits and 708 after 2,000, with 517 reloads. With the default budgets the lag stays under 50.
