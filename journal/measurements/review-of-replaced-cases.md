@@ -214,3 +214,29 @@ a4f88f39 changed `CommitOutcomeTest.commitThatAFullDiskRefusesNamesTheDisk`. A r
 - A `fail_fast` commit that waits, or that always succeeds, still fails the test, through its timeout of 120 s. Any other status fails at once.
 - The old test also failed if one small commit was accepted on a disk that stayed full. The new one takes any 200 for a freed segment, so it would miss a refusal that lapses only sometimes.
   `FullDiskTest.cursorCommitsDoNotUseTheReserve` checks deterministically that small commits do not use up a full disk.
+
+## Changes after a4f88f39
+
+A reviewer (a model) that wrote none of them read every changed or deleted test, fault case, rig and simulator rule, and ran no mutation.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `SlowNodeTest.severalSlowNodesShedTheirWorkOnlyToFastOnes` | Weakened twice, and restored | It allowed moves for load, and then one return per two moves. 0b5e8f99 fixed the product, and the test again allows no transfer. |
+| `BackupModel.checkRestore` | Slightly weaker | A longer key window holds only for later keys, so the old model was wrong. The new one also skips later keys that are older than the first window. Only seeds with a key window of seconds are affected. |
+| `FailureDetectionTest.gracefulStopHandsOverEveryLeadership` | Weaker for its old input | Directly after a commit it allows 5 and 7 leaderships. The exact 6 and 6 failed on 5 of 80 seeds at a4f88f39 too, by the author's count, and is now asserted on three seeds after 300 ms. |
+| `LeaderLoadTest` | Slightly weaker | This test is newer than a4f88f39. The loads may be in any order and the rates are doubled, but the wait is shorter. |
+| Four cases in `storage/`, and the rig of the disk cases | As strict in their verdicts | They wait 200 s instead of 90 s or 30 s for a preferred leader, before the fault. So they no longer notice a slow return of leaderships. |
+| `bin/test` and `testing/faults/run` | Narrower | They turn the warm-up off, which is on by default. `WarmUpTest` runs it without a real node. The audit runs with it. |
+| `LogCleanerTest.denseSegmentsAreCompactedByThePredictedPressure` | As strict | It measures before the first copy, against a lower limit, and still needs the copies. |
+| `FollowTest.clientCountIsLimited`, `connection_limit_per_loop.py`, `MemoryLimitTest`, `StalledCallerTest`, `BrowserTest`, `LastVoterTest` (2) | As strict | Their staging follows a new rule. `ViewerTest` has every assertion of the deleted test. |
+| The simulator's final probe | As strict | A new object after an unknown outcome is a second transaction, so its duplicate was the simulator's own. |
+| `RecordingClient.hasFailedFast`, the audit's retryable errors | As strict for old faults | They accept only a quota's refusal and the end of a follow at a split, which new faults cause. |
+| `cancelled_keyless_retry_loses_position.py` | As strict | A run that stages nothing now exits with 2 instead of 1, and still does not pass. |
+| The merged rigs, the five mutations, `RecordMoverTest` | As strict | Each case keeps its memory and its link. Each mutation removes the same check. |
+| `ClassPreloaderTest` | Deleted with its class | |
+| `WallClockSamplesTest`, `VarintTest`, `PlannedRestartTest`, the audit's workload | Stricter | They have exact bounds, more inputs or more clients. |
+
+The same review read the server's changes for losses and wrong answers, and found none in the cache of evicted streams, the shared checkpoints, the held successors, the cleaner's bursts, quotas or token expiry. That is a reading, and no proof.
+One real node was killed during its warm-up and started again, initialized during the next one, and stopped during a third. Its streams, commit counters and continuity directory had nothing of the private cluster, and no port, descriptor or mapping remained.
+
+It found two faults in the TypeScript client, which `gateway.test.ts` now covers. A commit was written after it had reported `QUOTA_EXCEEDED`. And a keyed transaction that had failed fast repeated that error forever when it was committed again.
