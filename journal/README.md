@@ -281,6 +281,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 - [Review of the replaced cases](measurements/review-of-replaced-cases.md)
 - [Three mistakes of the simulator](measurements/simulator-mistakes.md)
 - [The cost of a seed](measurements/simulator-speed.md)
+- [Fault cases on an overloaded machine](measurements/fault-cases-on-a-busy-machine.md)
 
 ## Bugs
 
