@@ -85,3 +85,17 @@ The reads had not changed. A catch-up ended after at most 14 s, which 0.2.0 alwa
 | Others' p99 meanwhile, ms | 61; 37; 39 | 73; 88; 65 |
 | Rebuild from the node's start, MB/s | 91; 68; 60 | 252; 226; 228 |
 | Others' worst p99 of a second, from 2 s after the wipe, ms | 85; 225; not noted | 67; 93; 73 |
+
+## The same run on a disk that was quiet at times
+
+The reads were unchanged. The node was killed 3 s before its new start, so the rebuild's figure leaves the failover out, whose p99 was 132 to 168 ms. The replaying client had a niceness of 5. Steal time varied widely, and a third run of 0.2.0 was cut off.
+
+| Alternating runs | 0.2.0 | Now |
+|---|---|---|
+| Catch-up, records/s | 101,000; 50,000 | 233,000; 212,000; 148,000 |
+| Others' p99 meanwhile, ms | 42; 125 | 51; 118; 145 |
+| Rebuild from the node's start, MB/s | 135; 80 | 297; 280; 243 |
+| Others' p99 meanwhile, ms | 96; 41 | 38; 37; 46 |
+
+So a catch-up is 2.1 to 3.0 times as fast, which **misses the goal of three times, and its p99 missed 100 ms twice.** It runs at about 80,000 records/s for 2.5 s, while the page cache fills, and then at 400,000.
+Loading each chunk of the newest 4 GiB on its first read gave 195,000 records/s beside the 148,000, but a p99 of 213 ms, in one run whose p99 was 76 ms beforehand. That was not adopted.

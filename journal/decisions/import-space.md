@@ -22,3 +22,9 @@ It gives up copies of permanent records that a second failure might need, and wa
 With the [faster cleaner](cleaner-throughput.md) alone, the case passed four times of four, at a load of 50 to 100 on the machine's 32 cores. The rebuild took 19 s in one run, and 34 to 38 s in two others. One ended inside the reserve, so the case stays open.
 
 With the [counts of live bytes](cleaner-counts.md) and earlier checkpoints it passed once more, with no abandoned import, and ended at 880 of 1,024 MiB. Nothing keeps an import out of the reserve yet.
+
+## The cleaner's priority
+
+With [bursts](cleaner-bursts.md), on 18 cores at a load of 50 to 90, the case passed four times of five. The rebuilds took 24 to 42 s. In the fifth run all 48 snapshots were installed after 60 s, but the disk was still inside its reserve.
+So the cause is probably the cleaner's speed and no deadlock: with 15% of slack it copies the outdated replicas about three times, on threads of low priority. A full disk's cleaner now has the priority of commits.
+The case then passed six times of six, in 27 to 47 s, at the same load. Those ranges overlap, and an import can still enter the reserve, so **the case stays open.**
