@@ -93,6 +93,20 @@ class OutageContainmentTest extends ScriptedClientFixture {
   }
 
   @Test
+  void slowSuccessorsDoNotShrinkTheBacklog() {
+    TandemClient client = connect(createBuilder());
+    for (int index = 0; index < 5000; index++) {
+      var _ = client.commit(createAppend("sender", "a").build());
+    }
+    refuseCommits(OUTAGE, 2 * SECOND);
+    endOutage(/* windowBytes= */ 1 << 20);
+    int fastCount = answerRounds(8, 10 * MILLISECOND);
+
+    assertThat(fastCount).isGreaterThan(100);
+    assertThat(answerRounds(4, 50 * MILLISECOND)).isGreaterThan(fastCount / 2);
+  }
+
+  @Test
   void retransmissionDoesNotWaitForTheWindow() {
     TandemClient client = connect(createBuilder());
     var _ = client.commit(createAppend("s", "a").build());

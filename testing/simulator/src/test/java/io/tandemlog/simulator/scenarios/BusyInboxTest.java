@@ -111,6 +111,19 @@ class BusyInboxTest extends TwoPartitionFixture {
   }
 
   @Test
+  void backlogOfAnOutageWaitsForNoResult() {
+    commitFromOtherSenders();
+    coordinator.kill();
+    scenario.runFor(3 * SECOND);
+    var backlog = submitBurst(200);
+    scenario.runFor(2 * SECOND);
+    coordinator.start();
+    backlog.forEach(cluster::waitFor);
+
+    assertThat(scenario.getCount("commit.held_for_predecessor")).isZero();
+  }
+
+  @Test
   void onlySenderOfAnInboxWaitsForNoResult() {
     submitBurst(100).forEach(cluster::waitFor);
     submitBurst(100).forEach(cluster::waitFor);
