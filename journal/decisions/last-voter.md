@@ -41,7 +41,7 @@ The gateway now lets the other side vote last once a partition has committed not
 | After | 0 and 1 | 7,400 and 7,700 |
 
 The rest of the loss is the senders that have written to the lost partition. At first a clearly busier stream overruled the silence, but the retries for a silent receiver made it look busy.
-A chain of the first 140 ms can still leave a busy inbox in doubt.
+A chain of the first 140 ms could still leave a busy inbox in doubt, which [silent-outage.md](silent-outage.md) continues with.
 
 ## The model
 
