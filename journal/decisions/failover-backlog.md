@@ -77,7 +77,12 @@ With 70 ms added to every sync, `peak` at 110,000/s on three nodes still carries
 | It also waits for three of its own replication rounds (chosen) | 76,000; 64,000; 60,000 | 0 |
 | The same with three times the `admission-limit` | 72,000; 77,000; 68,000 | 109 |
 
-At 60,000/s the mean latency is 190 ms, and above that 400 to 490 ms, where the windows stop growing. A larger budget therefore gains little. A busy inbox waits for its slowest transaction, and a successor takes two or three rounds, which may be the cause.
+At 60,000/s the mean latency is 190 ms, and above that 400 to 490 ms, where the windows stop growing. A larger budget therefore gains little. A busy inbox waits for its slowest transaction, and a successor takes two or three rounds, which we took for the cause.
+
+That guess was wrong. The simulator carries 110,000/s with such syncs, at a p50 of 130 ms, and it allocates segments without delay. On a real disk, a new segment of 64 MiB takes four syncs: its file, the directory and two copies of the manifest.
+That limits a log to about 170 MB/s, which is 75,000 exchanges a second. The maintenance thread now allocates up to four segments ahead while batches are large, and they share three of those syncs.
+One log in memory, with 70 ms added to each sync and 250 MB/s offered, wrote 132 to 176 MB/s before and 203 to 255 MB/s after, in six alternating runs of 5 s. It still queues for a second at that rate, probably because a batch syncs its segments one after another.
+The only pair of runs on three nodes, 57,000/s before and 46,000/s after, proves nothing: the host withheld five cores during the second.
 
 ## The simulator
 

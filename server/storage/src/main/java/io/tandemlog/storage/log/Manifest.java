@@ -163,10 +163,6 @@ record Manifest(
         salt, segmentBytes, ranges, endSegment, generation, generationStart, fences);
   }
 
-  Manifest withNextSegment() {
-    return withEndSegment(endSegment + 1);
-  }
-
   Manifest withEndSegment(long segment) {
     return new Manifest(
         salt, segmentBytes, storedRanges, segment, generation, generationStart, fences);

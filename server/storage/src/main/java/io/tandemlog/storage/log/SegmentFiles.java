@@ -109,7 +109,7 @@ final class SegmentFiles {
   /** Makes sure that the segments below {@code position} exist durably. */
   void allocateUpTo(long position) {
     while (manifest.getAllocatedEnd() < position) {
-      addSegment(position);
+      addSegments(position, /* maxCount= */ 1);
     }
   }
 
@@ -155,7 +155,7 @@ final class SegmentFiles {
   /** Replaces the missing file of a listed segment. Any records that it had count as damaged. */
   synchronized void recreateSegment(long segment) {
     LOGGER.warn("Log segment {} is missing, and is created again", getFileName(segment));
-    runChange(() -> createSegmentFile(getFileName(segment)));
+    runChange(() -> createSegmentFiles(segment, segment + 1));
   }
 
   /**
@@ -243,20 +243,26 @@ final class SegmentFiles {
     return pool.poll();
   }
 
-  private synchronized void addSegment(long position) {
-    if (manifest.getAllocatedEnd() >= position) {
+  /** Adds segments below {@code position}, which share the syncs of the directory and manifest. */
+  synchronized void addSegments(long position, int maxCount) {
+    long endSegment =
+        Math.min(Math.ceilDiv(position, manifest.segmentBytes()), manifest.endSegment() + maxCount);
+    if (endSegment <= manifest.endSegment()) {
       return;
     }
-    runChange(() -> createSegmentFile(getFileName(manifest.endSegment())));
-    updateManifest(Manifest::withNextSegment);
+    runChange(() -> createSegmentFiles(manifest.endSegment(), endSegment));
+    updateManifest(current -> current.withEndSegment(endSegment));
     sampleFreeSpace();
   }
 
-  private void createSegmentFile(String name) {
-    if (!recycleFile(name)) {
-      reserveFiles.releaseIfFull();
-      try (BlockFile file = directory.createFile(name, manifest.segmentBytes())) {
-        file.sync();
+  private void createSegmentFiles(long startSegment, long endSegment) {
+    for (long segment = startSegment; segment < endSegment; segment++) {
+      String name = getFileName(segment);
+      if (!recycleFile(name)) {
+        reserveFiles.releaseIfFull();
+        try (BlockFile file = directory.createFile(name, manifest.segmentBytes())) {
+          file.sync();
+        }
       }
     }
     directory.sync();

@@ -37,6 +37,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   /** A group commit can wait for one such write. */
   private static final int BLOCKS_PER_ERASED_PART = 128;
 
+  private static final int LOOKAHEAD_BATCHES = 12;
+  private static final int MAX_LOOKAHEAD_SEGMENTS = 4;
+
   private final StorageSettings settings;
   private final SegmentFiles files;
   private final FrameFormat format;
@@ -63,6 +66,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   private volatile long writtenPosition;
   private volatile long syncedPosition;
   private volatile long syncCount;
+  private volatile long lastSyncBytes;
 
   /** Whether the last batch written has records, which no mark can cover yet. */
   private volatile boolean hasUnmarkedRecords;
@@ -258,6 +262,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
               writer.syncRange(syncedPosition, end);
             }
           });
+      lastSyncBytes = end - syncedPosition;
       syncedPosition = end;
       // Not earlier: a reader that misses the ring uses the disk only below the synced position.
       discardRingPages(getRing(), end);
@@ -266,17 +271,30 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     }
   }
 
-  /** Returns whether less than one whole segment is allocated beyond the written position. */
+  /** Returns whether less than the lookahead is allocated beyond the written position. */
   public boolean needsSegment() {
-    Manifest manifest = files.getManifest();
-    return ring != null && manifest.getAllocatedEnd() < writtenPosition + manifest.segmentBytes();
+    return ring != null
+        && files.getManifest().getAllocatedEnd() < writtenPosition + getLookaheadBytes();
   }
 
-  /** Allocates a segment ahead of the writer, which otherwise has to do that itself. */
+  /**
+   * An allocation takes four syncs, during which the writer writes as many batches. With slow syncs
+   * those fill more than a segment.
+   */
+  private long getLookaheadBytes() {
+    long segmentBytes = files.getManifest().segmentBytes();
+    long maxBytes = MAX_LOOKAHEAD_SEGMENTS * segmentBytes;
+    boolean hasSpace = files.getUnallocatedBytes() - settings.reserveBytes() >= 4 * maxBytes;
+    return hasSpace
+        ? Math.clamp(LOOKAHEAD_BATCHES * lastSyncBytes, segmentBytes, maxBytes)
+        : segmentBytes;
+  }
+
+  /** Allocates segments ahead of the writer, which otherwise has to do that itself. */
   public void prepareSegment() {
     // On a full disk, retention may still free space before the writer needs the segment.
     if (needsSegment() && files.hasSpaceForSegment()) {
-      files.allocateUpTo(writtenPosition + files.getManifest().segmentBytes());
+      files.addSegments(writtenPosition + getLookaheadBytes(), MAX_LOOKAHEAD_SEGMENTS + 1);
     }
   }
 
