@@ -59,6 +59,20 @@ The first second includes two elections, and the clients of the silent nodes. Af
 **Wrong guesses.** The runs of 2 s looked like a solution, and the longer ones failed again 1.4 s after the fault. We blamed late results from a leader without a majority, which made its partition look alive. Those exist, and no longer end its overdue state, but that changed nothing.
 The cause was clients that the balancer had moved. We had also expected the leader's wait to lower the p99, because a busy inbox no longer waits for its slowest sender. Its second round cancels that.
 
+## On 48 machines
+
+The first run of 2560f76c had 65, 90, 83 and 81% on time in the outage's four windows, against 69, 56, 46 and 36%, and 64,000 acknowledgements a second in the last. That is better, but below the simulator and the goal.
+The warnings name two inboxes with about 1% of the traffic, which voted first for a lost partition, probably when the routes were lost after 2 s. We have not found that path.
+
+**The backlog no longer drained after the outage.** No simulated run had included the return. The client sizes [its backlog's window](outage-containment.md#the-backlog-follows-its-latency) by the latency, took the gateway's waits for a queue, and stayed at its minimum.
+A backlog now waits for no result, and a successor's latency does not shrink that window. These are ten simulated nodes at 10,000 exchanges a second, after an outage of 6 s:
+
+| Version | Acknowledgements in each second after the return, in thousands |
+|---|---|
+| 2560f76c | 5, 14, 6, 5, 5, 5 |
+| The gateway does not hold a backlog | 14, 19, 16, 10, 17, 11 |
+| Successors also do not shrink the window | 11, 38, 26, and then the offered rate |
+
 ## Costs and limits
 
 - The simulated p99 without a fault is 77 to 82 ms, against 76 to 81, and 0.2 to 0.3% of the exchanges take over 100 ms, against 0.1%. Most of those are from fast senders.
