@@ -240,3 +240,4 @@ The same review read the server's changes for losses and wrong answers, and foun
 One real node was killed during its warm-up and started again, initialized during the next one, and stopped during a third. Its streams, commit counters and continuity directory had nothing of the private cluster, and no port, descriptor or mapping remained.
 
 It found two faults in the TypeScript client, which `gateway.test.ts` now covers. A commit was written after it had reported `QUOTA_EXCEEDED`. And a keyed transaction that had failed fast repeated that error forever when it was committed again.
+The first fix had a fault of its own, which a test with random timeouts found in 10 of 60 senders: a dropped successor whose call had timed out returned the old error at its retry, so later retries overtook it. It now starts again.

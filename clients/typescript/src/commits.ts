@@ -273,6 +273,8 @@ export class CommitPipeline implements ConnectionListener {
     if (commit.state !== "unsent" || cause?.code !== "QUOTA_EXCEEDED") return false;
     for (let dropped: PendingCommit | undefined = commit; dropped;) {
       const next: PendingCommit | undefined = dropped.next;
+      // Without a waiting call, its retry would only get this error, and its successors overtake it.
+      dropped.isReported = true;
       this.#finishCommit(dropped, copyError(cause, !dropped.content.isKeyed));
       dropped = next;
     }

@@ -169,6 +169,30 @@ test("drops a transaction and its successors when it times out over a quota", as
   );
 });
 
+test("starts a dropped successor again although its own call had timed out", async (context) => {
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, {});
+  const transactions = ["0", "1"].map((text) => new Transaction().append("a", text));
+  [cluster.commitMode, cluster.refusalCode] = ["refuse", "QUOTA_EXCEEDED"];
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const results = Promise.allSettled(
+    transactions.map((each, index) => client.commit(each, { timeoutMs: index ? 1 : 60_000 })),
+  );
+  await yieldToEventLoop();
+  context.mock.timers.tick(1);
+  await yieldToEventLoop();
+  await yieldToEventLoop();
+  context.mock.timers.tick(60_000);
+  context.mock.timers.reset();
+  assert.deepEqual(
+    (await results).map((result) => result.status === "rejected" && result.reason.code),
+    ["QUOTA_EXCEEDED", "TIMEOUT"],
+  );
+  cluster.commitMode = "commit";
+  await Promise.all(transactions.map((transaction) => client.commit(transaction)));
+  assert.equal(cluster.commitCount, 4);
+});
+
 test("reports TIMEOUT for a transaction that is in flight after a quota's refusal", async (context) => {
   const cluster = new FakeCluster();
   const client = await cluster.connectClient(context, {});
