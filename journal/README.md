@@ -152,6 +152,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [CPU wait and packet loss](decisions/cpu-wait-and-loss.md) | Current |
 | [Leaderships follow the load](decisions/leader-load.md) | Current |
 | [A warm-up before the first leadership](decisions/warm-up.md) | Current |
+| [Growth under load](decisions/growth-under-load.md) | Current |
 | [Overload](decisions/overload.md) | Partly current. Its budget is superseded by [destination-limits](decisions/destination-limits.md). |
 | [Limits per destination, and fair queues at the gateway](decisions/destination-limits.md) | Partly current. Its windows are superseded by [failover-backlog](decisions/failover-backlog.md). |
 | [Refused requests back off](decisions/overload-backoff.md) | Current |

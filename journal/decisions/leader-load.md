@@ -42,4 +42,4 @@ keeps reporting the delay that it had then, until its slow period ends. `SlowNod
 
 ## Not measured
 
-Neither change has run on separate machines when this was written. Local nodes share their cores, so an overloaded neighbor just takes more of them.
+Neither change was timed by itself. Local nodes share their cores, so an overloaded neighbor just takes more of them.

@@ -29,7 +29,7 @@ so shared code sees no further classes of loops or buffers.
 | At the first moment without a lagging replica | That moment also occurs in the middle of a catch-up, so the two still overlapped. |
 | After a second without one, or after 10 s | Chosen, at the nice value of other background work. A restarted node used to sit out 5 s there anyway. |
 
-Elections ignore the warm-up. Only requests for leaderships and clients wait for it, for at most 25 s, and not in an idle cluster.
+Elections ignore the warm-up. Only requests for leaderships and clients wait for it, for at most 25 s, and not in an idle cluster. An empty node also [joins only afterwards](growth-under-load.md).
 
 ## Measured
 
@@ -41,7 +41,14 @@ Three nodes had 9 partitions, 100,000 follows and 65,000 exchanges a second of 3
 | The node's return | 395, 286, 362 | 149, 132 | 673, 419, 206 |
 | A rolling restart | 395, 384, 341 | 206, 158 | 2,399; 1,540; 905 |
 
-The first run on 9 cores was cut off after 135 s, before its report, with three slow periods in its log. On 6 cores the peaks are the catch-up, during which the three processes need more processors than there are.
+The first run on 9 cores was cut off after 135 s, before its report, with three slow periods in its log. Its cause is unknown.
+
+On 6 cores the peaks are the catch-up, and the start of the warm-up after it, during which the three processes need more processors than there are. Earlier runs on 6 cores had 634 to 1,018 ms in a rolling restart, so the warm-up probably makes that case worse.
+Loading a lagging follower's streams at a lower priority is the next thing to try.
+
+With placement keys on 9 cores, three runs had 239, 149 and 261 ms after a kill; 4,207, 145 and 114 ms at the return; and 419, 564 and 239 ms in the rolling restart. The host withheld up to 3, 0.7 and 1 cores. The two misses of the rolling restart were a catch-up and a stop.
+
+The chart's rollout, with emptied continuity directories, delayed commits by at most 91, 81 and 125 ms in three runs.
 
 ## Costs
 
