@@ -264,13 +264,22 @@ public final class SlowNodeDetector {
       return false;
     } else if (hasHighDelay) {
       // The work that a busy node has inherited would fill its successor too.
-      boolean isLoadTheCause =
-          medianUtilizationPercent > MAX_UTILIZATION_PERCENT || (isBusy() && hasInheritedWork);
+      boolean isLoadTheCause = wouldOverloadOthers() || (isBusy() && hasInheritedWork);
       return (isStarved || !isLoadTheCause) && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
     }
     return starvedTickCount == STARVED_TICK_COUNT
         && medianUtilizationPercent <= SPARE_MAX_UTILIZATION_PERCENT
         && computeAvailablePercent() >= SPARE_MIN_AVAILABLE_PERCENT;
+  }
+
+  /** A node that is nearly full itself also counts the share that each other node would inherit. */
+  private boolean wouldOverloadOthers() {
+    int ownPercent = getOwnDelay().utilizationPercent();
+    int inheritedPercent =
+        ownPercent > MAX_UTILIZATION_PERCENT
+            ? ownPercent / Math.max(1, delaysByNode.size() - 1)
+            : 0;
+    return medianUtilizationPercent + inheritedPercent > MAX_UTILIZATION_PERCENT;
   }
 
   /** Returns the share of the nodes that would be available without this one. */

@@ -34,4 +34,19 @@ class SlowNodeDetectorTest {
     }
     assertThat(detector.isSlow()).isEqualTo(isSlow);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, 90, 45, false", "3, 90, 25, true", "3, 60, 60, true", "20, 90, 60, true"})
+  void fullNodeShedsOnlyIfTheOthersCanCarryItsShare(
+      int nodeCount, int ownPercent, int otherPercent, boolean isSlow) {
+    SlowNodeDetector detector = new SlowNodeDetector(1, _ -> "a", _ -> true);
+    for (int nodeId = 2; nodeId <= nodeCount; nodeId++) {
+      detector.recordDelay(nodeId, new NodeDelay(20_000, otherPercent, 2, true));
+    }
+    for (int tick = 0; tick < 30; tick++) {
+      detector.onTick(
+          new NodeDelay(70_000, ownPercent, 2, true), tick * PeerMonitor.INTERVAL_NANOS);
+    }
+    assertThat(detector.isSlow()).isEqualTo(isSlow);
+  }
 }
