@@ -250,6 +250,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 
 - [The main job on 48 machines](measurements/main-job-on-48-machines.md)
 - [Against 0.2.0 and Kafka](measurements/against-0-2-0-and-kafka.md)
+- [A regression on 12 nodes, the slow window on 3, and the highest rate](measurements/cpu-regression-and-limits.md)
 - [The cycle on 48 machines](measurements/cycle-on-48-machines.md)
 - [CPU per exchange on three nodes](measurements/three-node-cpu.md)
 - [Machines of one core](measurements/one-core-machines.md)

@@ -24,14 +24,45 @@ A node that is about to get a client still separates its loops. A client whose f
 That window was the first checkpoint. The schedule has 48 slices, and took a group's slice from its id. Nine partitions thus fell into nine consecutive slices, and were stored within 4 s of every 22.
 The store's worker then used 4.8 s, RocksDB's flush 3.4 s, and the compiler 2.7 s for that new code, against 21 s for a whole window without them. It came 20 s after the start of the load, where the earlier runs had begun to score.
 
-The slice is now 11 times the id. The store used 1.0 to 2.5 s in most windows afterwards, and 7 to 9 s in one with a compaction. **The mean cost is the same,** about 3.5 µs.
-A small, new cluster had got its first checkpoints within seconds by accident. Three scripted tests relied on that, and now request their checkpoint.
+With 11 times the id as the slice, the store used 1.0 to 2.5 s in most windows, and 7 to 9 s in one with a compaction. The mean cost is the same, about 3.5 µs.
+**That change is not in the release.** Three scripted tests rely on a new cluster's early checkpoints, and a fourth, `slowNodeKeepsItsWorkIfOnlyOneOfThreeNodesWouldRemain`, failed with it for a cause that we did not find.
+The commit "Spread the checkpoints of few partitions over the interval" and its revert keep it, with the first three tests adapted.
 
 ## Refusals and reconnects without a fault
 
 They come from the first seconds of a cold process, which commits 21,000 exchanges in its first second and has a p99 of 1 s. That is a real overload, which the gateways answer with refusals.
-The reconnects were not traced to one rule. They came with every overload that we saw: 42 in a run that we overloaded on purpose, 55 and 81 on a starved machine, and 0 to 6 in runs that carried their load.
-Nothing was changed for them here. A [warm-up](../decisions/warm-up.md) has since moved most of the compilation before the first load.
+The reconnects came with overloads too. In the two runs whose logs we read, the busiest node was judged slow and shed its 16 clients; see [the highest rate](#the-highest-rate). Runs that carried their load had 0 to 6.
+A [warm-up](../decisions/warm-up.md) has since moved most of the compilation before the first load.
+
+## The highest rate
+
+Three nodes on 12 cores were offered three steps of 5 s, with results of 100 bytes, after 15 s of warm-up. Each row is one run, and each cell has the acknowledgements per second in thousands and the p99 in ms. Each group ran on one machine, in turn.
+All new builds also had the spread checkpoints.
+
+| Build | 230,000/s | 270,000/s | 310,000/s | Reconnects |
+|---|---|---|---|---|
+| 0.2.0 | 229; 41 | 270; 86 | 302; 451 | |
+| 0.2.0 | 230; 44 | 270; 68 | 310; 138 | |
+| 9 partitions | 181; 4,915 | 219 | 199 | |
+| 9 partitions | 229; 537 | 252; 3,473 | 226 | |
+| 48 partitions | 216; 901 | 211 | 180 | |
+| **A second machine:** 9 partitions | 127 | 155 | 152 | 31 |
+| The same | 230; 106 | 207 | 143 | 19 |
+| No shedding | 222; 668 | 249; 7,012 | 215 | 3 |
+| Also no moves of leaderships for load | 230; 103 | 260; 2,802 | 226 | 6 |
+| Also no limits of bytes in flight | 223; 1,221 | 212 | 201 | 4 |
+| **A third machine,** with a first version of the rule below | 225; 328 | 214 | 195 | 2 |
+| Also a cycle of 2 ms on a loop that is 75% full | 229; 88 | 241; 6,062 | 90 | 20 |
+| The same | 228; 582 | 249; 4,588 | 216 | 2 |
+| The same with 48 partitions | 229; 91 | 228 | 213 | 1 |
+
+The first group went on to a kill and the same steps again. There 0.2.0 carried at most 264,000 and 137,000/s, the new build 174,000 and 142,000/s, and with 48 partitions 189,000/s. We did not find why both builds fell so far.
+
+- **The new build carries about 230,000/s, and 0.2.0 about 300,000/s, so the floor is missed.** That cause was not found. At its limit the new build uses 7 to 8 of the 12 cores.
+- **The partition count is not the cause.** 48 carried no more than 9, and cost 35 µs at 230,000/s instead of 30, so the default stays.
+- **Shedding turned the limit into a collapse.** The busiest node's delay rose first, while the median utilization was still under 75%, so it shed its work for at least 15 s. A node that is over 75% full now adds the share that each other node would inherit to that median.
+  The first version took that share from the median, and one run of four still collapsed. The final one takes it from the node's own utilization.
+- The longer cycle showed no gain beyond the spread of the runs, and was not kept.
 
 ## Smaller changes
 
