@@ -30,6 +30,10 @@ class MonitorTest {
       assertThat(first.getInputStream().read()).isEqualTo(1);
       servers.takeSample();
       generator.takeSample();
+      // The kernel's socket lists can skip an entry while other processes close theirs.
+      for (int count = 0; count < 10 && servers.getLog().sessions().isEmpty(); count++) {
+        servers.takeSample();
+      }
 
       List<ResourceLog.Sample> samples = servers.getLog().samples();
       assertThat(samples.get(1).networkBytes() - samples.get(0).networkBytes())
