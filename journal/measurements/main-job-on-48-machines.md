@@ -95,3 +95,38 @@ One run of each build, without keys. The cuts are silent, and separate the nodes
 Here it only slowed the decline. We have not found what else spreads the outage; the benchmark's client buffers are one candidate.
 
 In the second run the delayed node declared itself slow after 1.5 s, but the p99 stayed high until the delay ended. Its two predecessors in the ring were already slow, so one replica set probably had no node to take over.
+
+## With balancing by load
+
+The questions were whether balancing by load lowers the p99 with keys, whether shedding helps here although it [harms machines of one core](one-core-machines.md), and whether a silent outage is now contained.
+The method is as above, on a fourth cluster whose load machines had 4 cores. The rows are in the order of the runs, and none had a violation.
+
+| Build | Keys | CPU | Steal | p50 | Median window's p99 | Each window's p99 | Nodes that shed |
+|---|---|---|---|---|---|---|---|
+| 061d583a | Yes | 154 | 10 | 23 | 78 | 58, 74, 82, 93, 102, 52 | 31 |
+| The same with three times the slow-node margins | Yes | 163 | 15 | 23 | 133 | 241, 83, 59, 168, 137, 129 | 4 |
+| c0ce3aa5 | | 298 | 18 | 44 | 183 | 283, 212, 281, 155, 119, 138 | |
+| ed1cfd57 | Yes | 152 | 22 | 25 | 79 | 74, 97, 101, 78, 71, 79 | 26 |
+| c0ce3aa5 | | 303 | 22 | 46 | 160 | 159, 177, 161, 178, 153, 136 | |
+| 16518fa6 | Yes | 150 | 14 | 22 | 58 | 161, 99, 57, 59, 57, 56 | 31 |
+| c0ce3aa5 | | 293 | 20 | 43 | 158 | 157, 144, 182, 128, 164, 160 | |
+| 16518fa6 | Yes | 152 | 15 | 22 | 76 | 47, 44, 99, 151, 168, 53 | 31 |
+| 16518fa6 | No | 159 | 17 | 34 | 77 | 72, 69, 73, 81, 90, 111 | 32 |
+
+- With keys, the median of the three alternating runs has **48% of c0ce3aa5's p99** and 51% of its CPU. Only two of their 18 windows were within 50 ms. The steal of the servers is lower with the new build, which asks for fewer cores.
+- Our guess that shedding also harms here was wrong, as far as one run with more steal can show. The margins stay as they are on nodes with several cores.
+- With real tool results, 48 clients with keys now carry **300,000/s at a p99 of 75 to 151 ms** (89e723de, one run), where they fell behind before. Offered 450,000 and 600,000/s, they carried 408,000 to 441,000/s.
+
+One run of each build had the faults above, without keys.
+
+| Event | 16518fa6 | 89e723de |
+|---|---|---|
+| One node has 100 ms of delay for 25 s: worst delivery; p99 from 10 s on | 1.5 s; 78 to 91 ms | 0.9 s; 75 to 218 ms |
+| A power loss, and the node's return: worst delivery | 0.94 s | 0.33 s |
+| Two nodes of a replica set are cut off for 20 s: acknowledged per second | 125,000; 95,000; 77,000; 64,000 | 125,000; 105,000; 92,000; 82,000 |
+| Unaffected exchanges within 100 ms in those windows | 65, 90, 83, 81% | **94, 98, 98, 97%** |
+| Until that backlog had drained | **Not within 80 s;** 394,076 exchanges were unfinished | 15 s, with 61 to 94% of the unaffected exchanges within 100 ms meanwhile |
+| A zone is cut off for 15 s; it returns: p99 | Hidden by the backlog | 1.3 s; 211 to 272 ms |
+
+[The first containment](../decisions/silent-outage.md) made the clients' backlog windows shrink to their minimum. The simulated runs had ended before the return, so only these machines showed it.
+The rate still falls during the outage, because more and more senders wait behind an exchange of their own.
