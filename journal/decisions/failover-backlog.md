@@ -67,6 +67,15 @@ Each run had three nodes on 8 cores, results of 100 bytes, and 15 s of overload.
 
 A twelfth gives the lower latency, but its small batches probably cost a tenth of the rate. On 48 machines it also held back the clients of loops that waited for processors. So it applies only after a failover.
 
+We repeated that on a quiet machine, alternating two later builds. Three nodes of three processors now get 6 partitions instead of 48.
+
+| Build | Highest rate, in 1,000/s | Share of it that commits, % | A light client's p99, ms |
+|---|---|---|---|
+| 99cc5f9b | 178, 180, 233 | 92, 93, 66 | 200, 158, 195 |
+| 07050856 | 171, 174, 201 | 101, 93, 89 | 200, 232, 178 |
+
+In the run with 66%, one node had shed its leaderships. **The light client misses the goal of 100 ms in both builds.** The partition count is our first suspect, but no run has tested that.
+
 ## Slow syncs
 
 With 70 ms added to every sync, `peak` at 110,000/s on three nodes still carries only 60,000 to 76,000/s. These are single runs of 15 s, in which the load's 5 cores were saturated too.

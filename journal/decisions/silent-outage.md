@@ -54,7 +54,7 @@ Each row is one simulated run, with the same traffic. The blocked share is that 
 | dac764dc | 4.5; another seed 0.32 | 85, 85, 77, 89; 88, 85, 77, 95 |
 | 2560f76c | 0.25; 0.25 | 90, 96, 97, 98; 90, 98, 97, 97 |
 
-The first second includes two elections, and the clients of the silent nodes. Afterwards the share sinks by about 0.35 points a second, as senders meet the quiet streams in doubt. `SilentOutageTest` repeats such a run.
+The first second includes two elections, and the clients of the silent nodes. Afterwards the share sinks by about 0.35 points a second, as senders meet the quiet streams in doubt. `SilentOutageTest` repeats such a run with paused nodes, and gave 95.8% over 4 s for seed 4.
 
 **Wrong guesses.** The runs of 2 s looked like a solution, and the longer ones failed again 1.4 s after the fault. We blamed late results from a leader without a majority, which made its partition look alive. Those exist, and no longer end its overdue state, but that changed nothing.
 The cause was clients that the balancer had moved. We had also expected the leader's wait to lower the p99, because a busy inbox no longer waits for its slowest sender. Its second round cancels that.
@@ -72,6 +72,8 @@ A backlog now waits for no result, and a successor's latency does not shrink tha
 | 2560f76c | 5, 14, 6, 5, 5, 5 |
 | The gateway does not hold a backlog | 14, 19, 16, 10, 17, 11 |
 | Successors also do not shrink the window | 11, 38, 26, and then the offered rate |
+
+The [next run on 48 machines](../measurements/main-job-on-48-machines.md) had 94 to 98% on time, and drained. That fix does not touch the outage itself, so the first run's 81% can probably recur. No run with placement keys, or of `majority-silence` on local nodes, has followed these changes.
 
 ## Costs and limits
 
