@@ -43,15 +43,8 @@ class CheckpointBatchTest {
     DataSettings data = settings.data();
     MemorySettings memory = data.memory();
     return settings.withData(
-        new DataSettings(
-            data.retryWindow(),
-            data.keyWindow(),
-            data.admissionBytes(),
-            data.clientBufferBytes(),
-            data.followBytes(),
-            new MemorySettings(memory.streamCacheBytes(), 1024, 2048, memory.transactionBytes(), 0),
-            data.keyFilterBytes(),
-            data.maintenanceInterval(),
-            data.eraseDeadline()));
+        data.withMemory(
+            new MemorySettings(
+                memory.streamCacheBytes(), 1024, 2048, memory.transactionBytes(), 0)));
   }
 }

@@ -115,15 +115,7 @@ class ClientArchiveTest {
     ClusterSettings settings = ClusterSettings.createDefault(nodeCount, partitionCount);
     DataSettings data = settings.data();
     return settings.withData(
-        new DataSettings(
-            data.retryWindow(),
-            data.keyWindow(),
-            data.admissionBytes(),
-            data.clientBufferBytes(),
-            data.followBytes(),
-            data.memory().withCounts(cachedStreamCount, data.memory().getRecentRecordCount()),
-            data.keyFilterBytes(),
-            data.maintenanceInterval(),
-            data.eraseDeadline()));
+        data.withMemory(
+            data.memory().withCounts(cachedStreamCount, data.memory().getRecentRecordCount())));
   }
 }

@@ -319,21 +319,13 @@ class PartitionMemoryTest {
     long loopCount = settings.loopCount();
     return settings
         .withData(
-            new DataSettings(
-                data.retryWindow(),
-                data.keyWindow(),
-                data.admissionBytes(),
-                data.clientBufferBytes(),
-                data.followBytes(),
+            data.withMemory(
                 new MemorySettings(
                     loopCount * CACHE_BYTES,
                     loopCount * UNSTORED_BYTES,
                     loopCount * MAX_UNSTORED_BYTES,
                     data.memory().transactionBytes(),
-                    /* evictedStreamBytes= */ 0),
-                data.keyFilterBytes(),
-                data.maintenanceInterval(),
-                data.eraseDeadline()))
+                    /* evictedStreamBytes= */ 0)))
         .withReplication(
             new ReplicationSettings(
                 1L << 40,
