@@ -1,12 +1,13 @@
 """Kills three nodes of a release under load, and archives their data for KilledReleaseTest.
 
 Run it with the release's command and client; docs/internals/formats.md has the command line. Beside
-the data
-directories, the archive has `transactions.jsonl`: what was submitted, and what the client was told.
+the data directories, the archive has `transactions.jsonl`: what was submitted, and what the client
+was told. With --features it also has `secret` and `token`.
 """
 
 import argparse
 import asyncio
+import contextlib
 import json
 import os
 import random
@@ -18,16 +19,20 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from local_cluster import TANDEM_COMMAND, find_base_port, run_tandem
-from tandemlog import Client, CommitResult, ErrorCode, TandemError, Transaction
+from tandemlog import Client, CommitResult, ErrorCode, TandemError, Transaction, connect
 
 STREAMS = [*(f"agent-{index}" for index in range(20)), "{tenant}-a", "{tenant}-b", "{", "{}"]
 COUNTER = "counter"
 DELETED = "deleted"
+SECRET = "the-secret-of-this-test"
+# Makes a record long enough for a client to compress it.
+PADDING = " " * 300
 SERVER_OPTIONS = [
     "--memory=256MiB",
     "--segment-size=1MiB",
     "--checkpoint-interval=1s",
     "--http-listen=off",
+    "--key-window=36500d",
 ]
 
 
@@ -47,7 +52,7 @@ class Submission:
     def create_transaction(self) -> Transaction:
         transaction = Transaction(idempotency_key=f"key-{self.index}" if self.is_keyed else None)
         for stream in self.streams:
-            transaction.append(stream, str(self.index))
+            transaction.append(stream, str(self.index) + ("" if self.is_keyed else PADDING))
         if self.expected_count >= 0:
             transaction.expect_cursor(COUNTER, "count", self.expected_count)
             transaction.set_cursor(COUNTER, "count", self.expected_count + 1)
@@ -103,13 +108,35 @@ def start_nodes(
     return nodes
 
 
-async def run_until_paused(
-    load: Load, client: Client, nodes: list[subprocess.Popen[bytes]], rate: float, seconds: float
-) -> None:
+async def wait_until_healthy(client: Client) -> None:
     while not (await client.run_admin_command("status", {})).get("healthy"):
         await asyncio.sleep(0.2)
-    await client.commit(Transaction().append(DELETED, "first"))
-    await load.submit_transactions(rate, seconds)
+
+
+async def use_features(address: str, directory: Path) -> None:
+    """Stores the state that release 0.3.0 has added, as KilledReleaseTest expects it."""
+
+    async def run_command(command: str) -> str:
+        return await asyncio.to_thread(run_tandem, *command.split(), "--servers", address)
+
+    # An explicit codec fails without zstd, where the load's clients would not compress.
+    async with connect(address, credential=SECRET, compression="zstd") as client:
+        first = Transaction().append("job/{7}", "first").append("job/{7}", "second" * 100)
+        await client.commit(first.set_cursor("job/{7}", "lease", 1))
+        token, *_ = await asyncio.gather(
+            run_command("token create viewer --allow read:job/ --expires-in 36500d"),
+            run_command("quota set --prefix limited/ --max-stored 1GB --record-rate 5000"),
+            run_command("retention set --prefix job/ --max-idle 36500d"),
+            run_command("partition split 0"),
+        )
+        (directory / "token").write_text(token.strip())
+        last = Transaction().trim("job/{7}", 1).remove_cursor("job/{7}", "lease")
+        await client.commit(last.set_metadata("job/{7}", {"status": "done"}).close("job/{7}"))
+
+
+async def run_until_paused(
+    load: Load, client: Client, nodes: list[subprocess.Popen[bytes]], rate: float
+) -> None:
     await asyncio.gather(client.delete(DELETED), load.submit_transactions(rate, 0.1))
     # A paused leader leaves transactions in doubt. The last node logs entries that no other has.
     for node in nodes:
@@ -117,10 +144,16 @@ async def run_until_paused(
         node.send_signal(signal.SIGSTOP)
 
 
-async def write_data(directory: Path, rate: float, seconds: float) -> None:
+async def write_data(directory: Path, rate: float, seconds: float, has_features: bool) -> None:
     base_port = find_base_port(3)
     addresses = [f"127.0.0.1:{base_port + index}" for index in range(3)]
-    clients = [Client(address, pin_gateway=True) for address in addresses]
+    # Only a cluster with a secret creates tokens.
+    credential = SECRET if has_features else None
+    if has_features:
+        os.environ["TANDEM_SECRET_FILE"] = str(directory / "secret")
+        (directory / "secret").touch(0o600)
+        (directory / "secret").write_text(SECRET)
+    clients = [Client(address, credential=credential, pin_gateway=True) for address in addresses]
     load = Load(clients)
     nodes = start_nodes(TANDEM_COMMAND, directory, addresses)
     try:
@@ -133,13 +166,23 @@ async def write_data(directory: Path, rate: float, seconds: float) -> None:
             "--expected-nodes=3",
             "--timeout=60",
         )
-        await run_until_paused(load, clients[0], nodes, rate, seconds)
+        await wait_until_healthy(clients[0])
+        await clients[0].commit(Transaction().append(DELETED, "first"))
+        await load.submit_transactions(rate, seconds)
+        if has_features:
+            features = asyncio.create_task(use_features(addresses[0], directory))
+            while not features.done():
+                await load.submit_transactions(rate, 0.1)
+            await features
+        await run_until_paused(load, clients[0], nodes, rate)
     finally:
         for node in nodes:
             node.kill()
             node.wait()
         for client in clients:
-            await client.close()
+            # Since release 0.3.0, close() waits for unfinished commits unless it is cancelled.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(client.close(), 1)
     lines = (json.dumps(asdict(submission)) + "\n" for submission in load.submissions)
     (directory / "transactions.jsonl").write_text("".join(lines))
 
@@ -149,9 +192,12 @@ def main() -> None:
     parser.add_argument("archive", type=Path)
     parser.add_argument("--rate", type=float, default=200, help="transactions per second")
     parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument("--features", action="store_true", help="use those of release 0.3.0")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(write_data(Path(directory), arguments.rate, arguments.seconds))
+        asyncio.run(
+            write_data(Path(directory), arguments.rate, arguments.seconds, arguments.features)
+        )
         with zipfile.ZipFile(arguments.archive, "w", zipfile.ZIP_DEFLATED) as archive:
             for path in sorted(Path(directory).rglob("*")):
                 # RocksDB's diagnostic logs hold the writer's host name and paths.

@@ -180,8 +180,8 @@ class DataFormatTest {
   void firstStartAfterTheUpgradeWaitsForAllReplicas() throws IOException, InterruptedException {
     extractFixture("release-0.1.0-three-nodes.zip");
     DataArchives.confirmMove(fixture, 3);
-    List<String> addresses =
-        List.of(address, LoopbackAddresses.findFreeAddress(), LoopbackAddresses.findFreeAddress());
+    List<String> addresses = LoopbackAddresses.findFreeAddresses(3);
+    address = addresses.getFirst();
     try (Server _ = startMember(0, addresses);
         Server _ = startMember(2, addresses);
         TandemClient client = TandemClient.builder().servers(address).build()) {

@@ -2,11 +2,17 @@ package io.tandemlog.cli;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tandemlog.cli.server.ParsedSettings;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.node.runtime.Server;
 import io.tandemlog.server.node.runtime.ServerSettings;
 import io.tandemlog.testkit.LoopbackAddresses;
@@ -26,17 +32,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Upgrades three nodes of an earlier release that were killed with transactions in doubt. The
- * script in {@code testing/upgrade} wrote the archives; the property {@code tandem.killed.archive}
- * names another.
+ * Starts three nodes of a release that were killed with transactions in doubt. The script in {@code
+ * testing/upgrade} wrote the archives; the property {@code tandem.killed.archive} names another.
  */
 class KilledReleaseTest {
   private static final String COUNTER = "counter";
   private static final String DELETED = "deleted";
+  private static final String CLOSED = "job/{7}";
+  private static final String FEATURES_ARCHIVE = "src/test/resources/data-format-8-killed.zip";
   private static final int NODE_COUNT = 3;
   private static final int CURSOR_PERIOD = 10;
 
@@ -88,7 +96,8 @@ class KilledReleaseTest {
         : List.of(
             "src/test/resources/release-0.1.0-killed.zip",
             "src/test/resources/data-format-4-killed.zip",
-            "src/test/resources/data-format-5-killed.zip");
+            "src/test/resources/data-format-5-killed.zip",
+            FEATURES_ARCHIVE);
   }
 
   @ParameterizedTest
@@ -100,7 +109,7 @@ class KilledReleaseTest {
     List<String> streams =
         submissions.stream().flatMap(one -> one.listLiveStreams().stream()).distinct().toList();
     startServers(NODE_COUNT);
-    try (TandemClient client = TandemClient.builder().servers(addresses).build()) {
+    try (TandemClient client = connectClient()) {
       List<Copy> copies = readCopies(client, streams);
       Map<Integer, List<Copy>> copiesByIndex =
           copies.stream().collect(Collectors.groupingBy(Copy::index));
@@ -125,6 +134,33 @@ class KilledReleaseTest {
     }
   }
 
+  /** The script's option {@code --features} wrote this state during the load. */
+  @Test
+  void keepsSplitsClosedStreamsQuotasAndTokens() throws IOException, InterruptedException {
+    DataArchives.extractArchive(Path.of(FEATURES_ARCHIVE), directory);
+    String token = Files.readString(directory.resolve("token"));
+    startServers(NODE_COUNT);
+    try (TandemClient client = connectClient()) {
+      waitUntilHealthy(client);
+      assertThat(runCommand("status").findValues("hash_start")).hasSize(7);
+      assertThat(runCommand("retention list").findValuesAsString("prefix")).containsExactly("job/");
+      assertThat(runCommand("quota list").findValue("record_rate").asLong()).isEqualTo(5000);
+      assertThat(runCommand("token list").findValues("expires_at_micros")).hasSize(1);
+      assertFailure(
+          client.commit(Transaction.builder().append(CLOSED, "third").build()),
+          ErrorCode.STREAM_CLOSED);
+    }
+    try (TandemClient viewer = TandemClient.builder().servers(addresses).token(token).build()) {
+      StreamState state = viewer.stat(CLOSED).join();
+      assertThat(state.cursors()).isEmpty();
+      assertThat(state.metadata()).isEqualTo(Map.of("status", "done"));
+      assertThat(viewer.readAll(List.of(CLOSED), Position.earliest()).join())
+          .map(StreamRecord::getText)
+          .containsExactly("second".repeat(100));
+      assertFailure(viewer.stat(COUNTER), ErrorCode.PERMISSION_DENIED);
+    }
+  }
+
   /** {@code trust-disk} raises the recovery number, as a recovery by release 0.1.0 has done. */
   @Test
   void convertedTransactionsEndNoFollowUnderAHigherRecoveryNumber() throws IOException {
@@ -135,7 +171,7 @@ class KilledReleaseTest {
             .distinct()
             .toList();
     startServers(NODE_COUNT - 1);
-    try (TandemClient client = TandemClient.builder().servers(addresses).build()) {
+    try (TandemClient client = connectClient()) {
       var read = client.readAll(streams, Position.earliest());
       while (!read.isDone()) {
         client.admin("trust-disk", "{\"all\":true,\"accept_data_loss\":true}").join();
@@ -146,6 +182,34 @@ class KilledReleaseTest {
           .contains("commit.mixed_outcome")
           .doesNotContain("commit.stream_epoch_raised");
     }
+  }
+
+  private JsonNode runCommand(String command) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
+    arguments.addAll(List.of("--json", "--servers=" + addresses.getFirst(), getSecretOption()));
+    return CommandResult.runCommand(arguments.toArray(String[]::new)).assertExitCode(0).parseJson();
+  }
+
+  private Path getSecretFile() {
+    return directory.resolve("secret");
+  }
+
+  private String getSecretOption() {
+    return "--secret-file=" + getSecretFile();
+  }
+
+  private TandemClient connectClient() throws IOException {
+    var builder = TandemClient.builder().servers(addresses);
+    if (Files.exists(getSecretFile())) {
+      builder.token(Files.readString(getSecretFile()));
+    }
+    return builder.build();
+  }
+
+  private static void assertFailure(CompletableFuture<?> result, ErrorCode expectedCode) {
+    assertThatThrownBy(result::join)
+        .extracting(error -> TandemException.unwrap(error).getCode())
+        .isEqualTo(expectedCode);
   }
 
   private static void checkOutcome(Submission submission, List<Copy> copies) {
@@ -221,18 +285,22 @@ class KilledReleaseTest {
         .map(
             record ->
                 new Copy(
-                    Integer.parseInt(record.getText()),
+                    Integer.parseInt(record.getText().strip()),
                     record.getStream(),
                     record.getOffset(),
                     record.getTimestamp()))
         .toList();
   }
 
-  private static void waitUntilHealthy(TandemClient client) throws InterruptedException {
+  /** A moved cluster suspends its tokens, and is not healthy until they are confirmed. */
+  private void waitUntilHealthy(TandemClient client) throws InterruptedException {
     while (!JsonMapper.shared()
         .readTree(client.admin("status", "{}").join())
         .path("healthy")
         .asBoolean()) {
+      if (Files.exists(getSecretFile())) {
+        client.admin("token.confirm", "{\"all\":true}").join();
+      }
       Thread.sleep(100);
     }
   }
@@ -247,18 +315,30 @@ class KilledReleaseTest {
 
   private void startServers(int serverCount) throws IOException {
     DataArchives.confirmMove(directory, NODE_COUNT);
-    for (int index = 0; index < NODE_COUNT; index++) {
-      addresses.add(LoopbackAddresses.findFreeAddress());
-    }
+    addresses.addAll(LoopbackAddresses.findFreeAddresses(NODE_COUNT));
     for (int index = 0; index < serverCount; index++) {
       startServer(index);
     }
   }
 
+  private ServerSettings createSettingsWithSecret(int index) throws IOException {
+    List<String> arguments =
+        List.of(
+            "--data-dir=" + directory.resolve("node-" + index),
+            "--listen=" + addresses.get(index),
+            "--join=" + String.join(",", addresses),
+            "--loops=2",
+            "--memory=128MiB",
+            getSecretOption());
+    return ParsedSettings.parseArguments(arguments);
+  }
+
   private void startServer(int index) throws IOException {
     ServerSettings settings =
-        ServerSettings.createEmbedded(
-            directory.resolve("node-" + index), addresses.get(index), addresses);
+        Files.exists(getSecretFile())
+            ? createSettingsWithSecret(index)
+            : ServerSettings.createEmbedded(
+                directory.resolve("node-" + index), addresses.get(index), addresses);
     servers.put(index, Server.start(settings, failures::add));
   }
 }
