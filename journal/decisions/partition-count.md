@@ -29,6 +29,6 @@ One per node saved nothing that we could measure, and had the worst tail. A fixe
 
 - A cluster of three nodes splits partitions at its first growth, not beyond 12 nodes. That includes one whose operator chose fewer than the default.
 - Splits halve ranges, so between two doublings the busiest node can lead a third more than the mean.
-- The highest rate of three nodes is probably lower with 9 partitions than with 48, and their CPU [did not fall](../measurements/against-0-2-0-and-kafka.md) as the single run above suggested. The runs that would settle this had too much steal.
+- We suspected that 9 partitions lower the highest rate of three nodes. In [later runs](../measurements/cpu-regression-and-limits.md#the-highest-rate) 48 carried no more, and cost more CPU.
 - With 2 per node, a cluster of five had one partition fewer than the default for four, and split one whenever a node was down. The simulator found that.
 - The default depends on the machine. The fault cases therefore state the 48 partitions that they have always had.

@@ -3,6 +3,22 @@
 It answers the questions of [against-0-2-0-and-kafka.md](against-0-2-0-and-kafka.md). A script read each thread's CPU time from `/proc` every 5 s, and settings were switched inside one warm cluster.
 "Seconds" are those of all nodes in one window of 5 s. Unless stated, the machine had 32 AMD EPYC cores and almost no steal.
 
+## Result
+
+These are alternating runs of `bin/bench-main-job` on one machine, with the standard phases, against 0.2.0 (c0ce3aa5). The new build is 696128c4. Three nodes had results of 600 bytes, because the disk does not sustain 2 KB at that rate.
+No run had a violation. **There are fewer than three pairs, and idle latency was not measured.**
+
+| Setting | Build | CPU per exchange, µs | p50, ms | Median window's p99, ms | Worst window's p99, ms | Steal, s | Worst mean write, µs |
+|---|---|---|---|---|---|---|---|
+| 12 nodes, 37,500/s | 0.2.0 | 268 | 16.3 | 31.2 | 129 | 1 | 770 |
+| | New | 132 | 13.6 | 23.5 | 57 | 0 | 349 |
+| 3 nodes, 100,000/s | 0.2.0 | 50.3; 48.6 | 17.0; 17.2 | 27.1; 26.9 | 29; 40 | 7; 0 | 217; 279 |
+| | New | 48.9; 45.8 | 12.7; 12.5 | 20.7; 23.7 | 82; 50 | 1; 0 | 184; 139 |
+
+- **On 12 nodes the CPU is 49% of 0.2.0's, which misses the floor of 45%.** The 108 µs below came from an earlier commit on another machine, without 0.2.0 beside it. The hosts may explain the difference, and so may later commits: each move of a leadership for load also separates a node's loops for 5 s. Neither was checked.
+- **On 3 nodes it is 94 to 97%, against a floor of 70%.** The median window's p99 is lower than 0.2.0's, and the worst window's is higher. That window has the highest CPU time too, as [the first checkpoint](#the-slow-window-on-3-nodes) does.
+- [The highest rate](#the-highest-rate) is about three quarters of 0.2.0's.
+
 ## Loops that never shared a thread
 
 On 12 nodes the cost had risen from 121 to 134-143 µs. We suspected the new probes and checks, but all periodic work of the control plane has only 1.4 to 2.5% of the profile.
@@ -61,7 +77,7 @@ The first group went on to a kill and the same steps again. There 0.2.0 carried 
 - **The new build carries about 230,000/s, and 0.2.0 about 300,000/s, so the floor is missed.** That cause was not found. At its limit the new build uses 7 to 8 of the 12 cores.
 - **The partition count is not the cause.** 48 carried no more than 9, and cost 35 µs at 230,000/s instead of 30, so the default stays.
 - **Shedding turned the limit into a collapse.** The busiest node's delay rose first, while the median utilization was still under 75%, so it shed its work for at least 15 s. A node that is over 75% full now adds the share that each other node would inherit to that median.
-  The first version took that share from the median, and one run of four still collapsed. The final one takes it from the node's own utilization.
+  The first version took that share from the median, and one run of four still collapsed. The final one takes it from the node's own utilization, and has not run at these rates.
 - The longer cycle showed no gain beyond the spread of the runs, and was not kept.
 
 ## Smaller changes
