@@ -241,3 +241,8 @@ One real node was killed during its warm-up and started again, initialized durin
 
 It found two faults in the TypeScript client, which `gateway.test.ts` now covers. A commit was written after it had reported `QUOTA_EXCEEDED`. And a keyed transaction that had failed fast repeated that error forever when it was committed again.
 The first fix had a fault of its own, which a test with random timeouts found in 10 of 60 senders: a dropped successor whose call had timed out returned the old error at its retry, so later retries overtook it. It now starts again.
+
+## Segments that were never written
+
+`restored_manifest_deletes_segments.py` failed on 696128c4, because a start deleted 2 of 16 segments. Since 001fcbbf the log allocates up to four segments ahead, and a start with an older manifest keeps one after the last that has a batch.
+The case writes 13 segments, so by the code and the counts those two were empty; that run's files were not kept. The case now counts only segments with a nonzero byte, and also requires a healthy node that returns every record. Nobody has reviewed this change.

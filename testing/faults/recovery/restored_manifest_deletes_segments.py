@@ -13,6 +13,7 @@ from rig import (
     Cluster,
     append_records,
     log_step,
+    read_data,
     run_scenario,
     tandemlog,
     wait_until,
@@ -27,9 +28,12 @@ async def run():
         await append_records(client, ["agent-1"], 20)
         backup = manifest.read_bytes()
         await append_records(client, ["agent-1"], 80)
+        expected_records = await read_data(client, "agent-1")
     cluster.stop_nodes(0)
     backup = manifest.read_bytes() if IS_CONTROL else backup
     segments = set(log_directory.glob("*.segment"))
+    # The log allocates several segments ahead of the writer. They contain only zeros.
+    written_segments = {path for path in segments if path.read_bytes().strip(b"\0")}
     manifest.unlink()
 
     cluster.start_nodes(0)
@@ -42,11 +46,15 @@ async def run():
     log_step(
         "healthy" if is_healthy else re.findall("cannot be opened: .*", cluster.read_output(0))[-1]
     )
-    deleted_segments = segments - set(log_directory.glob("*.segment"))
+    deleted_segments = written_segments - set(log_directory.glob("*.segment"))
+    is_complete = False
+    if is_healthy:
+        async with tandemlog.connect(cluster.get_addresses()) as client:
+            is_complete = await read_data(client, "agent-1") == expected_records
     return (
-        deleted_segments,
-        f"the start has deleted {len(deleted_segments)} of {len(segments)} segments, which "
-        f"were the only copies",
+        deleted_segments or not is_complete,
+        f"the start has deleted {len(deleted_segments)} of {len(written_segments)} written "
+        f"segments, of {len(segments)} in all; a read returns all records: {is_complete}",
     )
 
 
