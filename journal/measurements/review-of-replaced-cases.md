@@ -217,7 +217,7 @@ a4f88f39 changed `CommitOutcomeTest.commitThatAFullDiskRefusesNamesTheDisk`. A r
 
 ## Changes after a4f88f39
 
-A reviewer (a model) that wrote none of them read every changed or deleted test, fault case, rig and simulator rule, and ran no mutation.
+A reviewer (a model) read every test, fault case, rig and simulator rule that others had changed or deleted up to eeb327bf, and ran no mutation.
 
 | Test | Verdict | Reason |
 |---|---|---|
@@ -233,7 +233,11 @@ A reviewer (a model) that wrote none of them read every changed or deleted test,
 | `RecordingClient.hasFailedFast`, the audit's retryable errors | As strict for old faults | They accept only a quota's refusal and the end of a follow at a split, which new faults cause. |
 | `cancelled_keyless_retry_loses_position.py` | As strict | A run that stages nothing now exits with 2 instead of 1, and still does not pass. |
 | The merged rigs, the five mutations, `RecordMoverTest` | As strict | Each case keeps its memory and its link. Each mutation removes the same check. |
-| `ClassPreloaderTest` | Deleted with its class | |
+| `restored_manifest_deletes_segments.py` | As strict | A start may now delete segments that were allocated ahead and contain only zeros. The case ignores only those, and newly needs a healthy node and every record. |
+| `MonitorTest.readsSocketsOfThisProcess` | As strict in its assertions | It takes up to 10 more samples to find its socket. The cause of its one failure is a guess. |
+| `KilledReleaseTest`, `DataFormatTest` | Stricter | They have data of format 8 with more features. The older archives are unchanged. |
+| TypeScript's `security.test.ts` | Narrower | The reviewer's own change. It gets the quota's error with `failFast`, and `gateway.test.ts` has the timeout, against a scripted gateway. |
+| `ClassPreloaderTest`, `SlowNodeTest.oldNodesOfAGrowingClusterAreNotSlowBesideIdleOnes` | Deleted with their code | The warm-up replaces the first, and the second left with the revert of its rule. |
 | `WallClockSamplesTest`, `VarintTest`, `PlannedRestartTest`, the audit's workload | Stricter | They have exact bounds, more inputs or more clients. |
 
 The same review read the server's changes for losses and wrong answers, and found none in the cache of evicted streams, the shared checkpoints, the held successors, the cleaner's bursts, quotas or token expiry. That is a reading, and no proof.
