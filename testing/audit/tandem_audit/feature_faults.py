@@ -131,3 +131,5 @@ async def overload_slow_disks(context: FaultContext, node: Node) -> None:
     cluster.slow_sync_file.unlink()
     report = json.loads(output)
     print(f"        {report['committed_per_s']} of {report['offered_per_s']} exchanges/s")
+    # Its records would lengthen every later scrub, rebuild and copy of a disk.
+    await repeat_command(cluster.administrator, "delete", "--prefix=bench-", "--yes")

@@ -27,7 +27,8 @@ async function commitLine(lineNumber, text) {
       console.log(JSON.stringify({ line: lineNumber, ...result }));
       return;
     } catch (error) {
-      // After these two errors, the same object waits for the same outcome.
+      // After TIMEOUT the same object waits for the same outcome. After QUOTA_EXCEEDED it starts
+      // again, before its sender's later ones, which were dropped with it.
       if (error.code === "TIMEOUT" || error.code === "QUOTA_EXCEEDED") continue;
       const status = error.isOutcomeKnown ? "failed" : "unknown";
       console.log(JSON.stringify({ line: lineNumber, status, error: error.code }));
