@@ -30,18 +30,35 @@ class MonitorTest {
       assertThat(first.getInputStream().read()).isEqualTo(1);
       servers.takeSample();
       generator.takeSample();
-      // The kernel's socket lists can skip an entry while other processes close theirs.
-      for (int count = 0; count < 10 && servers.getLog().sessions().isEmpty(); count++) {
-        servers.takeSample();
-      }
 
       List<ResourceLog.Sample> samples = servers.getLog().samples();
       assertThat(samples.get(1).networkBytes() - samples.get(0).networkBytes())
           .isGreaterThanOrEqualTo(SENT_BYTES);
       assertThat(samples.get(1).cpuSeconds()).isPositive();
       assertThat(samples.get(1).processes()).singleElement().matches(usage -> usage.rssBytes() > 0);
-      assertThat(servers.getLog().sessions()).hasSize(servers.getLog().hasSocketBytes() ? 1 : 2);
+      // The accepted connection ends in this process, and the other one has had no answer.
+      assertThat(servers.getLog().sessions()).hasSize(servers.getLog().hasSocketBytes() ? 0 : 1);
       assertThat(generator.getConnectionsPerClientMax()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void countsAnsweredConnectionsToAnotherProcess() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 2, InetAddress.getByName("127.0.0.1"))) {
+      String address = "/dev/tcp/127.0.0.1/" + listener.getLocalPort();
+      String script = "exec 3<>$0 4<>$0; read -r <&3; echo >&3; read -r <&3";
+      Process dialer = new ProcessBuilder("bash", "-c", script, address).start();
+      try (Socket accepted = listener.accept()) {
+        accepted.getOutputStream().write('\n');
+        assertThat(accepted.getInputStream().read()).isEqualTo('\n');
+        ServerMonitor monitor =
+            new ServerMonitor(() -> List.of(new ServerProcess(dialer.pid(), 1, null)));
+        monitor.takeSample();
+        monitor.takeSample();
+        assertThat(monitor.getLog().sessions()).hasSize(monitor.getLog().hasSocketBytes() ? 1 : 2);
+      } finally {
+        dialer.destroy();
+      }
     }
   }
 
