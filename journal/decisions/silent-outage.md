@@ -73,6 +73,9 @@ A backlog now waits for no result, and a successor's latency does not shrink tha
 | The gateway does not hold a backlog | 14, 19, 16, 10, 17, 11 |
 | Successors also do not shrink the window | 11, 38, 26, and then the offered rate |
 
+With no limit from successors at all, a backlog filled a slow link, and the p99 of the other senders rose to 103 ms in `GatewayLimitTest`, which allows 100. A successor therefore shrinks the window at three times the latency that others may have.
+Twice that latency was too little for `OutageContainmentTest`. The run on 48 machines preceded this change.
+
 The [next run on 48 machines](../measurements/main-job-on-48-machines.md) had 94 to 98% on time, and drained. That fix does not touch the outage itself, so the first run's 81% can probably recur. No run with placement keys, or of `majority-silence` on local nodes, has followed these changes.
 
 ## Costs and limits

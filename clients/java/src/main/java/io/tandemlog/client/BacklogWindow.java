@@ -13,6 +13,9 @@ final class BacklogWindow {
   /** The median of the backlog's latencies stays this far above {@code usualLatencyNanos}. */
   private static final long QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A successor also waits for its predecessors, so only a much higher latency proves a queue. */
+  private static final int SUCCESSOR_LATENCY_FACTOR = 3;
+
   /** The weight of one commit in {@code usualLatencyNanos} is its inverse. */
   private static final int SAMPLE_COUNT = 64;
 
@@ -55,11 +58,10 @@ final class BacklogWindow {
   void recordAnswer(PendingCommit commit, boolean isCommitted, long nowNanos) {
     long latencyNanos = nowNanos - commit.sentNanos;
     if (isCommitted && commit.isBacklog) {
-      if (latencyNanos > usualLatencyNanos + QUEUEING_NANOS) {
-        // A successor also waits for its predecessor, so its latency does not prove a queue.
-        long excessBytes = commit.wasSentAsSuccessor ? 0 : commit.chargedBytes / 2;
-        limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - excessBytes);
-      } else if (2 * inFlightBytes >= limitBytes) {
+      long limitNanos = usualLatencyNanos + QUEUEING_NANOS;
+      if (latencyNanos > (commit.wasSentAsSuccessor ? SUCCESSOR_LATENCY_FACTOR : 1) * limitNanos) {
+        limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - commit.chargedBytes / 2);
+      } else if (latencyNanos <= limitNanos && 2 * inFlightBytes >= limitBytes) {
         limitBytes += commit.chargedBytes / 2;
       }
     } else if (isCommitted && nowNanos - endNanos >= 0) {
