@@ -33,7 +33,6 @@ final class InconsistentLeader {
   private final RandomGenerator random;
   private final Administrator administrator;
   private final TandemClient client;
-  private final int partitionId;
 
   InconsistentLeader(
       SimulatedCluster cluster, RandomGenerator random, Administrator administrator) {
@@ -41,15 +40,19 @@ final class InconsistentLeader {
     this.random = random;
     this.administrator = administrator;
     client = cluster.addClient(builder -> builder.requestTimeout(LONG_TIMEOUT)).client();
-    partitionId = cluster.getPartitionId(STREAM);
+  }
+
+  /** An automatic split can still replace the stream's partition. */
+  private int getPartitionId() {
+    return cluster.getPartitionId(STREAM);
   }
 
   void run() {
     cluster.waitFor(client.commit(createTransaction("first"), LONG_TIMEOUT));
     cluster.waitUntilReplicated();
     cluster.waitUntilQuiescent();
-    cluster.waitUntil("a leader", () -> cluster.findLeader(partitionId) != null);
-    SimulatedNode node = requireNonNull(cluster.findLeader(partitionId));
+    cluster.waitUntil("a leader", () -> cluster.findLeader(getPartitionId()) != null);
+    SimulatedNode node = requireNonNull(cluster.findLeader(getPartitionId()));
     cluster.getScheduler().trace(() -> "FAULT inconsistent store on " + node);
     cluster.getNodes().forEach(each -> each.getHost().allowReplicaFailures());
     node.stop();
@@ -60,7 +63,7 @@ final class InconsistentLeader {
     // If the leadership does not return, the node halts as a follower and needs no command.
     cluster
         .getScheduler()
-        .runUntil(() -> node.equals(cluster.findLeader(partitionId)), 4000 * MILLISECOND);
+        .runUntil(() -> node.equals(cluster.findLeader(getPartitionId())), 4000 * MILLISECOND);
 
     var commit = client.commit(createTransaction("second"), LONG_TIMEOUT);
     cluster.waitUntil("the disputed commit", commit::isDone);
@@ -85,10 +88,10 @@ final class InconsistentLeader {
     StreamName name = new StreamName(STREAM.getBytes(UTF_8));
     store.write(
         batch -> {
-          batch.delete(PartitionKeys.getStreamKey(partitionId, name));
+          batch.delete(PartitionKeys.getStreamKey(getPartitionId(), name));
           batch.deleteRange(
-              PartitionKeys.getChunkKey(partitionId, name, 0),
-              PartitionKeys.getChunkKey(partitionId, name, Long.MAX_VALUE));
+              PartitionKeys.getChunkKey(getPartitionId(), name, 0),
+              PartitionKeys.getChunkKey(getPartitionId(), name, Long.MAX_VALUE));
         });
     store.flush();
   }
@@ -103,7 +106,7 @@ final class InconsistentLeader {
     if (haltedNodes.isEmpty()) {
       ReplicaStatuses statuses = new ReplicaStatuses(cluster);
       String problem = statuses.findReplicationProblem();
-      // An automatic split may have retired partitionId since the fault began.
+      // An automatic split may have retired the partition since the fault began.
       return problem != null
           ? problem
           : statuses.findQuiescenceProblem(cluster.getPartitionId(STREAM));
