@@ -249,6 +249,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 ### Speed since release 0.2.0
 
 - [The main job on 48 machines](measurements/main-job-on-48-machines.md)
+- [Release 0.3.0 beside earlier releases and Kafka](measurements/release-0-3-0.md)
 - [Against 0.2.0 and Kafka](measurements/against-0-2-0-and-kafka.md)
 - [A regression on 12 nodes, the slow window on 3, and the highest rate](measurements/cpu-regression-and-limits.md)
 - [The cycle on 48 machines](measurements/cycle-on-48-machines.md)
