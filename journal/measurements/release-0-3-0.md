@@ -72,3 +72,25 @@ These checks ran on 696128c4 too, on a busy machine.
 | `bin/tandem demo` and `packaging/test-archive`, from a fresh clone | Passed |
 
 At a load average of 100, one `cluster init --timeout 60` that started together with its nodes formed the cluster, and still failed with `UNAVAILABLE`. A command's limit for connecting is 10 s, whatever its `--timeout`.
+
+## Fault cases and seeds
+
+All 344 fault cases ran on 696128c4, nine at a time on a machine with a load average of 60 to 150. At the first attempt 331 passed, 7 failed and 4 did not stage. One open case failed as expected, and `snapshot_fills_disk.py` passed.
+The 11 ran again, most of them on quieter cores:
+
+| Cases | Second attempt |
+|---|---|
+| Eight, which had failed on speed or staging | Passed. Load is the likely cause, and is not proven. |
+| `restored_manifest_deletes_segments.py` | It counted empty segments that are now allocated ahead. It passed after a reviewed change, and now reads every record too. |
+| `overload_stops_commits.py partitions` | It did not stage again, because the new cluster did not become healthy in time. A third attempt passed. |
+| `old_frame_damage.py --all-replicas` | **Its read timed out in three of three runs.** It is an open case now. |
+
+Only 7,500 of the planned 100,000 seeds ran on c5fb3558. None had a wrong answer, and these failed:
+
+| Seeds | Cause |
+|---|---|
+| 12001931, 12005877 | A node with a nearly full disk used up its reserve and exited. About 15,000 seeds on builds of the same day had not shown that, so it may be a regression. Both fail without the allocation of segments ahead too. |
+| 12004192 | A timeout behind a follower that stays behind, as in the known issue |
+| 12002672 | The simulator waited for the leader of a partition that had split. That is fixed. |
+
+The soak did not run on this release. The tests and the fault cases turn the warm-up off, so only `WarmUpTest`, the audit and the benchmarks run it.
