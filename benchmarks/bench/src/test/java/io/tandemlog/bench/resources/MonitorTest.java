@@ -44,7 +44,7 @@ class MonitorTest {
 
   @Test
   void countsAnsweredConnectionsToAnotherProcess() throws IOException {
-    try (ServerSocket listener = new ServerSocket(0, 2, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket listener = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
       String address = "/dev/tcp/127.0.0.1/" + listener.getLocalPort();
       String script = "exec 3<>$0 4<>$0; read -r <&3; echo >&3; read -r <&3";
       Process dialer = new ProcessBuilder("bash", "-c", script, address).start();
