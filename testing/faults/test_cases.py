@@ -1,4 +1,4 @@
-"""Keeps cases.txt, the scripts and docs/reference/known-issues.md consistent."""
+"""Keeps cases.txt, the scripts and the README's known issues consistent."""
 
 import re
 from pathlib import Path
@@ -15,6 +15,6 @@ def test_each_case_has_a_state_and_a_script():
 
 
 def test_known_issues_link_to_exactly_the_open_cases():
-    known_issues = (DIRECTORY / "../../docs/reference/known-issues.md").read_text()
-    linked_scripts = set(re.findall(r"\(\.\./\.\./testing/faults/(\S+?\.py)\)", known_issues))
+    known_issues = (DIRECTORY / "../../README.md").read_text()
+    linked_scripts = set(re.findall(r"\(testing/faults/(\S+?\.py)\)", known_issues))
     assert linked_scripts == {script for state, _, script, *_ in CASES if state == "open"}

@@ -1,0 +1,69 @@
+"""A node must keep its records until it has found their object itself.
+
+Node 0 has an `archive-url` that the other two nodes do not share, as with a missing mount or a
+typing error. They cannot find the object of the partition that it leads, and keep those records.
+Other streams of that object are deleted, so node 0 rewrites it. The operator then stops node 0 and
+removes the wrong directory. The two correct nodes must serve every record. --control leaves out the
+deletes. `erase-deadline` is 16 s instead of 24 h, so that the rewrite starts during the case.
+"""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from outside_rig import (
+    IS_CONTROL,
+    ROOT,
+    Cluster,
+    create_appends,
+    list_objects,
+    log_step,
+    run_scenario,
+    wait_until,
+)
+
+STREAMS = [f"agent-{index}" for index in range(24)]
+DELETED_STREAMS = [f"agent-gone-{index}" for index in range(24)]
+RECORD_COUNT = 10
+
+
+def check_records_survive():
+    shared_directory, wrong_directory = ROOT / "shared", ROOT / "wrong"
+    cluster = Cluster("cluster", 12000, options=["--erase-deadline", "16s"])
+    cluster.node_options = {
+        node: ["--archive-url", shared_directory if node else wrong_directory] for node in range(3)
+    }
+    cluster.form_cluster(3)
+    cluster.commit_transactions(create_appends((STREAMS + DELETED_STREAMS) * RECORD_COUNT))
+    time.sleep(4)
+    cluster.check_command("retention", "set", "--prefix", "agent-", "--archive-after", "1s")
+    assert wait_until(lambda: cluster.get_counter("archive.object_indexed", [0]), 60), (
+        "node 0 has archived nothing"
+    )
+    time.sleep(8)
+    first_objects = set(list_objects(wrong_directory))
+    if not IS_CONTROL:
+        cluster.check_command("delete", "--prefix", "agent-gone-", "--yes")
+        wait_until(lambda: set(list_objects(wrong_directory)) - first_objects, 190)
+    log_step("objects in the wrong directory:", len(list_objects(wrong_directory)))
+    time.sleep(25)  # The longest delay between two checks of an object is 16 s.
+    log_step("status:", cluster.get_status()["summary"][:200])
+    cluster.stop_nodes(0)
+    shutil.rmtree(wrong_directory)
+    time.sleep(3)
+
+    def count_records(stream):
+        return len(
+            (cluster.send_http(1, f"/v1/read?stream={stream}", timeout=15) or "").splitlines()
+        )
+
+    with ThreadPoolExecutor(len(STREAMS)) as executor:
+        record_count = sum(executor.map(count_records, STREAMS))
+    expected_count = len(STREAMS) * RECORD_COUNT
+    return (
+        record_count < expected_count,
+        f"the correct nodes serve {record_count} of {expected_count} records",
+    )
+
+
+run_scenario(check_records_survive)
