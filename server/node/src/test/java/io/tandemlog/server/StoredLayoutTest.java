@@ -106,7 +106,7 @@ class StoredLayoutTest {
             Map.of(7, new DiskStamp(8, 9, 10, 11)))
         .writeTo(storage);
     samples.addBytes("disk identity", storage.readMetadata());
-    StoredMetadata.writeMetadata(storage.getStore(), ClusterMetadata.EMPTY);
+    StoredMetadata.writeMetadata(storage, ClusterMetadata.EMPTY);
     new StoredIncarnation(12, "a:1", List.of("b:2")).writeTo(storage.getStore());
     RestoreMark.setAll(storage.getStore());
     samples.addStore(storage.getStore());

@@ -7,11 +7,17 @@ import java.util.List;
  * docs/internals/formats.md}.
  */
 public final class DataFormat {
-  /** The format that this build writes. {@code StoredLayoutTest} pins its layouts. */
-  public static final int VERSION = 8;
+  /** The newest format that this build writes. {@code StoredLayoutTest} pins its layouts. */
+  public static final int VERSION = 9;
+
+  /**
+   * The format of a directory until {@link NodeStorage#raiseFormat}, so that the previous release
+   * can still open it.
+   */
+  public static final int MIN_WRITTEN_VERSION = 8;
 
   /** The formats that this build opens. {@code DataFormatTest} reads a directory of each. */
-  public static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, 5, 6, 7, VERSION);
+  public static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, 5, 6, 7, 8, VERSION);
 
   private DataFormat() {}
 }

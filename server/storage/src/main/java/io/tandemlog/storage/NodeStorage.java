@@ -32,6 +32,9 @@ public interface NodeStorage extends ForkArchive, AutoCloseable {
   /** Replaces the blob atomically and durably. */
   void writeMetadata(byte[] metadata);
 
+  /** Durably raises the {@link DataFormat} to {@code version}, unless it is that high already. */
+  void raiseFormat(int version);
+
   /** Returns the last label written, or an empty string. It does not open the contents. */
   String readLabel();
 

@@ -69,7 +69,7 @@ class DataFormatTest {
   }
 
   static Stream<String> listArchives() {
-    assertThat(DataFormat.READABLE_VERSIONS).as("the released formats").contains(1, 2, 4, 5);
+    assertThat(DataFormat.READABLE_VERSIONS).as("the released formats").contains(1, 2, 4, 5, 8);
     return Stream.concat(
             Stream.of("release-0.1.0.zip"),
             DataFormat.READABLE_VERSIONS.stream().map(DataFormatTest::getArchiveName))
@@ -84,6 +84,22 @@ class DataFormatTest {
   @MethodSource("listArchives")
   void readsTheDataOfEveryReadableFormat(String archiveName) throws IOException {
     extractFixture(archiveName);
+    checkFixture();
+  }
+
+  @Test
+  void previousReleaseCanOpenItsDataUntilTheFormatLevelIsRaised() throws IOException {
+    extractFixture(getArchiveName(8));
+    Path dataDirectory = fixture.resolve("data");
+    try (Server _ = startServer()) {
+      runCommand("append new text");
+    }
+    assertThat(DataDirectory.readFormatVersion(dataDirectory)).isEqualTo(8);
+
+    try (Server _ = startServer()) {
+      runCommand("cluster upgrade");
+    }
+    assertThat(DataDirectory.readFormatVersion(dataDirectory)).isEqualTo(DataFormat.VERSION);
     checkFixture();
   }
 
@@ -238,6 +254,8 @@ class DataFormatTest {
       writeStreams(client, PREFIXES.getLast());
       server.kill();
     }
+    assertThat(DataDirectory.readFormatVersion(fixture.resolve("data")))
+        .isEqualTo(DataFormat.VERSION);
     Path archive = Path.of("src/test/resources", getArchiveName(DataFormat.VERSION));
     if (IS_UPDATE && Files.notExists(archive)) {
       DataArchives.createArchive(fixture, archive);

@@ -165,10 +165,7 @@ public final class ControlPlane {
                 .toList());
     metadata =
         new MetadataService(
-            context,
-            services.storage().getStore(),
-            services.authenticator(),
-            membership.metadata());
+            context, services.storage(), services.authenticator(), membership.metadata());
     rollbackDetector = new DiskRollbackDetector(context, services.storage(), membership);
     admission =
         new PeerAdmission(context, services, sessions, metadata, settings.messageVersions());

@@ -39,6 +39,14 @@ public interface ClusterView {
     return WindowPolicy.UNDECIDED;
   }
 
+  /**
+   * Returns the {@link FormatLevel} of this node's durable metadata. Another node may already have
+   * a higher one.
+   */
+  default int getFormatLevel() {
+    return MessageVersions.BUILD.getMaxFormatLevel();
+  }
+
   /** Returns the number of members, whatever their state. */
   default int getNodeCount() {
     return 1;

@@ -9,7 +9,7 @@ public record MessageVersions(int min, int max) {
   public static final int FIRST_VERSION = 10;
 
   /** The versions that this build implements. */
-  public static final MessageVersions BUILD = new MessageVersions(10, 10);
+  public static final MessageVersions BUILD = new MessageVersions(10, 11);
 
   public int getMaxFormatLevel() {
     return max - FIRST_VERSION + 1;

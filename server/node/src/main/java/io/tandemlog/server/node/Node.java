@@ -431,7 +431,9 @@ public final class Node {
       acceptor.setMemberListener(joiner::onMemberSeen);
       joiner.start();
     } else {
-      ClusterFounder founder = new ClusterFounder(services, listener);
+      ClusterFounder founder =
+          new ClusterFounder(
+              services, settings.control().messageVersions().getMaxFormatLevel(), listener);
       commands = founder;
       acceptor.setMemberListener(founder::onMemberSeen);
       founder.start();

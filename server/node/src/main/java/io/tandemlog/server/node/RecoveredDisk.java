@@ -103,7 +103,7 @@ record RecoveredDisk(
 
   /** Stores a new membership. The identity is written last, and is the commit point. Blocks. */
   RecoveredDisk storeMembership(NodeStorage storage, int nodeId, ClusterMetadata newMetadata) {
-    StoredMetadata.writeMetadata(storage.getStore(), newMetadata);
+    StoredMetadata.writeMetadata(storage, newMetadata);
     DiskIdentity member = new DiskIdentity(identity.diskId(), nodeId).writeTo(storage);
     return new RecoveredDisk(member, replication, store, newMetadata, wasEmpty);
   }

@@ -69,6 +69,9 @@ public final class DataDirectory implements NodeStorage {
   private volatile List<String> retainedCopies = List.of();
   private boolean isClosed;
 
+  /** The format of the open contents. */
+  private int formatVersion;
+
   /** Set until a repair of the store has ended. A read outage postpones it to the next opening. */
   private @Nullable Salvager pendingSalvager;
 
@@ -166,6 +169,20 @@ public final class DataDirectory implements NodeStorage {
   public synchronized void writeMetadata(byte[] metadata) {
     NodeStorage.checkMetadataSize(metadata);
     getContents().metadata().writeValue(metadata);
+  }
+
+  @Override
+  public synchronized void raiseFormat(int version) {
+    var _ = getContents();
+    if (version > formatVersion) {
+      try {
+        FormatFile.writeVersion(path.resolve(CURRENT), version);
+      } catch (IOException e) {
+        throw new UncheckedIOException(
+            "cannot raise data directory " + path + " to format " + version + ": " + e, e);
+      }
+      formatVersion = version;
+    }
   }
 
   @Override
@@ -346,9 +363,10 @@ public final class DataDirectory implements NodeStorage {
       if (version == 0) {
         throw new CorruptionException("both format files in " + root + " are missing or damaged");
       }
-      if (!FormatFile.isCurrent(root)) {
-        // An older release would overlook the tables that this one adds.
-        FormatFile.writeVersion(root, DataFormat.VERSION);
+      // An older release would overlook the tables that this one adds.
+      formatVersion = Math.max(version, DataFormat.MIN_WRITTEN_VERSION);
+      if (!FormatFile.hasVersion(root, formatVersion)) {
+        FormatFile.writeVersion(root, formatVersion);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open data directory " + path + ": " + e, e);
@@ -401,7 +419,7 @@ public final class DataDirectory implements NodeStorage {
     Files.createDirectory(root, PosixFilePermissions.asFileAttribute(FileTrees.OWNER_ONLY));
     Files.createDirectories(root.resolve(LOG));
     Files.createDirectories(root.resolve(STORE));
-    FormatFile.writeVersion(root, DataFormat.VERSION);
+    FormatFile.writeVersion(root, DataFormat.MIN_WRITTEN_VERSION);
 
     LabelFile.writeLabel(root, label);
     new RocksStore(root.resolve(STORE), settings.storeMemoryBytes(), RocksStore.Mode.CREATE)

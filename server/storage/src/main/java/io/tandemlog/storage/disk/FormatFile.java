@@ -1,6 +1,5 @@
 package io.tandemlog.storage.disk;
 
-import io.tandemlog.storage.DataFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -46,10 +45,10 @@ final class FormatFile {
         : version;
   }
 
-  /** Returns whether both files are intact and have {@link DataFormat#VERSION}. */
-  static boolean isCurrent(Path directory) throws IOException {
-    return readFile(directory.resolve(NAME)) == DataFormat.VERSION
-        && readFile(directory.resolve(COPY_NAME)) == DataFormat.VERSION;
+  /** Returns whether both files are intact and have {@code version}. */
+  static boolean hasVersion(Path directory, int version) throws IOException {
+    return readFile(directory.resolve(NAME)) == version
+        && readFile(directory.resolve(COPY_NAME)) == version;
   }
 
   /** Returns the file's version, or 0 if it is missing, unreadable or damaged. */

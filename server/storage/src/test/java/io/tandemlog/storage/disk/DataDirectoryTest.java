@@ -137,7 +137,17 @@ class DataDirectoryTest extends StorageContract {
     storage.close();
     FormatFile.writeVersion(path.resolve("tandem"), 1);
     restart(0);
-    assertThat(FormatFile.readVersion(path.resolve("tandem"))).isEqualTo(DataFormat.VERSION);
+    assertThat(DataDirectory.readFormatVersion(path)).isEqualTo(DataFormat.MIN_WRITTEN_VERSION);
+  }
+
+  @Test
+  void newestFormatIsWrittenOnlyOnRequestAndIsNeverLowered() throws Exception {
+    restart(0);
+    assertThat(DataDirectory.readFormatVersion(path)).isEqualTo(DataFormat.MIN_WRITTEN_VERSION);
+    storage.raiseFormat(DataFormat.VERSION);
+    restart(0);
+    storage.raiseFormat(DataFormat.MIN_WRITTEN_VERSION);
+    assertThat(DataDirectory.readFormatVersion(path)).isEqualTo(DataFormat.VERSION);
   }
 
   @ParameterizedTest

@@ -292,6 +292,10 @@ public final class MemoryStorage implements NodeStorage {
     return label;
   }
 
+  /** Does nothing, because no other build opens this storage. */
+  @Override
+  public void raiseFormat(int version) {}
+
   @Override
   public void writeLabel(String newLabel) {
     label = newLabel;

@@ -14,6 +14,7 @@ import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.RecoveryNumbers;
@@ -111,6 +112,17 @@ public final class SimulatedCluster {
    */
   public void setPartitions(PartitionMap newPartitions) {
     partitions = newPartitions;
+  }
+
+  /**
+   * Lets the nodes support no level above {@code formatLevel} from their next start. Before {@link
+   * #initialize}, that is the new cluster's level.
+   */
+  public void setMaxFormatLevel(int formatLevel) {
+    int maxVersion = MessageVersions.FIRST_VERSION + formatLevel - 1;
+    nodes.forEach(
+        node ->
+            node.setMessageVersions(new MessageVersions(MessageVersions.BUILD.min(), maxVersion)));
   }
 
   /** Gives every node the network's archive. Call it before they start. */

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.session.SessionLayer;
+import io.tandemlog.simulator.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,31 @@ class UpgradeTest {
   }
 
   @Test
+  void viewsHaveTheLevelOfThePreviousReleaseUntilTheCommand() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(new Scheduler(5), ClusterSettings.createDefault(3, 3));
+    cluster.setMaxFormatLevel(FormatLevel.RELEASE_0_3_0);
+    cluster.initialize();
+    ControlFixture fixture = new ControlFixture(cluster);
+    fixture.waitUntilHealthy();
+    fixture.commitRecords();
+    for (SimulatedNode node : cluster.getNodes()) {
+      restartAs(node, MessageVersions.BUILD);
+      fixture.waitUntilHealthy();
+    }
+    assertThat(cluster.getNodes())
+        .allMatch(
+            node -> node.getNode().getClusterView(0).getFormatLevel() == FormatLevel.RELEASE_0_3_0);
+
+    assertThat(runUpgrade(fixture)).isEqualTo(LEVEL);
+    fixture.runFor(SECOND);
+
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.getNode().getClusterView(0).getFormatLevel() == LEVEL);
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
   void nodeWithoutACommonVersionHasNoSessionUntilTheOthersAreUpgraded() {
     ControlFixture fixture = startCluster(3, 3, 3);
     SimulatedNode newest = fixture.cluster.getNode(2);
@@ -116,7 +143,7 @@ class UpgradeTest {
     assertThat(runUpgrade(fixture)).isEqualTo(LEVEL + 1);
 
     last.kill();
-    StoredMetadata.writeMetadata(last.getDisk().getStorage().getStore(), previous);
+    StoredMetadata.writeMetadata(last.getDisk().getStorage(), previous);
     last.setMessageVersions(MessageVersions.BUILD);
     last.start();
     fixture.runFor(10 * SECOND);

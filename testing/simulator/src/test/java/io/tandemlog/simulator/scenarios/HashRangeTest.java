@@ -10,6 +10,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.placement.InitialPlacement;
 import io.tandemlog.server.control.routing.LoopView;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -104,6 +105,7 @@ class HashRangeTest {
             metadata.nodes().values().stream().map(NodeRecord::description).toList(),
             swapped,
             3,
-            1));
+            1,
+            FormatLevel.RELEASE_0_3_1));
   }
 }

@@ -156,7 +156,7 @@ class SplitRecoveryTest {
       SimulatedNode node = cluster.getNode(i);
       if (hosts.contains(node)) {
         node.kill();
-        StoredMetadata.writeMetadata(node.getDisk().getStorage().getStore(), oldMetadata);
+        StoredMetadata.writeMetadata(node.getDisk().getStorage(), oldMetadata);
       } else {
         node.revertToSnapshot(snapshots.get(i));
       }

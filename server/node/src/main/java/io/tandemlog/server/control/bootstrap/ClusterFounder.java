@@ -59,6 +59,7 @@ public final class ClusterFounder implements CommandHandler {
   private static final int OTHER_CALL_PERIOD = 4;
 
   private final NodeServices services;
+  private final int formatLevel;
   private final NodeLoop loop;
   private final AdmissionListener listener;
   private final PendingNodeTable pendingNodes;
@@ -85,7 +86,9 @@ public final class ClusterFounder implements CommandHandler {
 
   private boolean hasLoggedMissingId;
 
-  public ClusterFounder(NodeServices services, AdmissionListener listener) {
+  /** A cluster that this node forms starts at {@code formatLevel}. */
+  public ClusterFounder(NodeServices services, int formatLevel, AdmissionListener listener) {
+    this.formatLevel = formatLevel;
     List<String> joinAddresses = services.joinAddresses();
     this.services = services;
     this.listener = listener;
@@ -444,7 +447,8 @@ public final class ClusterFounder implements CommandHandler {
                       InitialPlacement.getDefaultPartitionCount(nodes.size(), loopCount))
                   : partitions,
               replicaCount,
-              loopCount);
+              loopCount,
+              formatLevel);
       listener.onAdmitted(
           nodes.indexOf(services.self()) + 1,
           metadata,

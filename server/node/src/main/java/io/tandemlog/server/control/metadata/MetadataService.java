@@ -8,7 +8,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.security.TokenAuthenticator;
-import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.NodeStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +38,7 @@ public final class MetadataService {
   private static final long PULL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final ControlContext context;
-  private final KeyValueStore store;
+  private final NodeStorage storage;
   private final TokenAuthenticator authenticator;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private ClusterMetadata published;
@@ -48,12 +48,12 @@ public final class MetadataService {
 
   public MetadataService(
       ControlContext context,
-      KeyValueStore store,
+      NodeStorage storage,
       TokenAuthenticator authenticator,
       ClusterMetadata stored) {
     this.authenticator = authenticator;
     this.context = context;
-    this.store = store;
+    this.storage = storage;
     published = stored;
     latest = stored;
     authenticator.updateTokens(stored.tokens(), stored.version());
@@ -136,7 +136,7 @@ public final class MetadataService {
     isSaving = true;
     ClusterMetadata unsaved = latest;
     context.writeToDisk(
-        () -> StoredMetadata.writeMetadata(store, unsaved),
+        () -> StoredMetadata.writeMetadata(storage, unsaved),
         saved -> {
           isSaving = false;
           published = saved;

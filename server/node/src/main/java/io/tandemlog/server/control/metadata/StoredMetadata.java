@@ -1,8 +1,10 @@
 package io.tandemlog.server.control.metadata;
 
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.NodeStorage;
 import org.jspecify.annotations.Nullable;
 
 /** This node's durable copy of the cluster metadata. Its methods block. */
@@ -14,8 +16,10 @@ public final class StoredMetadata {
     return value == null ? null : ClusterMetadata.decode(value);
   }
 
-  /** Returns {@code metadata} once it is durable. */
-  public static ClusterMetadata writeMetadata(KeyValueStore store, ClusterMetadata metadata) {
+  /** Returns {@code metadata} once it is durable, in a directory with the format of its level. */
+  public static ClusterMetadata writeMetadata(NodeStorage storage, ClusterMetadata metadata) {
+    storage.raiseFormat(FormatLevel.getDataFormat(metadata.formatLevel()));
+    KeyValueStore store = storage.getStore();
     store.write(batch -> batch.put(getKey(), metadata.encodeDelta(0)));
     StoreKeys.flushNodeValues(store);
     return metadata;

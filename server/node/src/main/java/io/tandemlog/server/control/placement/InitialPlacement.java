@@ -9,7 +9,6 @@ import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.metadata.Presence;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
-import io.tandemlog.server.kernel.MessageVersions;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
@@ -61,7 +60,8 @@ public final class InitialPlacement {
       List<NodeDescription> initialNodes,
       PartitionMap partitions,
       int replicationFactor,
-      int loopCount) {
+      int loopCount,
+      int formatLevel) {
     int partitionCount = partitions.getCount();
     TreeMap<Integer, NodeRecord> nodes = new TreeMap<>();
     for (NodeDescription initialNode : initialNodes) {
@@ -113,7 +113,7 @@ public final class InitialPlacement {
         partitions,
         List.of(placements),
         TokenTable.EMPTY,
-        MessageVersions.BUILD.getMaxFormatLevel(),
+        formatLevel,
         RetentionPolicy.EMPTY,
         WindowPolicy.UNDECIDED);
   }

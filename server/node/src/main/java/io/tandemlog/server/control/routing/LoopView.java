@@ -133,6 +133,11 @@ public final class LoopView implements ClusterView {
   }
 
   @Override
+  public int getFormatLevel() {
+    return metadata.formatLevel();
+  }
+
+  @Override
   public WindowPolicy getWindowPolicy() {
     return metadata.windows().isDecided() ? metadata.windows() : undecidedWindows;
   }

@@ -6,6 +6,7 @@ import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.placement.InitialPlacement;
 import io.tandemlog.server.control.placement.NodeHealth;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.PartitionMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -19,7 +20,8 @@ class SplitReportTest {
           VOTER_IDS.stream().map(id -> new NodeDescription(id, "host-" + id, "")).toList(),
           PartitionMap.createUniform(1),
           3,
-          1);
+          1,
+          FormatLevel.RELEASE_0_3_1);
   private static final NodeHealth ALL_UP =
       new NodeHealth() {
         @Override

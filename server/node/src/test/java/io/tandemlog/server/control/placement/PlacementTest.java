@@ -9,6 +9,7 @@ import io.tandemlog.server.control.metadata.MetadataEditor;
 import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -484,7 +485,12 @@ class PlacementTest {
             .toList();
     metadata =
         InitialPlacement.createMetadata(
-            1, initialVoters, PartitionMap.createUniform(partitionCount), replicaCount, LOOP_COUNT);
+            1,
+            initialVoters,
+            PartitionMap.createUniform(partitionCount),
+            replicaCount,
+            LOOP_COUNT,
+            FormatLevel.RELEASE_0_3_1);
     moveCount = 0;
   }
 
