@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Stores each object as a file that only its owner can read. The first write creates the root. */
 public final class DirectoryStore implements ObjectStore {
@@ -31,7 +31,15 @@ public final class DirectoryStore implements ObjectStore {
   /** The JDK copies each read or write through native memory, which should stay in the cache. */
   private static final int MAX_CALL_BYTES = 256 << 10;
 
+  /** A walk over many files gets the time of a transfer of this size, which is 9 minutes. */
+  private static final int WALK_BYTES = 128 << 20;
+
   private final Path root;
+  private final RequestRunner runner = RequestRunner.createForFiles();
+
+  private interface FileRequest<T> {
+    T accessPath(Path path) throws IOException;
+  }
 
   public DirectoryStore(Path root) {
     this.root = root.toAbsolutePath().normalize();
@@ -39,89 +47,115 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public void putObject(String name, ByteString content) {
-    Path file = resolveName(name);
-    Path directory = requireNonNull(file.getParent());
-    try {
-      createDirectory(directory);
-      Path partialFile = Files.createTempFile(directory, ".", PARTIAL_SUFFIX);
-      try {
-        writeFile(partialFile, content);
-        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(partialFile);
-      }
-      syncDirectory(directory);
-    } catch (IOException e) {
-      throw createFailure("write", file, e);
-    }
+    runRequest("write", name, content.size(), file -> replaceFile(file, content));
   }
 
   @Override
   public byte[] readRange(String name, long position, int length) {
-    Path file = resolveName(name);
-    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-      byte[] bytes = new byte[length];
-      input.seek(position);
-      for (int index = 0; index < length; index += MAX_CALL_BYTES) {
-        input.readFully(bytes, index, Math.min(MAX_CALL_BYTES, length - index));
-      }
-      return bytes;
-    } catch (IOException e) {
-      throw createFailure("read", file, e);
-    }
+    return runRequest("read", name, length, file -> readFile(file, position, length));
   }
 
   @Override
   public SortedMap<String, Long> listObjects(String directory) {
-    Path start = resolveName(directory);
-    SortedMap<String, Long> sizes = new TreeMap<>();
-    try {
-      visitFiles(
-          start,
-          (file, attributes) -> {
-            if (!isPartial(file)) {
-              sizes.put(root.relativize(file).toString(), attributes.size());
-            }
-          });
-    } catch (IOException e) {
-      throw createFailure("list", start, e);
-    }
-    return sizes;
+    return runRequest(
+        "list",
+        directory,
+        WALK_BYTES,
+        start -> {
+          SortedMap<String, Long> sizes = new TreeMap<>();
+          visitFiles(
+              start,
+              (file, attributes) -> {
+                if (!isPartial(file)) {
+                  sizes.put(root.relativize(file).toString(), attributes.size());
+                }
+              });
+          return sizes;
+        });
   }
 
   @Override
   public void deleteObject(String name) {
-    Path file = resolveName(name);
-    try {
-      if (Files.deleteIfExists(file)) {
-        syncDirectory(requireNonNull(file.getParent()));
-      }
-    } catch (IOException e) {
-      throw createFailure("delete", file, e);
-    }
+    runRequest(
+        "delete",
+        name,
+        0,
+        file -> {
+          if (Files.deleteIfExists(file)) {
+            syncDirectory(requireNonNull(file.getParent()));
+          }
+          return file;
+        });
   }
 
   @Override
   public void deleteAbandonedWrites(String directory) {
-    Path start = resolveName(directory);
     Instant abandonedBefore = Instant.now().minus(MAX_WRITE_DURATION);
-    try {
-      visitFiles(
-          start,
-          (file, attributes) -> {
-            if (isPartial(file)
-                && attributes.lastModifiedTime().toInstant().isBefore(abandonedBefore)) {
-              Files.delete(file);
-            }
-          });
-    } catch (IOException e) {
-      throw createFailure("clean", start, e);
-    }
+    runRequest(
+        "clean",
+        directory,
+        WALK_BYTES,
+        start -> {
+          visitFiles(
+              start,
+              (file, attributes) -> {
+                if (isPartial(file)
+                    && attributes.lastModifiedTime().toInstant().isBefore(abandonedBefore)) {
+                  Files.delete(file);
+                }
+              });
+          return start;
+        });
   }
 
   @Override
   public String toString() {
     return root.toString();
+  }
+
+  private <T> T runRequest(String verb, String name, int byteCount, FileRequest<T> request) {
+    Path path = resolveName(name);
+    Function<String, ObjectStoreException> failureFactory =
+        cause -> new ObjectStoreException("cannot %s %s: %s".formatted(verb, path, cause));
+    return runner.runRequest(
+        byteCount,
+        () -> {
+          try {
+            return request.accessPath(path);
+          } catch (IOException e) {
+            throw failureFactory.apply(e.toString());
+          }
+        },
+        failureFactory);
+  }
+
+  private static byte[] readFile(Path file, long position, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer bytes = ByteBuffer.allocate(length);
+      while (bytes.position() < length) {
+        bytes.limit(Math.min(bytes.position() + MAX_CALL_BYTES, length));
+        if (channel.read(bytes, position + bytes.position()) < 0) {
+          throw new TruncatedObjectException(file.toString(), position, length, bytes.position());
+        }
+      }
+      return bytes.array();
+    } catch (NoSuchFileException _) {
+      throw new MissingObjectException("cannot read " + file + ": no such file");
+    }
+  }
+
+  private static Path replaceFile(Path file, ByteString content) throws IOException {
+    Path directory = requireNonNull(file.getParent());
+    createDirectory(directory);
+    Path partialFile = Files.createTempFile(directory, ".", PARTIAL_SUFFIX);
+    try {
+      writeFile(partialFile, content);
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+    syncDirectory(directory);
+    return file;
   }
 
   private static boolean isPartial(Path file) {
@@ -182,9 +216,5 @@ public final class DirectoryStore implements ObjectStore {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
-  }
-
-  private static ObjectStoreException createFailure(String verb, Path path, IOException cause) {
-    return new ObjectStoreException("cannot %s %s: %s".formatted(verb, path, cause));
   }
 }

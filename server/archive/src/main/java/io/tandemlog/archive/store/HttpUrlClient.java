@@ -5,11 +5,23 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Function;
 
 /** The {@link UrlClient} of a real node. It uses only the JDK, so no node loads the AWS SDK. */
 public final class HttpUrlClient implements UrlClient {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
-  private static final int READ_TIMEOUT_MILLIS = 30_000;
+
+  private final RequestRunner runner;
+
+  public HttpUrlClient() {
+    this(RequestRunner.BASE_TIMEOUT);
+  }
+
+  HttpUrlClient(Duration baseTimeout) {
+    runner = RequestRunner.createForSockets(baseTimeout);
+  }
 
   private interface Exchange {
     byte[] transferBytes(HttpURLConnection connection) throws IOException;
@@ -17,12 +29,15 @@ public final class HttpUrlClient implements UrlClient {
 
   @Override
   public void uploadObject(String url, byte[] content) {
+    String digest = ContentDigest.computeValue(ByteBuffer.wrap(content));
     runExchange(
         url,
         "PUT",
+        content.length,
         connection -> {
           connection.setDoOutput(true);
           connection.setRequestProperty("Content-Type", "application/octet-stream");
+          connection.setRequestProperty(ContentDigest.HEADER, digest);
           connection.setFixedLengthStreamingMode(content.length);
           try (OutputStream output = connection.getOutputStream()) {
             output.write(content);
@@ -33,27 +48,34 @@ public final class HttpUrlClient implements UrlClient {
 
   @Override
   public byte[] downloadObject(String url, int length) {
-    return runExchange(url, "GET", connection -> readBody(connection, length));
+    return runExchange(url, "GET", length, connection -> readBody(connection, length));
   }
 
-  private static byte[] runExchange(String url, String method, Exchange exchange) {
-    String cause;
-    try {
-      if (!url.matches("(?s)https?://.*")) {
-        throw new ObjectStoreException("expected an http or https URL");
-      }
-      HttpURLConnection connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
-      connection.setRequestMethod(method);
-      connection.setInstanceFollowRedirects(false);
-      connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-      connection.setReadTimeout(READ_TIMEOUT_MILLIS);
-      return exchange.transferBytes(connection);
-    } catch (ObjectStoreException e) {
-      cause = e.getMessage();
-    } catch (IOException | IllegalArgumentException e) {
-      cause = removeQuery(e.toString());
+  private byte[] runExchange(String url, String method, int byteCount, Exchange exchange) {
+    Function<String, ObjectStoreException> failureFactory =
+        cause ->
+            new ObjectStoreException(
+                "cannot %s %s: %s".formatted(method, removeQuery(url), removeQuery(cause)));
+    if (!url.matches("(?s)https?://.*")) {
+      throw failureFactory.apply("expected an http or https URL");
     }
-    throw new ObjectStoreException("cannot %s %s: %s".formatted(method, removeQuery(url), cause));
+    return runner.runRequest(
+        byteCount,
+        () -> {
+          try {
+            HttpURLConnection connection =
+                (HttpURLConnection) URI.create(url).toURL().openConnection();
+            connection.setRequestMethod(method);
+            connection.setInstanceFollowRedirects(false);
+            connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+            return exchange.transferBytes(connection);
+          } catch (ObjectStoreException e) {
+            throw failureFactory.apply(String.valueOf(e.getMessage()));
+          } catch (IOException e) {
+            throw failureFactory.apply(e.toString());
+          }
+        },
+        failureFactory);
   }
 
   /** The query has the signature, and the JDK's messages can repeat the URL. */

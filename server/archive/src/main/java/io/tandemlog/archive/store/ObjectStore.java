@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Named, immutable byte strings. A name consists of segments that are separated by slashes. All
- * methods block, are thread-safe, and throw {@link ObjectStoreException} if the store fails.
+ * methods block, are thread-safe, and throw {@link ObjectStoreException} if the store fails. Each
+ * request has a deadline.
  */
 public interface ObjectStore extends AutoCloseable {
   /** Stores an object durably. Readers see all of it or none, even if this call fails. */
@@ -18,7 +19,12 @@ public interface ObjectStore extends AutoCloseable {
     putObject(name, UnsafeByteOperations.unsafeWrap(content));
   }
 
-  /** Returns {@code length} bytes, at least one, from {@code position}. All of them must exist. */
+  /**
+   * Returns {@code length} bytes, at least one, from {@code position}.
+   *
+   * @throws MissingObjectException if the object does not exist
+   * @throws TruncatedObjectException if it lacks some of those bytes
+   */
   byte[] readRange(String name, long position, int length);
 
   /** Returns the size of each object whose name starts with {@code directory} and a slash. */

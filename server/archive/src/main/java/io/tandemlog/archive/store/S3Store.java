@@ -1,17 +1,21 @@
 package io.tandemlog.archive.store;
 
 import com.google.protobuf.ByteString;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -26,6 +30,7 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
@@ -36,10 +41,19 @@ public final class S3Store implements ObjectStore, UrlSigner {
   private static final Pattern URL = Pattern.compile(SCHEME + "([\\w.-]+)(?:/+(.*?))?/*");
   private static final Duration SIGNATURE_LIFETIME = Duration.ofMinutes(15);
 
+  /** About the size of a listing's page of 1,000 objects. */
+  private static final int PAGE_BYTES = 512 << 10;
+
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  /** The JDK's default of 5 would make most parallel reads open a new connection. */
+  private static final String MAX_IDLE_CONNECTION_COUNT = "256";
+
   private final String bucket;
   private final String keyPrefix;
   private final S3Client client;
   private final S3Presigner presigner;
+  private final RequestRunner runner = RequestRunner.createForSockets(RequestRunner.BASE_TIMEOUT);
 
   S3Store(String url, @Nullable URI endpoint, Region region, AwsCredentialsProvider credentials) {
     Matcher matcher = URL.matcher(url);
@@ -50,6 +64,11 @@ public final class S3Store implements ObjectStore, UrlSigner {
     bucket = matcher.group(1);
     String path = Objects.requireNonNullElse(matcher.group(2), "");
     keyPrefix = path.isEmpty() ? "" : path + "/";
+    // Some servers normalize such a path in an object's key, but not in the prefix of a listing.
+    if (("/" + keyPrefix).matches("(?s).*/\\.{0,2}/.*")) {
+      throw new IllegalArgumentException(
+          "the path of an S3 target must not have an empty segment, \".\" or \"..\"");
+    }
     // Other servers than Amazon's often lack a host name per bucket, and the optional checksums.
     S3Configuration configuration =
         S3Configuration.builder().pathStyleAccessEnabled(endpoint != null).build();
@@ -95,6 +114,7 @@ public final class S3Store implements ObjectStore, UrlSigner {
       throw new IllegalArgumentException(
           "expected an S3 endpoint of the form http[s]://HOST[:PORT]");
     }
+    System.getProperties().putIfAbsent("http.maxConnections", MAX_IDLE_CONNECTION_COUNT);
     try {
       Region resolvedRegion =
           region != null
@@ -111,12 +131,14 @@ public final class S3Store implements ObjectStore, UrlSigner {
 
   @Override
   public void putObject(String name, ByteString content) {
+    String digest = ContentDigest.computeValue(content.asReadOnlyByteBuffer());
     callService(
         "write",
         name,
+        content.size(),
         key ->
             client.putObject(
-                request -> request.bucket(bucket).key(key),
+                request -> request.bucket(bucket).key(key).contentMD5(digest),
                 RequestBody.fromContentProvider(
                     content::newInput, content.size(), "application/octet-stream")));
   }
@@ -124,43 +146,60 @@ public final class S3Store implements ObjectStore, UrlSigner {
   @Override
   public byte[] readRange(String name, long position, int length) {
     String range = "bytes=" + position + "-" + (position + length - 1);
-    byte[] bytes =
-        callService(
-            "read",
-            name,
-            key ->
-                client
-                    .getObjectAsBytes(request -> request.bucket(bucket).key(key).range(range))
-                    .asByteArrayUnsafe());
-    if (bytes.length != length) {
-      throw createFailure("read", name, "got " + bytes.length + " bytes for the range " + range);
+    byte[] bytes = callService("read", name, length, key -> readBody(key, range, length));
+    if (bytes.length < length) {
+      throw new TruncatedObjectException(this + name, position, length, bytes.length);
     }
     return bytes;
   }
 
+  /** Returns the bytes of {@code range} that exist, which are at most {@code maxLength}. */
+  private byte[] readBody(String key, String range, int maxLength) {
+    try {
+      return client.getObject(
+          request -> request.bucket(bucket).key(key).range(range),
+          (response, body) -> {
+            // Without a stated length, a short body may be the result of a lost connection.
+            long length = Objects.requireNonNullElse(response.contentLength(), (long) maxLength);
+            byte[] bytes = new byte[Math.clamp(length, 0, maxLength)];
+            if (body.readNBytes(bytes, 0, bytes.length) != length || body.read() >= 0) {
+              throw new IOException("the response does not have the size of the range " + range);
+            }
+            return bytes;
+          });
+    } catch (AwsServiceException e) {
+      if (e.statusCode() != RANGE_NOT_SATISFIABLE) {
+        throw e;
+      }
+      return new byte[0];
+    }
+  }
+
   @Override
   public SortedMap<String, Long> listObjects(String directory) {
-    return callService(
-        "list",
-        directory + "/",
-        prefix -> {
-          SortedMap<String, Long> sizes = new TreeMap<>();
-          for (S3Object object :
-              client
-                  .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))
-                  .contents()) {
-            if (!object.key().endsWith("/")) {
-              sizes.put(object.key().substring(keyPrefix.length()), object.size());
-            }
-          }
-          return sizes;
-        });
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    Iterator<ListObjectsV2Response> pages =
+        client
+            .listObjectsV2Paginator(
+                request -> request.bucket(bucket).prefix(keyPrefix + directory + "/"))
+            .iterator();
+    while (pages.hasNext()) {
+      sizes.putAll(callService("list", directory + "/", PAGE_BYTES, _ -> getSizes(pages.next())));
+    }
+    return sizes;
+  }
+
+  private Map<String, Long> getSizes(ListObjectsV2Response page) {
+    return page.contents().stream()
+        .filter(object -> !object.key().endsWith("/"))
+        .collect(
+            Collectors.toMap(object -> object.key().substring(keyPrefix.length()), S3Object::size));
   }
 
   @Override
   public void deleteObject(String name) {
     callService(
-        "delete", name, key -> client.deleteObject(request -> request.bucket(bucket).key(key)));
+        "delete", name, 0, key -> client.deleteObject(request -> request.bucket(bucket).key(key)));
   }
 
   @Override
@@ -173,6 +212,7 @@ public final class S3Store implements ObjectStore, UrlSigner {
     return callService(
             "sign",
             name,
+            0,
             key ->
                 presigner.presignPutObject(
                     signing ->
@@ -188,6 +228,7 @@ public final class S3Store implements ObjectStore, UrlSigner {
     return callService(
             "sign",
             name,
+            0,
             key ->
                 presigner.presignGetObject(
                     signing ->
@@ -213,20 +254,29 @@ public final class S3Store implements ObjectStore, UrlSigner {
     return Optional.ofNullable(System.getenv().getOrDefault(name, System.getenv(fallbackName)));
   }
 
-  private <T> T callService(String verb, String name, Function<String, T> callWithKey) {
-    try {
-      return callWithKey.apply(keyPrefix + name);
-    } catch (AwsServiceException e) {
-      // The server's own message can repeat the access key or the signature.
-      String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
-      throw createFailure(
-          verb, name, "HTTP status " + e.statusCode() + (code == null ? "" : ", " + code));
-    } catch (SdkException | UncheckedIOException e) {
-      throw createFailure(verb, name, String.valueOf(e.getMessage()));
-    }
-  }
-
-  private ObjectStoreException createFailure(String verb, String name, String cause) {
-    return new ObjectStoreException("cannot %s %s%s: %s".formatted(verb, this, name, cause));
+  /** The SDK's providers of credentials throw exceptions of any type, which the runner converts. */
+  private <T> T callService(
+      String verb, String name, int byteCount, Function<String, T> callWithKey) {
+    UnaryOperator<String> describeFailure =
+        cause -> "cannot %s %s%s: %s".formatted(verb, this, name, cause);
+    return runner.runRequest(
+        byteCount,
+        () -> {
+          try {
+            return callWithKey.apply(keyPrefix + name);
+          } catch (AwsServiceException e) {
+            // The server's own message can repeat the access key or the signature.
+            String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
+            String message =
+                describeFailure.apply(
+                    "HTTP status " + e.statusCode() + (code == null ? "" : ", " + code));
+            throw "NoSuchKey".equals(code)
+                ? new MissingObjectException(message)
+                : new ObjectStoreException(message);
+          } catch (SdkException e) {
+            throw new ObjectStoreException(describeFailure.apply(String.valueOf(e.getMessage())));
+          }
+        },
+        describeFailure.andThen(ObjectStoreException::new));
   }
 }

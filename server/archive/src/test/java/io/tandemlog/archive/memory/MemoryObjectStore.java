@@ -1,8 +1,10 @@
 package io.tandemlog.archive.memory;
 
 import com.google.protobuf.ByteString;
+import io.tandemlog.archive.store.MissingObjectException;
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.ObjectStoreException;
+import io.tandemlog.archive.store.TruncatedObjectException;
 import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.archive.store.UrlSigner;
 import java.util.Arrays;
@@ -52,9 +54,11 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   public byte[] readRange(String name, long position, int length) {
     applyChange(name, () -> {});
     byte[] content = objects.get(name);
-    if (content == null || position + length > content.length) {
-      throw new ObjectStoreException(
-          "cannot read %d bytes at %d of %s".formatted(length, position, name));
+    if (content == null) {
+      throw new MissingObjectException("cannot read " + name + ": no such object");
+    } else if (position + length > content.length) {
+      throw new TruncatedObjectException(
+          name, position, length, (int) Math.max(0, content.length - position));
     }
     return Arrays.copyOfRange(content, (int) position, (int) position + length);
   }

@@ -56,11 +56,15 @@ abstract class ObjectStoreContract {
     store.putObject("a/object", CONTENT);
 
     assertThatThrownBy(() -> store.readRange("a/missing", 0, 1))
-        .isInstanceOf(ObjectStoreException.class)
+        .isInstanceOf(MissingObjectException.class)
         .hasMessageContaining("a/missing");
     assertThatThrownBy(() -> store.readRange("a/object", 5, 6))
-        .isInstanceOf(ObjectStoreException.class)
+        .isInstanceOfSatisfying(
+            TruncatedObjectException.class, e -> assertThat(e.getAvailableBytes()).isEqualTo(5))
         .hasMessageContaining("a/object");
+    assertThatThrownBy(() -> store.readRange("a/object", 20, 6))
+        .isInstanceOfSatisfying(
+            TruncatedObjectException.class, e -> assertThat(e.getAvailableBytes()).isZero());
   }
 
   @Test
