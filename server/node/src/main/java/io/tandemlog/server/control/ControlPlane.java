@@ -54,6 +54,7 @@ import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.control.status.DelayReport;
 import io.tandemlog.server.control.status.LinkReport;
+import io.tandemlog.server.control.status.NodeExclusion;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.ZoneWarnings;
@@ -320,13 +321,17 @@ public final class ControlPlane {
   }
 
   /**
-   * Returns whether a rollout may go on: this node serves, votes and leads again since its start.
+   * Returns whether a rollout may go on: every voter that this node must supply counts now, and the
+   * node has led again since its start.
    */
   public boolean hasRejoined() {
-    return isAcceptingWrites
-        && !isStopping
-        && requester.hasRejoined()
-        && !services.scrubStatus().get().isStoreUnverified();
+    return NodeExclusion.findExclusions(
+                services.scrubStatus().get().isStoreUnverified(),
+                progress.isDiskStalled(),
+                isAcceptingWrites && !isStopping)
+            .isEmpty()
+        && !requester.isVoterMissing()
+        && requester.hasRejoined();
   }
 
   public boolean isCatchingUp() {

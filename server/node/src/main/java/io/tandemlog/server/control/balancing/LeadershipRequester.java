@@ -39,6 +39,7 @@ public final class LeadershipRequester {
   private int votingTickCount;
   private boolean canTakeWork;
   private boolean isCatchingUp = true;
+  private boolean isVoterMissing = true;
   private boolean hasRejoined;
 
   public LeadershipRequester(
@@ -56,6 +57,11 @@ public final class LeadershipRequester {
   /** Returns whether, since this node started, its replicas have voted and led again. */
   public boolean hasRejoined() {
     return hasRejoined;
+  }
+
+  /** See {@link VoterTracker}. It is true until every loop has reported. */
+  public boolean isVoterMissing() {
+    return isVoterMissing;
   }
 
   /** Returns whether a loop has not opened its replicas, or a replica lags. */
@@ -133,7 +139,8 @@ public final class LeadershipRequester {
             requestedIds,
             balancer.onTick(total, acceptsLoad));
 
-    if (!hasRejoined && isComplete && !total.isVoterMissing) {
+    isVoterMissing = !isComplete || total.isVoterMissing;
+    if (!hasRejoined && !isVoterMissing) {
       hasRejoined = total.missingGroups.isEmpty() || ++votingTickCount == MAX_REJOIN_TICK_COUNT;
     }
   }

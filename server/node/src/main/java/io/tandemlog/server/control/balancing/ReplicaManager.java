@@ -46,6 +46,7 @@ public final class ReplicaManager {
   private final SplitDriver splits;
   private final LeadershipHandover handover;
   private final RecordRates rates;
+  private final VoterTracker voters;
   private final int nodeId;
   private Consumer<ReplicaSummary> summaryListener = _ -> {};
   private Int2LongMap commitIndexes = Int2LongMaps.EMPTY_MAP;
@@ -71,6 +72,7 @@ public final class ReplicaManager {
     remover = new ReplicaRemover(view, host, context.messenger(), counters);
     splits = new SplitDriver(view, host, context, splitReporter);
     nodeId = view.getLocalNodeId();
+    voters = new VoterTracker(nodeId, this::isLoopGroup);
   }
 
   /** {@code listener} is called on this loop, now and after each tick. */
@@ -92,8 +94,7 @@ public final class ReplicaManager {
     isReplicaMissing = false;
     for (Placement placement : metadata.placements()) {
       int groupId = placement.groupId();
-      if (placement.version() <= reconciledVersion
-          || MessageTargets.getLoopIndex(groupId, loopCount) != view.getLoop().getIndex()) {
+      if (placement.version() <= reconciledVersion || !isLoopGroup(groupId)) {
         continue;
       }
       if (placement.isHostedBy(nodeId)) {
@@ -108,6 +109,10 @@ public final class ReplicaManager {
     if (!isReplicaMissing) {
       reconciledVersion = metadata.version();
     }
+  }
+
+  private boolean isLoopGroup(int groupId) {
+    return MessageTargets.getLoopIndex(groupId, loopCount) == view.getLoop().getIndex();
   }
 
   SplitDriver getSplits() {
@@ -213,14 +218,17 @@ public final class ReplicaManager {
 
   private void reportSummary(List<ReplicaStatus> statuses) {
     rates.takeSamples(statuses, view.getLoop().getNanos());
-    summaryListener.accept(
+    voters.updateVoters(statuses, view.getMetadata());
+    ReplicaSummary summary =
         ReplicaSummary.summarizeReplicas(
             statuses,
             commitIndexes,
             rates,
             handover::listReadySuccessors,
             view.getMetadata(),
-            nodeId));
+            nodeId);
+    summary.isVoterMissing = voters.isVoterMissing();
+    summaryListener.accept(summary);
     commitIndexes = new Int2LongOpenHashMap();
     statuses.forEach(status -> commitIndexes.put(status.groupId(), status.commitIndex()));
   }

@@ -30,7 +30,7 @@ final class ReplicaSummary {
   /** Whether a voter lags behind a leader that it knows. */
   boolean isCatchingUp;
 
-  /** Whether a replica that the placement gives this node is not a caught-up voter. */
+  /** See {@link VoterTracker}. */
   boolean isVoterMissing;
 
   record FollowedGroup(int groupId, int recordsPerSecond, int leaderId) {}
@@ -70,8 +70,6 @@ final class ReplicaSummary {
       } else {
         summary.followedGroups.add(new FollowedGroup(groupId, rate, status.leaderId()));
       }
-      summary.isVoterMissing |=
-          placement.target().contains(nodeId) && !(isVoter && status.isCaughtUp());
       if (placement.target().getInt(0) == nodeId && metadata.hasState(nodeId, NodeState.ACTIVE)) {
         summary.preferredCount++;
         // A new leader would start the transfer of a moving replica again.

@@ -14,6 +14,7 @@ import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -79,6 +80,11 @@ public record NodeReport(
 
   boolean isDiskStalled() {
     return disk.equals(DISK_STALLED);
+  }
+
+  Set<NodeExclusion> findExclusions() {
+    return NodeExclusion.findExclusions(
+        scrub.isStoreUnverified(), isDiskStalled(), isAcceptingWrites);
   }
 
   boolean isDiskNearlyFull() {

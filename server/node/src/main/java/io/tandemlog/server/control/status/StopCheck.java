@@ -8,24 +8,12 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Decides {@code safe-to-stop}. A replica counts only if it and its leader both vouch for it. */
 public final class StopCheck {
-  /** The conditions under which none of a node's replicas counts. */
-  private static final List<Exclusion> EXCLUSIONS =
-      List.of(
-          new Exclusion("an unverified store", report -> report.scrub().isStoreUnverified()),
-          new Exclusion("a stalled disk", NodeReport::isDiskStalled),
-          new Exclusion(
-              "a node that is starting, stopping or cut off",
-              report -> !report.isAcceptingWrites()));
-
   private final ClusterStatus status;
   private final int stoppedId;
   private final List<String> risks = new ArrayList<>();
-
-  private record Exclusion(String description, Predicate<NodeReport> predicate) {}
 
   private StopCheck(ClusterStatus status, int stoppedId) {
     this.status = status;
@@ -53,11 +41,13 @@ public final class StopCheck {
             .map(Placement::groupId)
             .toList());
     if (!risks.isEmpty()) {
-      for (Exclusion exclusion : EXCLUSIONS) {
+      for (NodeExclusion exclusion : NodeExclusion.values()) {
         addRisk(
             exclusion.description + " does not count",
             "node",
-            status.findNodes(exclusion.predicate).stream().filter(id -> id != stoppedId).toList());
+            status.findNodes(report -> report.findExclusions().contains(exclusion)).stream()
+                .filter(id -> id != stoppedId)
+                .toList());
       }
       if (status.hasReport(stoppedId, report -> !report.continuity().hasContinuityMemory())) {
         risks.add("its continuity-dir is unusable, so its restart would not end the outage");
@@ -104,8 +94,7 @@ public final class StopCheck {
                 && !leader.laggingIds().contains(nodeId));
     return nodeId != stoppedId
         && isCaughtUp
-        && status.hasReport(
-            nodeId, report -> EXCLUSIONS.stream().noneMatch(each -> each.predicate.test(report)));
+        && status.hasReport(nodeId, report -> report.findExclusions().isEmpty());
   }
 
   private void addRisk(String risk, String noun, List<Integer> ids) {

@@ -39,6 +39,11 @@ public record ReplicaStatus(
   /** A leader's view of another member. */
   public record Follower(int nodeId, long matchIndex, boolean isCaughtUp) {}
 
+  /** Returns whether this replica has proof, and neither damage nor a halt keeps it from voting. */
+  public boolean isIntact() {
+    return hasProof && !lacksEntries && rebuildState != RebuildState.HALTED;
+  }
+
   /** Returns whether this replica leads, and {@code nodeId} is another member that is caught up. */
   public boolean isFollowerCaughtUp(int nodeId) {
     return followers.stream()

@@ -1,0 +1,97 @@
+package io.tandemlog.simulator.cluster;
+
+import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.server.replication.api.ReplicaStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Compares {@code /rejoined} with the voters that the groups have. */
+class RejoinedProbeTest {
+  @Test
+  void replacedVolumePassesOnlyOnceEveryGroupHasItsVoters() {
+    ControlFixture fixture = startCluster(1, 5, 10);
+    fixture.commitRecords();
+    for (SimulatedNode node : fixture.cluster.getNodes().subList(0, 3)) {
+      node.powerOff();
+      node.wipe();
+      node.getDisk().setExtraSyncDelayNanos(100 * MILLISECOND);
+      node.start();
+      fixture.measureUntil(() -> node.getNode().hasRejoined());
+
+      assertThat(new ReplicaStatuses(fixture.cluster).findReplicationProblem()).isNull();
+      node.getDisk().setExtraSyncDelayNanos(0);
+    }
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void onlyTheNodeWithAStalledDiskFails() {
+    ControlFixture fixture = startCluster(1, 3, 6);
+    SimulatedNode node = fixture.cluster.getNode(2);
+    node.getDisk().setHung(true);
+    fixture.commitRecords();
+    fixture.runFor(5 * SECOND);
+    assertThat(listFailingNodes(fixture)).containsExactly(node);
+
+    node.getDisk().setHung(false);
+    fixture.measureUntil(() -> listFailingNodes(fixture).isEmpty());
+  }
+
+  @Test
+  void leavingVoterWithoutProofFails() {
+    ControlFixture fixture = startCluster(1, 4, 8);
+    fixture.commitRecords();
+    SimulatedNode node = fixture.cluster.getNode(3);
+    node.powerOff();
+    fixture.cluster.getNodes().forEach(each -> each.getDisk().setExtraSyncDelayNanos(SECOND / 4));
+    fixture.runFor(3 * SECOND);
+    fixture.runCommand(fixture.cluster.getNode(0), "drain", "{\"node\":4}");
+    fixture.runFor(SECOND);
+    node.start();
+    fixture.measureUntil(() -> node.getNode().hasRejoined());
+
+    assertThat(node.getReplicaStatuses())
+        .filteredOn(status -> status.configuration().isVoter(4))
+        .allMatch(ReplicaStatus::hasProof);
+  }
+
+  @Test
+  void healthyNodesPassBesidePartitionsWithoutAMajority() {
+    ControlFixture fixture = startCluster(1, 5, 10);
+    fixture.measureUntil(() -> listFailingNodes(fixture).isEmpty());
+    List<SimulatedNode> killedNodes = fixture.cluster.getNodes().subList(0, 2);
+    killedNodes.forEach(SimulatedNode::kill);
+    fixture.runFor(5 * SECOND);
+
+    assertThat(fixture.findLeaderlessPartitions()).isNotEmpty();
+    assertThat(listFailingNodes(fixture)).isEqualTo(killedNodes);
+  }
+
+  @Test
+  void destinationsOfARebuildPass() {
+    ControlFixture fixture = startCluster(1, 4, 8);
+    fixture.commitRecords();
+    SimulatedNode lostNode = fixture.cluster.getNode(3);
+    lostNode.kill();
+    fixture.runFor(3 * SECOND);
+    fixture.runCommand(fixture.cluster.getNode(0), "remove", "{\"node\":4}");
+
+    assertThat(
+            fixture
+                .cluster
+                .getScheduler()
+                .runUntil(() -> listFailingNodes(fixture).size() > 1, 5 * SECOND))
+        .isFalse();
+    assertThat(fixture.getNodeFields("id")).containsExactly(1, 2, 3);
+  }
+
+  private static List<SimulatedNode> listFailingNodes(ControlFixture fixture) {
+    return fixture.cluster.getNodes().stream()
+        .filter(node -> !node.isRunning() || !node.getNode().hasRejoined())
+        .toList();
+  }
+}
