@@ -225,6 +225,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 |---|---|
 | [Modules and the archive](decisions/layout.md) | Current |
 | [The server's packages](decisions/server-packages.md) | Current |
+| [Format level 2, and when a directory gets its number](decisions/format-level-2.md) | Current |
 | [Tagged formats, pinned layouts and version ranges](decisions/tagged-formats.md) | Current |
 | [Opening the data of release 0.1.0 under the one-round protocol](decisions/upgrade.md) | Current |
 | [The launcher and the JVM options](decisions/launcher.md) | Current |

@@ -1,4 +1,5 @@
-import { Client, type ClientSettings } from "./client.js";
+import { Client, type ClientSettings, SETTING_TYPES } from "./client.js";
+import { checkOptions } from "./options.js";
 import { isWebSocketAddress, openWebSocket } from "./transport.js";
 
 export * from "./api.js";
@@ -12,5 +13,5 @@ export async function connect(
   if (!list.every((address) => isWebSocketAddress(address.trim()))) {
     throw new RangeError(`addresses is "${list}"; in a browser, expected ws:// or wss:// URLs`);
   }
-  return Client.connect(addresses, settings, openWebSocket, false);
+  return Client.connect(addresses, checkOptions(settings, SETTING_TYPES), openWebSocket, false);
 }

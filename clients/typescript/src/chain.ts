@@ -1,5 +1,6 @@
 import { ClockReading } from "./clock.js";
 import type { TandemError } from "./errors.js";
+import type { GapPosition } from "./stopped-senders.js";
 import type { EncodedTransaction } from "./transaction.js";
 
 export interface CommitResult {
@@ -36,6 +37,8 @@ export class PendingCommit {
   outcome: CommitOutcome | undefined;
   /** Whether a call has received `outcome`. */
   isReported = false;
+  /** Set if it was dropped, and its sender waits for it. */
+  gapPosition: GapPosition | undefined;
   readonly waiters = new Set<(outcome: CommitOutcome) => void>();
   previous: PendingCommit | undefined;
   next: PendingCommit | undefined;

@@ -22,13 +22,20 @@ import {
   type StreamLag,
   type StreamSummary,
 } from "./listing.js";
+import { checkOptions, checkType, type OptionTypes } from "./options.js";
 import { type Position, parsePosition, StartKind } from "./position.js";
 import { PrefixFollow } from "./prefix-follow.js";
 import { SnapshotReader } from "./read.js";
 import type { StreamRecord } from "./record.js";
 import { type RequestSender, RequestTable, readState, type StreamState } from "./requests.js";
 import { SubscriptionTable } from "./subscriptions.js";
-import { type AppendOptions, Transaction, type TransactionOptions } from "./transaction.js";
+import {
+  APPEND_OPTION_TYPES,
+  type AppendOptions,
+  TRANSACTION_OPTION_TYPES,
+  Transaction,
+  type TransactionOptions,
+} from "./transaction.js";
 import { isConfidential, isWebSocketAddress, type TransportOpener } from "./transport.js";
 import { WatchTable } from "./watches.js";
 import { FrameType, Writer } from "./wire.js";
@@ -77,6 +84,33 @@ export interface ReadOptions extends CallOptions {
   to?: Position;
   limitPerStream?: number;
 }
+
+export const SETTING_TYPES: OptionTypes<ClientSettings> = {
+  credential: ["string"],
+  allowPlaintextCredential: ["boolean"],
+  timeoutMs: ["number"],
+  silenceTimeoutMs: ["number"],
+  submissionBufferBytes: ["number"],
+  followBufferBytes: ["number"],
+  placementKey: ["string"],
+  failFast: ["boolean"],
+};
+const CALL_OPTION_TYPES: OptionTypes<CallOptions> = { timeoutMs: ["number"] };
+const RECORD_OPTION_TYPES = {
+  ...APPEND_OPTION_TYPES,
+  ...TRANSACTION_OPTION_TYPES,
+  ...CALL_OPTION_TYPES,
+};
+const FOLLOW_OPTION_TYPES: OptionTypes<FollowOptions> = {
+  from: ["string", "number", "Date"],
+  headersOnly: ["boolean"],
+};
+const READ_OPTION_TYPES: OptionTypes<ReadOptions> = {
+  ...CALL_OPTION_TYPES,
+  from: FOLLOW_OPTION_TYPES.from,
+  to: FOLLOW_OPTION_TYPES.from,
+  limitPerStream: ["number"],
+};
 
 /** All commits, follows and requests of a client share one connection. */
 export class Client {
@@ -161,6 +195,10 @@ export class Client {
             consumer.close(reason.code === "CLIENT_CLOSED" ? undefined : reason);
           }
         },
+        // Commits and requests end by their timeouts, but a follow has none.
+        onReconnectRefused(refusal) {
+          for (const consumer of client.#consumerContext.consumers) consumer.close(refusal);
+        },
       });
     }).finally(() => clearTimeout(timer));
     return client;
@@ -176,9 +214,11 @@ export class Client {
    * client goes on trying, and a call with the same object waits for the same outcome.
    */
   commit(transaction: Transaction, options: CallOptions = {}): Promise<CommitResult> {
-    return this.#runCall(options, (timeoutMs) =>
-      this.#commits.commitTransaction(transaction.encodeContent(), timeoutMs),
-    );
+    return this.#runCall(options, (timeoutMs) => {
+      if (!(transaction instanceof Transaction))
+        throw new TypeError("transaction is not a Transaction; a Promise must be awaited first");
+      return this.#commits.commitTransaction(transaction.encodeContent(), timeoutMs);
+    });
   }
 
   /** Commits one record. */
@@ -187,7 +227,19 @@ export class Client {
     data: string | Uint8Array,
     options: AppendOptions & TransactionOptions & CallOptions = {},
   ): Promise<CommitResult> {
-    return this.commit(new Transaction(options).append(stream, data, options), options);
+    const { headers, expectedOffset, timeoutMs, ...transactionOptions } = checkOptions(
+      options,
+      RECORD_OPTION_TYPES,
+    );
+    const transaction = new Transaction(transactionOptions);
+    return this.commit(transaction.append(stream, data, { headers, expectedOffset }), {
+      timeoutMs,
+    });
+  }
+
+  /** Gives up the dropped transactions of `sender`, so that its later ones can commit. */
+  discardFailed(sender: string): void {
+    this.#commits.stoppedSenders.discardGap(checkStreamName(sender));
   }
 
   /** Waits until the submission buffer has room for a transaction. */
@@ -195,7 +247,8 @@ export class Client {
     return this.#commits.waitWritable();
   }
 
-  follow(stream: string, { from = "earliest", headersOnly = false }: FollowOptions = {}): Follow {
+  follow(stream: string, options: FollowOptions = {}): Follow {
+    const { from = "earliest", headersOnly = false } = checkOptions(options, FOLLOW_OPTION_TYPES);
     this.#checkOpen();
     return new Follow(
       this.#consumerContext,
@@ -206,10 +259,12 @@ export class Client {
   }
 
   /** Follows every stream whose name starts with `prefix`, including those created later. */
-  followPrefix(
-    prefix: string,
-    { from, positions, headersOnly = false }: PrefixFollowOptions = {},
-  ): PrefixFollow {
+  followPrefix(prefix: string, options: PrefixFollowOptions = {}): PrefixFollow {
+    const {
+      from,
+      positions,
+      headersOnly = false,
+    } = checkOptions(options, { ...FOLLOW_OPTION_TYPES, positions: ["iterable"] });
     this.#checkOpen();
     checkPrefix(prefix);
     const start = parsePosition(from ?? "earliest");
@@ -219,13 +274,19 @@ export class Client {
       );
     }
     const starts = new Map(
-      Array.from(positions ?? [], ([stream, position]) => {
+      Array.from(positions ?? [], (entry) => {
+        const [stream, position] = checkType("an entry of positions", entry, "iterable");
         if (!checkStreamName(stream).startsWith(prefix)) {
           throw new RangeError(
             `positions has the stream "${stream}", which lacks the prefix "${prefix}"`,
           );
         }
-        return [stream, parsePosition(position)];
+        return [
+          stream,
+          parsePosition(
+            checkType(`the position of "${stream}"`, position, ...FOLLOW_OPTION_TYPES.from),
+          ),
+        ];
       }),
     );
     return new PrefixFollow(
@@ -258,7 +319,8 @@ export class Client {
    * the records that are trimmed before their page of 10,000 streams is read.
    */
   readPrefix(prefix: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord, void> {
-    const pages = iteratePages(this.#createSender(options), checkPrefix(prefix));
+    const { timeoutMs } = checkOptions(options, READ_OPTION_TYPES);
+    const pages = iteratePages(this.#createSender({ timeoutMs }), checkPrefix(prefix));
     return this.#createReader(options).iterateRecords(pages);
   }
 
@@ -274,8 +336,14 @@ export class Client {
     cursor: string,
     options: CallOptions & { limit?: number } = {},
   ): Promise<StreamLag[]> {
-    const limit = checkRange("limit", options.limit ?? NO_LIMIT, 1);
-    return listLags(this.#createSender(options), checkPrefix(prefix), cursor, limit);
+    const { limit = NO_LIMIT, timeoutMs } = checkOptions(options, {
+      ...CALL_OPTION_TYPES,
+      limit: ["number"],
+    });
+    checkRange("limit", limit, 1);
+    return this.#runCall({ timeoutMs }, () =>
+      listLags(this.#createSender({ timeoutMs }), checkPrefix(prefix), cursor, limit),
+    );
   }
 
   /** Returns the stream's current offsets, cursors and metadata. */
@@ -301,7 +369,9 @@ export class Client {
   /** Deletes the streams of one listing of `prefix`, not atomically, and returns their number. */
   async deletePrefix(prefix: string, options: CallOptions = {}): Promise<number> {
     const pages = iteratePages(this.#createSender(options), checkName("prefix", prefix));
-    return deleteStreams(pages, (stream) => this.delete(stream, options));
+    return this.#runCall(options, () =>
+      deleteStreams(pages, (stream) => this.delete(stream, options)),
+    );
   }
 
   /** Waits for the results or timeouts of the running calls, and then ends the follows. */
@@ -318,6 +388,7 @@ export class Client {
   }
 
   #createReader(options: ReadOptions): SnapshotReader {
+    const { timeoutMs = this.#timeoutMs } = checkOptions(options, READ_OPTION_TYPES);
     const [start, end] = [
       parsePosition(options.from ?? "earliest"),
       parsePosition(options.to ?? "tail"),
@@ -327,12 +398,17 @@ export class Client {
         `${start.history ? "from" : "to"} names a history, which only a follow checks`,
       );
     }
-    return new SnapshotReader(this.#gateway, this.#consumerContext, this.#createSender(options), {
-      start,
-      end,
-      limitPerStream: checkRange("limitPerStream", options.limitPerStream ?? NO_LIMIT, 0),
-      timeoutMs: checkTimeout("timeoutMs", options.timeoutMs ?? this.#timeoutMs),
-    });
+    return new SnapshotReader(
+      this.#gateway,
+      this.#consumerContext,
+      this.#createSender({ timeoutMs }),
+      {
+        start,
+        end,
+        limitPerStream: checkRange("limitPerStream", options.limitPerStream ?? NO_LIMIT, 0),
+        timeoutMs: checkTimeout("timeoutMs", timeoutMs),
+      },
+    );
   }
 
   #changeStream(
@@ -355,9 +431,10 @@ export class Client {
 
   /** Calls `startCall` synchronously, so that the order of calls is the order of submissions. */
   async #runCall<T>(
-    { timeoutMs = this.#timeoutMs }: CallOptions,
+    options: CallOptions,
     startCall: (timeoutMs: number) => Promise<T>,
   ): Promise<T> {
+    const { timeoutMs = this.#timeoutMs } = checkOptions(options, CALL_OPTION_TYPES);
     const call = startCall(checkTimeout("timeoutMs", timeoutMs));
     this.#runningCalls.add(call);
     try {

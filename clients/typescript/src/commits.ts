@@ -4,6 +4,7 @@ import type { ConnectionListener, GatewayConnection } from "./connection.js";
 import { copyError, createTimeoutError, type ErrorCode, TandemError } from "./errors.js";
 import { SequenceTable } from "./sequences.js";
 import { ChangeSignal } from "./signal.js";
+import { StoppedSenders } from "./stopped-senders.js";
 import type { EncodedTransaction } from "./transaction.js";
 import { FrameType, type Reader, Writer } from "./wire.js";
 
@@ -27,6 +28,7 @@ const submissions = new WeakMap<EncodedTransaction, PendingCommit>();
  * transaction waits for a quota.
  */
 export class CommitPipeline implements ConnectionListener {
+  readonly stoppedSenders = new StoppedSenders();
   readonly #gateway: GatewayConnection;
   readonly #sequences: SequenceTable;
   readonly #chains = new Map<string | symbol, SenderChain>();
@@ -104,6 +106,8 @@ export class CommitPipeline implements ConnectionListener {
   onDisconnected(): void {
     this.#chargedBytes = 0;
     this.#cutOffError = undefined;
+    // A later timeout is due to the outage, and must not drop a transaction for an earlier quota.
+    for (const chain of this.#chains.values()) chain.lastError = undefined;
     for (const commit of this.#sequences.unfinished.values()) {
       if (commit.state === "inFlight") {
         commit.chain.markUnresolved(commit);
@@ -146,6 +150,7 @@ export class CommitPipeline implements ConnectionListener {
       }
     }
     if (this.#gateway.closeReason) throw copyError(this.#gateway.closeReason, !content.isKeyed);
+    this.stoppedSenders.checkTurn(content, earlier?.gapPosition);
     if (this.#bufferBytes >= this.#bufferLimitBytes) {
       throw new TandemError(
         "OVERLOADED",
@@ -153,6 +158,7 @@ export class CommitPipeline implements ConnectionListener {
         { isOutcomeKnown: !content.isKeyed },
       );
     }
+    if (earlier?.gapPosition) this.stoppedSenders.recordResubmission(content.sender);
     this.#bufferBytes += getBufferBytes(content);
     const key = content.isOrdered ? content.sender : Symbol();
     const chain = this.#chains.get(key) ?? new SenderChain(key, this.#sequences);
@@ -266,17 +272,20 @@ export class CommitPipeline implements ConnectionListener {
 
   /**
    * Drops `commit` if it has no sequence and its chain waits for a quota. Its successors are dropped
-   * with it, so that none overtakes its retry.
+   * with it, and its sender stops, so that nothing overtakes its retry.
    */
   #dropIfOverQuota(commit: PendingCommit): boolean {
     const cause = commit.chain.lastError;
     if (commit.state !== "unsent" || cause?.code !== "QUOTA_EXCEEDED") return false;
-    for (let dropped: PendingCommit | undefined = commit; dropped;) {
-      const next: PendingCommit | undefined = dropped.next;
-      // Without a waiting call, its retry would only get this error, and its successors overtake it.
+    const droppedCommits: PendingCommit[] = [];
+    for (let later: PendingCommit | undefined = commit; later; later = later.next)
+      droppedCommits.push(later);
+    for (const dropped of this.#failsFast ? [] : [...droppedCommits].reverse())
+      dropped.gapPosition = this.stoppedSenders.recordDrop(dropped.content);
+    for (const dropped of droppedCommits) {
+      // Without a waiting call, its retry would only get this error.
       dropped.isReported = true;
       this.#finishCommit(dropped, copyError(cause, !dropped.content.isKeyed));
-      dropped = next;
     }
     return true;
   }

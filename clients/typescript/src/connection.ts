@@ -1,3 +1,4 @@
+import { GatewayAddresses } from "./addresses.js";
 import { ClockReading, ClusterClock, getBackoffMs } from "./clock.js";
 import { TandemError } from "./errors.js";
 import { GatewayMoves } from "./moves.js";
@@ -9,6 +10,13 @@ const PROTOCOL_VERSION = 2;
 const [INCARNATION_TAG, PLACEMENT_KEY_TAG] = [1, 2];
 /** In HELLO, the client accepts MOVE. In WELCOME, it should move to the first address. */
 const MOVE_FEATURE = 1;
+/** In HELLO, the client accepts ADDRESSES. */
+const ADDRESSES_FEATURE = 2;
+/** After failures, Chromium delays each new WebSocket by a time that doubles up to this. */
+const MAX_WEBSOCKET_DELAY_MS = 5000;
+const FIRST_WEBSOCKET_DELAY_MS = 100;
+/** After a connection of this age, the earlier failures of other nodes no longer count. */
+const STABLE_MS = 5000;
 const MAX_IDLE_MS = 1000;
 /** Silence is counted in checks, so that a pause of this process does not end the connection. */
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
@@ -23,6 +31,8 @@ export interface ConnectionListener {
   /** Receives every frame after WELCOME, and reads only those of its own types. */
   onFrame(type: number, reader: Reader): void;
   onClosed(reason: TandemError): void;
+  /** A node refuses a reconnect for good, and no other accepts it. The attempts go on. */
+  onReconnectRefused?(refusal: TandemError): void;
 }
 
 export interface ConnectionSettings {
@@ -69,12 +79,13 @@ export class GatewayConnection {
   readonly #moves = new GatewayMoves();
   readonly #checkTimer: ReturnType<typeof setInterval>;
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
-  #discoveredAddresses: string[] = [];
+  readonly #addresses: GatewayAddresses;
   #transport: Transport | undefined;
   #output: Writer | undefined;
   #incarnationId = 0n;
   #clientId: bigint | undefined;
   #failureCount = 0;
+  #welcomeMs = 0;
   #silentCheckCount = 0;
   /** The send times of the unanswered HELLO and PINGs. */
   #requestTimes: ClockReading[] = [];
@@ -84,7 +95,8 @@ export class GatewayConnection {
 
   constructor(settings: ConnectionSettings) {
     this.#settings = settings;
-    this.#openNextAddress();
+    this.#addresses = new GatewayAddresses(settings.addresses);
+    this.#openAddress(this.#addresses.chooseAddress());
     this.#checkTimer = setInterval(
       () => this.#checkSilence(),
       settings.silenceTimeoutMs / CHECKS_PER_SILENCE_TIMEOUT,
@@ -120,17 +132,33 @@ export class GatewayConnection {
     return this.#awaitedReportCount === 0;
   }
 
-  /** Ends the current connection or attempt, and tries the next address. */
-  leaveGateway(cause: TandemError): void {
+  /** Ends the current connection or attempt, and tries `nextAddress` or else another address. */
+  leaveGateway(cause: TandemError, nextAddress?: string): void {
     const wasReady = this.isReady;
-    this.lastError = new TandemError(cause.code, `${this.address}: ${cause.message}`);
+    this.lastError = new TandemError(cause.code, `${this.address}: ${cause.message}`, cause);
+    if (wasReady && performance.now() - this.#welcomeMs > STABLE_MS)
+      this.#addresses.clearFailures();
+    this.#addresses.markFailed(this.address);
+    const refusal = !wasReady && this.#addresses.recordFailedAttempt(this.address, this.lastError);
     this.#moves.onConnectionFailed();
     this.#closeTransport(true);
     this.#reconnectTimer = setTimeout(
-      () => this.#openNextAddress(),
+      () => this.#openAddress(nextAddress ?? this.#addresses.chooseAddress()),
       getBackoffMs(this.#failureCount++),
     );
     if (wasReady) for (const listener of this.listeners) listener.onDisconnected();
+    else if (refusal && this.#clientId === undefined) this.close(refusal);
+    else if (refusal) for (const listener of this.listeners) listener.onReconnectRefused?.(refusal);
+  }
+
+  /** Leaves a gateway without room for the follows, and does not return for its placement key. */
+  leaveFullGateway(nextAddress: string | undefined): void {
+    this.#moves.suspendMoves();
+    this.leaveGateway(new TandemError("OVERLOADED", "no memory for more follows"), nextAddress);
+  }
+
+  countAddresses(): number {
+    return this.#addresses.listKnownAddresses().length;
   }
 
   close(reason: TandemError): void {
@@ -155,14 +183,6 @@ export class GatewayConnection {
     this.#output = undefined;
   }
 
-  #openNextAddress(): void {
-    const addresses = [...new Set([...this.#settings.addresses, ...this.#discoveredAddresses])];
-    const index = this.address
-      ? addresses.indexOf(this.address) + 1
-      : Math.floor(Math.random() * addresses.length);
-    this.#openAddress(addresses[index % addresses.length] ?? "");
-  }
-
   /** Returns whether the client leaves for `address`, which leads its placement key. */
   #tryMove(address: string | undefined): boolean {
     if (!address || address === this.address || !this.#settings.isAddressSafe(address))
@@ -182,7 +202,11 @@ export class GatewayConnection {
 
   #openAddress(address: string): void {
     this.address = address;
-    this.#silentCheckCount = 0;
+    const browserDelayMs = isWebSocketAddress(address)
+      ? Math.min(FIRST_WEBSOCKET_DELAY_MS * (2 ** this.#failureCount - 1), MAX_WEBSOCKET_DELAY_MS)
+      : 0;
+    const checkIntervalMs = this.#settings.silenceTimeoutMs / CHECKS_PER_SILENCE_TIMEOUT;
+    this.#silentCheckCount = -Math.ceil(browserDelayMs / checkIntervalMs);
     const splitter = new FrameSplitter();
     const transport: Transport = this.#settings.openTransport(this.address, {
       onOpen: () => {
@@ -191,9 +215,8 @@ export class GatewayConnection {
       onData: (chunk) => {
         if (this.#transport === transport) this.#onData(splitter.splitFrames(chunk));
       },
-      onClosed: (reason) => {
-        if (this.#transport === transport)
-          this.leaveGateway(new TandemError("UNAVAILABLE", reason));
+      onClosed: (reason, code = "UNAVAILABLE") => {
+        if (this.#transport === transport) this.leaveGateway(new TandemError(code, reason));
       },
     });
     this.#transport = transport;
@@ -205,7 +228,7 @@ export class GatewayConnection {
       this.clusterId,
       this.#settings.credential,
       this.#identity,
-      placementKey ? MOVE_FEATURE : 0,
+      ADDRESSES_FEATURE | (placementKey ? MOVE_FEATURE : 0),
     );
     if (this.#incarnationId !== 0n) {
       hello.writeTaggedField(
@@ -239,17 +262,20 @@ export class GatewayConnection {
   #onFrame(type: number, reader: Reader): void {
     if (type === FrameType.CONNECTION_ERROR) {
       const error = reader.readError();
-      // Once a node has accepted the client, the refusal of another says nothing about the rest.
-      const isFinal =
-        error.condition === "revoked" || (this.#clientId === undefined && !error.isRetryable);
-      if (!isFinal) throw error;
+      if (error.condition !== "revoked") throw error;
       this.close(error);
     } else if (type === FrameType.GOAWAY) {
       const reason = reader.readString();
-      this.#readAddresses(reader);
+      this.#addresses.learnGateways(this.#filterAddresses(readAddresses(reader)));
       throw new TandemError("UNAVAILABLE", reason);
     } else if (!this.isReady) {
       if (type === FrameType.WELCOME) this.#onWelcome(reader);
+    } else if (type === FrameType.ADDRESSES) {
+      this.#addresses.learnMembers(
+        this.#filterAddresses(readAddresses(reader)),
+        this.#filterAddresses(readAddresses(reader)),
+        reader.readByte() !== 0,
+      );
     } else if (type === FrameType.MOVE) {
       this.#tryMove(reader.readString());
     } else {
@@ -279,7 +305,7 @@ export class GatewayConnection {
     if (clusterId === 0n) {
       throw new TandemError("NOT_INITIALIZED", "the node is starting, or belongs to no cluster");
     }
-    const [firstAddress] = this.#readAddresses(reader);
+    const addresses = readAddresses(reader);
     const [clientId, incarnationId] = [reader.readInt64(), reader.readInt64()];
     if (
       this.clusterId !== 0n &&
@@ -287,27 +313,23 @@ export class GatewayConnection {
     ) {
       throw new TandemError("WRONG_CLUSTER", "the node belongs to another cluster, or to a copy");
     }
-    if (features & MOVE_FEATURE && this.#tryMove(firstAddress)) return;
+    this.#addresses.learnGateways(this.#filterAddresses(addresses));
+    this.#addresses.clearRefusal();
+    if (features & MOVE_FEATURE && this.#tryMove(addresses[0])) return;
     this.#moves.onConnected();
     const isNewClientId = clientId !== this.#clientId;
     [this.clusterId, this.#incarnationId, this.#clientId] = [clusterId, incarnationId, clientId];
     this.commitWindowBytes = windowBytes;
     this.lastError = undefined;
     this.isReady = true;
+    this.#welcomeMs = performance.now();
     this.#recordReport(clusterMicros);
     for (const listener of this.listeners) listener.onConnected(isNewClientId);
   }
 
   /** A node names native addresses, which a client behind a WebSocket may be unable to reach. */
-  #readAddresses(reader: Reader): string[] {
-    const allAddresses = reader.readList(() => reader.readString());
-    const addresses = allAddresses.filter(this.#settings.isAddressSafe);
-    if (addresses.length > 0 && !isWebSocketAddress(this.address)) {
-      this.#discoveredAddresses = [...new Set([...addresses, ...this.#discoveredAddresses])]
-        .slice(0, 64)
-        .sort();
-    }
-    return allAddresses;
+  #filterAddresses(addresses: string[]): string[] {
+    return isWebSocketAddress(this.address) ? [] : addresses.filter(this.#settings.isAddressSafe);
   }
 
   #recordRequest(): void {
@@ -338,4 +360,8 @@ export class GatewayConnection {
       this.sendPing();
     }
   }
+}
+
+function readAddresses(reader: Reader): string[] {
+  return reader.readList(() => reader.readString());
 }

@@ -22,6 +22,8 @@ export class Follow extends Consumer implements AsyncIterable<StreamRecord> {
       if (event.type === "record") yield event;
       if (event.type !== "ended") continue;
       if (event.error.code === "STREAM_CLOSED") return;
+      // Later iterations throw it too.
+      this.close(event.error);
       throw event.error;
     }
   }

@@ -23,7 +23,11 @@ export class GatewayMoves {
 
   /** A client that cannot reach the advertised address would lose time with every move. */
   onConnectionFailed(): void {
-    if (!this.#isMoving) return;
+    if (this.#isMoving) this.suspendMoves();
+  }
+
+  /** Refuses moves for a time that grows until one succeeds. */
+  suspendMoves(): void {
     this.#isMoving = false;
     this.#nextMoveMs = performance.now() + this.#delayMs;
     this.#delayMs = Math.min(DELAY_FACTOR * this.#delayMs, MAX_DELAY_MS);

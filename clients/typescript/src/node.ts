@@ -1,6 +1,8 @@
-import { connect as connectTcp } from "node:net";
-import { type ConnectionOptions, connect as connectTls } from "node:tls";
-import { Client, type ClientSettings } from "./client.js";
+import { readFileSync } from "node:fs";
+import { connect as connectTcp, type Socket } from "node:net";
+import { type ConnectionOptions, connect as connectTls, TLSSocket } from "node:tls";
+import { Client, type ClientSettings, SETTING_TYPES } from "./client.js";
+import { checkOptions, checkType } from "./options.js";
 import {
   isWebSocketAddress,
   openWebSocket,
@@ -15,7 +17,12 @@ const CLOSE_TIMEOUT_MS = 1000;
 
 export interface NodeClientSettings extends ClientSettings {
   /** Enables TLS for HOST:PORT addresses, with these options of `node:tls`, such as `ca`. */
-  tls?: ConnectionOptions;
+  tls?: TlsOptions;
+}
+
+export interface TlsOptions extends ConnectionOptions {
+  /** The PEM file of the trusted CAs. Each connection reads it, so the CA can be rotated. */
+  caFile?: string;
 }
 
 /** Connects to one of `addresses`, each HOST:PORT or a ws:// or wss:// URL. */
@@ -23,7 +30,10 @@ export async function connect(
   addresses: string | string[],
   settings: NodeClientSettings = {},
 ): Promise<Client> {
-  const { tls } = settings;
+  const { tls } = checkOptions(settings, { ...SETTING_TYPES, tls: ["object"] });
+  if (tls?.caFile !== undefined) checkType("tls.caFile", tls.caFile, "string");
+  if (tls?.caFile !== undefined && tls.ca !== undefined)
+    throw new TypeError("tls has both ca and caFile; expected at most one");
   const openTransport: TransportOpener = (address, handler) =>
     isWebSocketAddress(address)
       ? openWebSocket(address, handler)
@@ -34,21 +44,39 @@ export async function connect(
 function openSocket(
   address: string,
   handler: TransportHandler,
-  tls: ConnectionOptions | undefined,
+  tls: TlsOptions | undefined,
 ): Transport {
   const portIndex = address.lastIndexOf(":");
   const target = {
     host: address.slice(0, portIndex).replace(/^\[|\]$/g, ""),
     port: Number(address.slice(portIndex + 1)),
   };
-  const socket = tls
-    ? connectTls({ ...tls, ...target }, handler.onOpen)
-    : connectTcp(target, handler.onOpen);
+  let socket: Socket;
+  if (!tls) {
+    socket = connectTcp(target, handler.onOpen);
+  } else {
+    try {
+      const ca = tls.caFile === undefined ? tls.ca : readFileSync(tls.caFile);
+      socket = connectTls({ ...tls, ca, ...target }, handler.onOpen);
+    } catch (error) {
+      queueMicrotask(() =>
+        handler.onClosed(`the tls setting is unusable: ${error}`, "UNAUTHENTICATED"),
+      );
+      return { send() {}, deferFlush() {}, close() {} };
+    }
+  }
   socket.setNoDelay();
   socket.on("data", handler.onData);
-  socket.on("error", (error: NodeJS.ErrnoException) =>
-    handler.onClosed(error.message || String(error.code)),
-  );
+  socket.on("error", (error: NodeJS.ErrnoException) => {
+    const reason = error.message || String(error.code);
+    if (
+      socket instanceof TLSSocket &&
+      socket.authorizationError &&
+      tls?.rejectUnauthorized !== false
+    )
+      handler.onClosed(`the node's certificate is not trusted: ${reason}`, "UNAUTHENTICATED");
+    else handler.onClosed(reason);
+  });
   socket.on("close", () => handler.onClosed("the node closed the connection"));
   return {
     send: (bytes) => socket.write(bytes),

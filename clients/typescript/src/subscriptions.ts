@@ -1,5 +1,6 @@
 import type { ConnectionListener, GatewayConnection } from "./connection.js";
 import { TandemError } from "./errors.js";
+import { FollowRefusals } from "./follow-refusals.js";
 import {
   encodeHistory,
   formatPosition,
@@ -99,6 +100,8 @@ export class SubscriptionTable implements ConnectionListener {
   readonly #subscriptions = new Set<Subscription>();
   readonly #followsById = new Map<number, OpenFollow>();
   readonly #refusedSubscriptions = new Set<Subscription>();
+  readonly #refusals = new FollowRefusals();
+  #isGatewayFull = false;
   #refusalTimer: ReturnType<typeof setTimeout> | undefined;
   #freeIds: number[] = [];
   #nextId = 0;
@@ -130,6 +133,9 @@ export class SubscriptionTable implements ConnectionListener {
   onDisconnected(): void {
     for (const follow of this.#followsById.values()) follow.subscription.openFollow = undefined;
     this.#followsById.clear();
+    this.#refusedSubscriptions.clear();
+    this.#refusals.onDisconnected();
+    this.#isGatewayFull = false;
     this.#freeIds = [];
     this.#nextId = this.#receivedBytes = 0;
   }
@@ -248,12 +254,27 @@ export class SubscriptionTable implements ConnectionListener {
       this.#sendOpen(subscription);
     } else {
       this.#refusedSubscriptions.add(subscription);
-      this.#refusalTimer ??= setTimeout(() => {
-        this.#refusalTimer = undefined;
-        for (const refused of this.#refusedSubscriptions) this.#sendOpen(refused);
-        this.#refusedSubscriptions.clear();
-      }, REFUSAL_DELAY_MS);
+      this.#isGatewayFull ||= error.code === "OVERLOADED";
+      this.#refusalTimer ??= setTimeout(() => this.#retryRefused(), REFUSAL_DELAY_MS);
     }
+  }
+
+  #retryRefused(): void {
+    const refused = [...this.#refusedSubscriptions].filter((each) => this.#subscriptions.has(each));
+    const move =
+      this.#isGatewayFull &&
+      refused.length > 0 &&
+      this.#refusals.recordRefusals(
+        this.#gateway.address,
+        this.#gateway.countAddresses(),
+        { refusedCount: refused.length, openCount: this.#followsById.size },
+        refused.some((subscription) => subscription.history),
+      );
+    this.#refusalTimer = undefined;
+    this.#refusedSubscriptions.clear();
+    this.#isGatewayFull = false;
+    if (move) this.#gateway.leaveFullGateway(move.targetAddress);
+    else for (const subscription of refused) this.#sendOpen(subscription);
   }
 
   #sendOpen(subscription: Subscription): void {

@@ -1,5 +1,6 @@
 import { TandemError } from "./errors.js";
 import { checkLimit, checkName, checkRange, checkStreamName } from "./limits.js";
+import { checkOptions, checkType, type OptionTypes } from "./options.js";
 import { compareUtf8, encodeUtf8, Writer } from "./wire.js";
 
 const [EXPECT_FLAG, SET_FLAG, REMOVE_FLAG] = [1, 2, 4];
@@ -21,6 +22,17 @@ export interface AppendOptions {
   /** The offset that the record must get. */
   expectedOffset?: number;
 }
+
+export const TRANSACTION_OPTION_TYPES: OptionTypes<TransactionOptions> = {
+  idempotencyKey: ["string"],
+  sender: ["string"],
+  ordered: ["boolean"],
+};
+
+export const APPEND_OPTION_TYPES: OptionTypes<AppendOptions> = {
+  headers: ["object"],
+  expectedOffset: ["number"],
+};
 
 export interface EncodedTransaction {
   /** The fields of COMMIT from `key` to `streams`. */
@@ -103,18 +115,20 @@ export class Transaction {
   #firstCursorStream: string | undefined;
   #content: EncodedTransaction | undefined;
 
-  constructor({ idempotencyKey, sender, ordered = true }: TransactionOptions = {}) {
+  constructor(options: TransactionOptions = {}) {
+    const {
+      idempotencyKey,
+      sender,
+      ordered = true,
+    } = checkOptions(options, TRANSACTION_OPTION_TYPES);
     this.#key = idempotencyKey === undefined ? "" : checkName("idempotency key", idempotencyKey);
     this.#sender = sender === undefined ? undefined : checkStreamName(sender);
     this.#isOrdered = ordered;
   }
 
   /** Appends a record with a copy of `data`. A string is sent as UTF-8. */
-  append(
-    stream: string,
-    data: string | Uint8Array,
-    { headers, expectedOffset }: AppendOptions = {},
-  ): this {
+  append(stream: string, data: string | Uint8Array, options: AppendOptions = {}): this {
+    const { headers, expectedOffset } = checkOptions(options, APPEND_OPTION_TYPES);
     if (typeof data !== "string" && !(data instanceof Uint8Array)) {
       throw new TypeError(`data has the type ${typeof data}; expected a string or a Uint8Array`);
     }
@@ -169,7 +183,11 @@ export class Transaction {
           `setMetadata is called twice for stream "${stream}"`,
         );
       }
-      part.metadata = encodeStringPairs("metadata", metadata, 4 << 10);
+      part.metadata = encodeStringPairs(
+        "metadata",
+        checkType("metadata", metadata, "object"),
+        4 << 10,
+      );
     });
   }
 

@@ -1,3 +1,5 @@
+import type { ErrorCode } from "./errors.js";
+
 /** A stream of bytes to one node. */
 export interface Transport {
   send(bytes: Uint8Array<ArrayBuffer>): void;
@@ -11,7 +13,8 @@ export interface Transport {
 export interface TransportHandler {
   onOpen(): void;
   onData(chunk: Uint8Array): void;
-  onClosed(reason: string): void;
+  /** The default `code` is UNAVAILABLE. */
+  onClosed(reason: string, code?: ErrorCode): void;
 }
 
 export type TransportOpener = (address: string, handler: TransportHandler) => Transport;

@@ -61,6 +61,13 @@ export class WatchTable implements ConnectionListener {
     this.#watchesById.clear();
   }
 
+  onReconnectRefused(refusal: TandemError): void {
+    for (const watch of [...this.#idsByWatch.keys()]) {
+      this.closeWatch(watch);
+      watch.onFailed(refusal);
+    }
+  }
+
   onClosed(): void {
     this.#idsByWatch.clear();
     this.#watchesById.clear();

@@ -10,6 +10,7 @@ export const FrameType = {
   GOAWAY: 6,
   MOVE: 7,
   TIMESTAMP: 8,
+  ADDRESSES: 9,
   COMMIT: 16,
   COMMIT_RESULT: 17,
   COMMIT_WINDOW: 18,
@@ -46,6 +47,12 @@ const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
 /** The result can be a view of a shared buffer. */
 export function encodeUtf8(text: string): Uint8Array {
+  if (!text.isWellFormed()) {
+    throw new TandemError(
+      "INVALID_REQUEST",
+      `a text has an unpaired surrogate at index ${text.search(/\p{Cs}/u)}, which UTF-8 cannot encode`,
+    );
+  }
   const capacity = MAX_UTF8_EXPANSION * text.length;
   if (capacity > MAX_SHARED_BYTES) return encoder.encode(text);
   const startIndex = reserveSlabBytes(capacity);

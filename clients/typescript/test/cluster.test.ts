@@ -390,3 +390,24 @@ test("commits and follows in Chromium", { skip: !HAS_CHROMIUM }, async () => {
   }, cluster.webSocketAddresses);
   assert.deepEqual(texts, ["a", "b"]);
 });
+
+test("every iteration of a failed follow throws its error", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  await Promise.all(createRange(3).map((index) => client.append("failed", `${index}`)));
+  const follow = client.follow("failed", { from: 3 });
+  await follow.waitOpened();
+  await client.delete("failed");
+  for (const _ of createRange(2))
+    await assert.rejects(takeTexts(follow), { code: "STREAM_DELETED" });
+});
+
+test("close waits for the whole of deletePrefix and listLags", async (context) => {
+  const client = await createClient(context, cluster.addresses);
+  await Promise.all(["closing/a", "lagging/a"].map((stream) => client.append(stream, "x")));
+  const [count, lags] = await Promise.all([
+    client.deletePrefix("closing/"),
+    client.listLags("lagging/", "c"),
+    client.close(),
+  ]);
+  assert.deepEqual([count, lags.length], [1, 1]);
+});

@@ -1,90 +1,11 @@
 /** Placement keys, failing fast and quotas, against a scripted gateway. */
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
-import { setTimeout as sleep, setImmediate as yieldToEventLoop } from "node:timers/promises";
-import { Client, type ClientSettings } from "../src/client.js";
-import { ERROR_CODES, type ErrorCode } from "../src/errors.js";
+import { test } from "node:test";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { parsePosition } from "../src/position.js";
 import { Transaction } from "../src/transaction.js";
-import type { Transport, TransportHandler } from "../src/transport.js";
-import { decodeUtf8, FrameSplitter, FrameType, Reader, Writer } from "../src/wire.js";
-
-const [COMMITTED, REFUSED] = [0, 4];
-const UNREACHABLE_ADDRESS = "unreachable:1";
-
-/** Every address but UNREACHABLE_ADDRESS is a node, and each WELCOME assigns `leaderAddress`. */
-class FakeCluster {
-  readonly dialedAddresses: string[] = [];
-  lastHello = "";
-  commitCount = 0;
-  commitMode: "commit" | "refuse" | "ignore" = "commit";
-  refusalCode: ErrorCode = "UNAVAILABLE";
-  handler: TransportHandler | undefined;
-
-  constructor(readonly leaderAddress = "first:1") {}
-
-  async connectClient(context: TestContext, settings: ClientSettings): Promise<Client> {
-    const client = await Client.connect("first:1", settings, this.#openTransport, false);
-    context.after(() => client.close());
-    return client;
-  }
-
-  sendFrame(type: number, body: Writer): void {
-    const handler = this.handler;
-    setImmediate(() => handler?.onData(new Writer().writeFrame(type, body).getBytes()));
-  }
-
-  readonly #openTransport = (address: string, handler: TransportHandler): Transport => {
-    const splitter = new FrameSplitter();
-    this.dialedAddresses.push(address);
-    this.handler = handler;
-    setImmediate(() =>
-      address === UNREACHABLE_ADDRESS ? handler.onClosed("refused") : handler.onOpen(),
-    );
-    return {
-      send: (bytes) => {
-        for (const frame of splitter.splitFrames(bytes)) this.#answerFrame(new Reader(frame));
-      },
-      deferFlush: queueMicrotask,
-      close() {},
-    };
-  };
-
-  #answerFrame(reader: Reader): void {
-    const [type, clusterMicros] = [reader.readByte(), 1000 * Date.now()];
-    if (type === FrameType.HELLO) {
-      this.lastHello = decodeUtf8(reader.bytes);
-      const welcome = new Writer()
-        .writeVarints(2, 1)
-        .writeInt64(77)
-        .writeVarints(0)
-        .writeInt64(clusterMicros);
-      welcome
-        .writeVarints(1 << 20, 1)
-        .writeString(this.leaderAddress)
-        .writeInt64(5)
-        .writeInt64(0);
-      this.sendFrame(FrameType.WELCOME, welcome);
-    } else if (type === FrameType.PING) {
-      this.sendFrame(FrameType.PONG, new Writer().writeInt64(clusterMicros));
-    } else if (type === FrameType.COMMIT) {
-      this.commitCount++;
-      const result = new Writer().writeVarints(reader.readVarint());
-      if (this.commitMode === "commit") {
-        result.writeByte(COMMITTED).writeInt64(clusterMicros).writeVarints(1, 0);
-      } else {
-        const condition = this.refusalCode === "UNAVAILABLE" ? "outage" : "write_rate";
-        result.writeByte(REFUSED).writeVarints(ERROR_CODES.indexOf(this.refusalCode));
-        result.writeString("refused").writeString("").writeString(condition).writeInt64(3);
-      }
-      if (this.commitMode !== "ignore") this.sendFrame(FrameType.COMMIT_RESULT, result);
-    }
-  }
-}
-
-async function waitUntil(condition: () => boolean): Promise<void> {
-  while (!condition()) await sleep(1);
-}
+import { FrameType, Writer } from "../src/wire.js";
+import { FakeCluster, UNREACHABLE_ADDRESS, waitUntil } from "./fake-cluster.js";
 
 test("moves to the leader of its placement key, and only with a key", async (context) => {
   const cluster = new FakeCluster("leader:1");
@@ -162,6 +83,11 @@ test("drops a transaction and its successors when it times out over a quota", as
   context.mock.timers.tick(70_000);
   context.mock.timers.reset();
   const errors = (await results).map((result) => result.status === "rejected" && result.reason);
+  await assert.rejects(client.append("a", "next"), {
+    code: "ABORTED",
+    condition: "stopped_sender",
+  });
+  client.discardFailed("a");
   await client.append("a", "next");
   assert.deepEqual(
     [cluster.commitCount, ...errors.map((error) => [error.code, error.isOutcomeKnown])],
@@ -189,8 +115,10 @@ test("starts a dropped successor again although its own call had timed out", asy
     ["QUOTA_EXCEEDED", "TIMEOUT"],
   );
   cluster.commitMode = "commit";
+  await assert.rejects(client.commit(transactions[1] as Transaction), { code: "ABORTED" });
   await Promise.all(transactions.map((transaction) => client.commit(transaction)));
   assert.equal(cluster.commitCount, 4);
+  await client.append("a", "next");
 });
 
 test("reports TIMEOUT for a transaction that is in flight after a quota's refusal", async (context) => {

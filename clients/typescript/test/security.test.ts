@@ -41,10 +41,15 @@ test("a token works within its scope and its quota until it is revoked", async (
   await assert.rejects(connect(cluster.addresses, { tls, credential: "wrong" }), {
     code: "UNAUTHENTICATED",
   });
-  await assert.rejects(connect(cluster.addresses, { tls: {}, credential, timeoutMs: 500 }), {
-    code: "TIMEOUT",
+  await assert.rejects(connect(cluster.addresses, { tls: {}, credential }), {
+    code: "UNAUTHENTICATED",
+    message: /certificate is not trusted/,
   });
-  const client = await connect(cluster.addresses, { tls, credential });
+  await assert.rejects(connect(cluster.addresses, { tls: { caFile: `${caFile}.missing` } }), {
+    code: "UNAUTHENTICATED",
+    message: /ENOENT/,
+  });
+  const client = await connect(cluster.addresses, { tls: { caFile }, credential });
   context.after(() => client.close());
   assert.deepEqual((await client.append("team/1", "x")).offsets, [0]);
   await assert.rejects(client.append("other/1", "x"), { code: "PERMISSION_DENIED" });

@@ -1,6 +1,7 @@
 import type { Client } from "../client.js";
 import { TandemError } from "../errors.js";
 import { checkName, checkRange, checkStreamName, checkTimeout } from "../limits.js";
+import { checkOptions } from "../options.js";
 import type { StreamRecord } from "../record.js";
 import type { SubscriptionTable } from "../subscriptions.js";
 import type { Transaction } from "../transaction.js";
@@ -50,7 +51,16 @@ export class GroupContext {
     prefix: string,
     options: GroupOptions,
   ) {
-    const { group, handler } = options;
+    const { group, handler } = checkOptions(options, {
+      group: ["string"],
+      handler: ["function"],
+      maxAttempts: ["number"],
+      deadLetterStream: ["string"],
+      retryDelayMs: ["number"],
+      hostTimeoutMs: ["number"],
+      maxBatchSize: ["number"],
+      logger: ["object", "function"],
+    });
     if (checkName("group", group).includes("/"))
       throw new RangeError(`group is "${group}"; expected a name without /`);
     if (typeof handler !== "function")

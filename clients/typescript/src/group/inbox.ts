@@ -238,7 +238,7 @@ export class Inbox {
       "dead-letter-stream": input.stream,
       "dead-letter-offset": `${input.offset}`,
       "dead-letter-sender": input.sender,
-      "dead-letter-error": describeCause(cause).slice(0, MAX_ERROR_CHARACTERS),
+      "dead-letter-error": describeCause(cause).slice(0, MAX_ERROR_CHARACTERS).toWellFormed(),
     };
     const advanced = advanceCursors(cursors, 1);
     await this.#commitTransaction(
