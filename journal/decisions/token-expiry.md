@@ -17,4 +17,4 @@ A token's record has its creation time and its lifetime. The node that handles `
 
 ## Limits
 
-Each token is one change of the metadata, and about 25,000 can be valid at once. After over a week of downtime, cluster time can be behind for ten minutes, and a token that expired meanwhile works for that long.
+Each token is one change of the metadata, and about 25,000 can be valid at once. After over a week of downtime, cluster time can be behind for ten minutes. A token that expired meanwhile worked for that long, until [release 0.3.1](../bugs/security/token-outlives-expiry.md).

@@ -95,7 +95,7 @@ final class CommitPipeline {
       addWaiter(commit, waiter);
       return;
     }
-    Object key = commit.content.isOrdered ? commit.content.sender : commit;
+    Object key = commit.content.isOrdered ? getChainKey(commit.content) : commit;
     SenderChain chain = chains.get(key);
     if (chain == null) {
       chain = new SenderChain(key, sequences);
@@ -107,6 +107,21 @@ final class CommitPipeline {
     chain.append(commit);
     addWaiter(commit, waiter);
     queueToSend(chain);
+  }
+
+  /** An independent series shares its sender's chain if it can, which avoids conflicts. */
+  private Object getChainKey(EncodedTransaction content) {
+    TransactionSeries series = content.series;
+    if (series == null || !series.isIndependent) {
+      return content.sender;
+    }
+    if (series.chainKey == null) {
+      SenderChain chain = chains.get(content.sender);
+      ErrorDetail cause = chain == null ? null : chain.lastError;
+      series.chainKey =
+          cause != null && cause.code() == ErrorCode.QUOTA_EXCEEDED ? series : content.sender;
+    }
+    return series.chainKey;
   }
 
   /** Makes {@code waiter} wait for a submitted transaction, which may have finished meanwhile. */

@@ -165,7 +165,9 @@ final class CommitEndpoint {
                   sender ->
                       seriesBySender.computeIfAbsent(
                           sender,
-                          _ -> new TransactionSeries(sender, /* stopsAtQuota= */ !isBatch)));
+                          _ ->
+                              TransactionSeries.createIndependent(
+                                  sender, /* stopsAtQuota= */ !isBatch)));
       if (!transaction.hasIdempotencyKey()) {
         return refuseTransaction(
             HttpError.ofInvalidRequest(

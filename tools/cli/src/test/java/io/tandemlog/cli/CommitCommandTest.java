@@ -196,10 +196,26 @@ class CommitCommandTest {
 
   @Test
   void timedOutLineStopsOnlyItsSender() throws Exception {
+    List<String> results = commitOneByOneToSilentServer("--timeout=100ms");
+    assertThat(results)
+        .map(result -> result.contains("ABORTED"))
+        .containsExactly(false, true, false);
+    assertThat(results.get(1)).contains("run the command again from that line on");
+  }
+
+  @Test
+  void timedOutLineStopsNoSenderWithFailFast() throws Exception {
+    assertThat(commitOneByOneToSilentServer("--timeout=100ms", "--fail-fast"))
+        .allMatch(result -> result.contains("\"retryable\":true") && !result.contains("ABORTED"));
+  }
+
+  /** Returns the results of two lines of sender "a" and one of sender "b". */
+  private static List<String> commitOneByOneToSilentServer(String... options) throws Exception {
     try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
-      String address = "127.0.0.1:" + socket.getLocalPort();
-      Process process =
-          CommandProcess.startCommand("commit", "--servers", address, "--timeout", "100ms");
+      List<String> arguments =
+          new ArrayList<>(List.of("commit", "--servers=127.0.0.1:" + socket.getLocalPort()));
+      arguments.addAll(List.of(options));
+      Process process = CommandProcess.startCommand(arguments.toArray(String[]::new));
       try (BufferedReader output = process.inputReader(UTF_8)) {
         List<String> results = new ArrayList<>();
         for (String stream : List.of("a", "a", "b")) {
@@ -207,10 +223,7 @@ class CommitCommandTest {
           process.getOutputStream().flush();
           results.add(output.readLine());
         }
-        assertThat(results)
-            .map(result -> result.contains("ABORTED"))
-            .containsExactly(false, true, false);
-        assertThat(results.get(1)).contains("run the command again from that line on");
+        return results;
       } finally {
         process.destroyForcibly();
       }

@@ -313,6 +313,29 @@ class StreamCommandsTest {
   }
 
   @Test
+  void followResumesAfterARecordWithALongHeaderName(@TempDir Path directory) throws Exception {
+    String line =
+        "{'appends':[{'stream':'long-header/a','data':'first','headers':{'%s':'x'}}]}"
+            .formatted("h".repeat(60_000))
+            .replace('\'', '"');
+    Path file = Files.writeString(directory.resolve("records.jsonl"), line);
+    cluster.runSuccessfully("commit", file.toString());
+    Files.writeString(
+        file,
+        cluster
+            .runSuccessfully("follow", "--prefix=long-header/", "--max-records=1", "--json")
+            .output());
+    cluster.runSuccessfully("append", "long-header/a", "second");
+
+    assertThat(
+            cluster
+                .runSuccessfully(
+                    "follow", "--prefix=long-header/", "--max-records=1", "--resume=" + file)
+                .getLines())
+        .containsExactly("long-header/a\t1\tsecond");
+  }
+
+  @Test
   void followResumesOnlyInTheHistoryThatItPrinted() {
     appendRecords("resumed", 2);
     String notices = cluster.runSuccessfully("follow", "resumed", "--max-records=1").error();

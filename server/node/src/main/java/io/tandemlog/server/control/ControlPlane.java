@@ -178,7 +178,13 @@ public final class ControlPlane {
             admission,
             new MemberSearch(context, services, sessions, metadata, admission));
     routes = new RouteTable(changes -> views.publishUpdate(view -> view.setRoutes(changes)));
-    clock = new ClusterClock(context, settings, sessions.getClusterTime(), views);
+    clock =
+        new ClusterClock(
+            context,
+            settings,
+            sessions.getClusterTime(),
+            views,
+            services.authenticator().getTokenVersions());
     probes =
         new ProbeService(
             context,

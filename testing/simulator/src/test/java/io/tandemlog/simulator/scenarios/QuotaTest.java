@@ -10,6 +10,7 @@ import io.tandemlog.client.Compression;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.client.TransactionSeries;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -169,6 +170,22 @@ class QuotaTest {
       scenario.runFor(waitNanos);
       assertThat(runQuotaCommand("")).containsSubsequence("\"stored\":13260}", "\"stored\":2040}");
     }
+  }
+
+  @Test
+  void trimOfAnIndependentSeriesPassesLinesThatWaitForTheQuota() {
+    startCluster(3);
+    fillQuota();
+    TransactionSeries lines = TransactionSeries.createIndependent("a/1", false);
+    CompletableFuture<CommitResult> waiting =
+        client.commit(lines.createBuilder().append("a/1", "x").build());
+    scenario.runFor(SECOND);
+    assertThat(waiting).isNotDone();
+
+    TransactionSeries single = TransactionSeries.createIndependent("a/1", true);
+    scenario.commit(client, single.createBuilder().trim("a/1", 8));
+
+    assertThat(cluster.waitFor(waiting).getOffset(0)).isEqualTo(8);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,38 @@ class TokenExpiryTest {
     assertThat(stat).as("a node alone cannot tell the time").isNotDone();
 
     scenario.listOtherNodes(gateway).forEach(SimulatedNode::start);
+    assertThat(scenario.awaitError(stat)).hasMessageContaining("the token has expired");
+  }
+
+  @Test
+  void tokenIsRefusedWhileClusterTimeIsBehindAfterALongDowntime() {
+    cluster.waitFor(createToken(TOKEN));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(node -> stepWallClock(node, Duration.ofDays(8)));
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertTokenIsRefused();
+  }
+
+  @Test
+  void tokenIsRefusedWhileTheOnlyTwoClocksDisagree() {
+    cluster.waitFor(createToken(TOKEN));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    scenario.runFor(20 * SECOND);
+    stepWallClock(cluster.getNode(1), Duration.ofHours(-1));
+    gateway.start();
+    cluster.getNode(1).start();
+
+    assertTokenIsRefused();
+  }
+
+  private static void stepWallClock(SimulatedNode node, Duration step) {
+    node.getHost().setClockOffsetMicros(step.toNanos() / 1000);
+  }
+
+  private void assertTokenIsRefused() {
+    CompletableFuture<?> stat = scenario.addPinnedClient(gateway, TOKEN).stat("chat");
+    scenario.commit(operator, appendToAll("after", "chat"));
     assertThat(scenario.awaitError(stat)).hasMessageContaining("the token has expired");
   }
 

@@ -71,7 +71,8 @@ public final class CommitCommand implements Callable<Integer> {
                     }
                   },
                   loop);
-      LineCommitter pipeline = new LineCommitter(client, clientOptions.getTimeout(), loop, writer);
+      LineCommitter pipeline =
+          new LineCommitter(client, clientOptions.getTimeout(), failFast.isEnabled(), loop, writer);
       try (var _ = new InterruptHook(console, client, pipeline::stopInput)) {
         return commitLines(pipeline, input, writer);
       }

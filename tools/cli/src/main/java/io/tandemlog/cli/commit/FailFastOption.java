@@ -12,6 +12,10 @@ final class FailFastOption {
               + " its sender's later ones.")
   private boolean failsFast;
 
+  boolean isEnabled() {
+    return failsFast;
+  }
+
   ClientBuilder configureBuilder(ClientBuilder builder) {
     return builder.failFast(failsFast);
   }

@@ -40,6 +40,10 @@ final class LineCommitter {
 
   private final TandemClient client;
   private final Duration timeout;
+
+  /** Whether a sender goes on after a failed line. */
+  private final boolean failsFast;
+
   private final OutputLoop loop;
   private final ResultWriter writer;
   private final Semaphore pendingLinePermits = new Semaphore(MAX_PENDING_LINES);
@@ -69,7 +73,13 @@ final class LineCommitter {
   private long resultCount;
   private long errorCount;
 
-  LineCommitter(TandemClient client, Duration timeout, OutputLoop loop, ResultWriter writer) {
+  LineCommitter(
+      TandemClient client,
+      Duration timeout,
+      boolean failsFast,
+      OutputLoop loop,
+      ResultWriter writer) {
+    this.failsFast = failsFast;
     this.client = client;
     this.timeout = timeout;
     this.loop = loop;
@@ -160,11 +170,15 @@ final class LineCommitter {
       reportStoppedSender(lineNumber, sender, hasKey);
       return;
     }
+    if (failsFast) {
+      client.discardFailed(sender);
+    }
     boolean isUnreachable = hasTimedOut && client.getGatewayAddress() == null;
     CompletableFuture<CommitResult> commit =
         client.commit(transaction, isUnreachable ? UNREACHABLE_TIMEOUT : timeout);
     // The client stops a sender only for a transaction that it has accepted.
-    if (transaction.isOrdered()
+    if (!failsFast
+        && transaction.isOrdered()
         && commit.isCompletedExceptionally()
         && TandemException.unwrap(commit.exceptionNow()).isRetryable()) {
       refusedSenders.add(sender);
@@ -214,7 +228,7 @@ final class LineCommitter {
       reportStoppedSender(lineNumber, error.getStream(), hasKey);
       return;
     }
-    hasTimedOut = error.isRetryable();
+    hasTimedOut = error.isRetryable() && (!failsFast || client.getGatewayAddress() == null);
     errorCount++;
     printResult(lineNumber, json -> CommitResultFormat.writeFailure(json, error, hasKey));
   }

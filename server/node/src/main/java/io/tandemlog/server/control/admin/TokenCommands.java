@@ -142,10 +142,15 @@ public final class TokenCommands implements CommandHandler {
     if (millis < 1 || millis > MAX_LIFETIME_MILLIS) {
       throw CommandException.ofInvalid(
           "\"%s\" is %d, expected 1 to %d".formatted(EXPIRES_IN, millis, MAX_LIFETIME_MILLIS));
-    } else if (nowMicros == TokenVersions.UNKNOWN_TIME) {
-      throw CommandException.ofUnavailable("this node has not confirmed the cluster time yet");
     }
-    return new TokenLifetime(nowMicros, TimeUnit.MILLISECONDS.toMicros(millis));
+    TokenLifetime lifetime = new TokenLifetime(nowMicros, TimeUnit.MILLISECONDS.toMicros(millis));
+    if (nowMicros == TokenVersions.UNKNOWN_TIME
+        || authenticator.getTokenVersions().mayHaveEnded(lifetime)) {
+      throw CommandException.ofUnavailable(
+          "this node has not confirmed the cluster time yet, or that time may be further behind the"
+              + " wall clocks than the token's lifetime");
+    }
+    return lifetime;
   }
 
   private static TokenRecord findToken(TokenTable table, String name) {

@@ -7,6 +7,7 @@ import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.control.routing.LoopViews;
 import io.tandemlog.server.kernel.ClusterTime;
+import io.tandemlog.server.kernel.security.TokenVersions;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class ClusterClock {
   private final ControlContext context;
   private final ClusterTime time;
   private final LoopViews views;
+  private final TokenVersions tokenVersions;
 
   /** A period is counted in ticks, so that a paused process cannot end one with few samples. */
   private final long ticksPerPeriod;
@@ -38,6 +40,7 @@ public final class ClusterClock {
   private final BitSet memberIds = new BitSet();
   private boolean isConfirmed;
   private boolean wasAhead;
+  private boolean hasMajorityRange;
 
   /** Until then, a member's first sample repeats the step of a cold start. */
   private long coldStartEndNanos;
@@ -48,7 +51,12 @@ public final class ClusterClock {
   private long highestOffsetMicros = Long.MIN_VALUE;
 
   public ClusterClock(
-      ControlContext context, ControlSettings settings, ClusterTime time, LoopViews views) {
+      ControlContext context,
+      ControlSettings settings,
+      ClusterTime time,
+      LoopViews views,
+      TokenVersions tokenVersions) {
+    this.tokenVersions = tokenVersions;
     this.context = context;
     this.time = time;
     this.views = views;
@@ -100,10 +108,13 @@ public final class ClusterClock {
     } else if (!isConfirmed || (isFirstSample && nowNanos - coldStartEndNanos < 0)) {
       tryStartStep();
     }
+    if (isFirstSample && !hasMajorityRange) {
+      var _ = updateMajorityRange();
+    }
   }
 
   private void tryStartStep() {
-    OffsetRange range = findMajorityRange();
+    OffsetRange range = updateMajorityRange();
     if (range == null) {
       return;
     }
@@ -130,7 +141,7 @@ public final class ClusterClock {
     if (!isConfirmed) {
       return;
     }
-    OffsetRange found = findMajorityRange();
+    OffsetRange found = updateMajorityRange();
     OffsetRange range = found == null ? UNBOUNDED : found;
     lowestOffsetMicros = Math.min(lowestOffsetMicros, range.lowMicros());
     highestOffsetMicros = Math.max(highestOffsetMicros, range.highMicros());
@@ -160,14 +171,20 @@ public final class ClusterClock {
     time.setMaxOffset(highestOffsetMicros);
   }
 
-  private @Nullable OffsetRange findMajorityRange() {
+  /** Also bounds the time for the tokens, which keep the last bound while this returns null. */
+  private @Nullable OffsetRange updateMajorityRange() {
     long beforeNanos = context.loop().readClockNanos();
     long wallMicros = context.loop().getWallMicros();
     long nowNanos = context.loop().readClockNanos();
     if (memberIds.get(context.nodeId())) {
       samples.recordSample(context.nodeId(), wallMicros, beforeNanos, nowNanos);
     }
-    return samples.findMajorityRange(memberIds.cardinality(), nowNanos);
+    OffsetRange range = samples.findMajorityRange(memberIds.cardinality(), nowNanos);
+    hasMajorityRange = range != null;
+    if (range != null) {
+      tokenVersions.setLatestPossibleTime(() -> toMicros(range.highMicros()));
+    }
+    return range;
   }
 
   private long toMicros(long offsetMicros) {

@@ -36,8 +36,8 @@ public final class Access {
   private static final ErrorDetail TIME_UNCONFIRMED =
       ErrorDetail.of(
           ErrorCode.UNAVAILABLE,
-          "this node has not confirmed the cluster time since its start, so it cannot tell whether"
-              + " the token has expired");
+          "this node cannot tell whether the token has expired, because it has just started, or"
+              + " cluster time may be behind the wall clocks");
 
   private static final ErrorDetail TOKENS_FROZEN =
       ErrorDetail.of(
@@ -310,8 +310,10 @@ public final class Access {
     long nowMicros = requireNonNull(versions).readClusterMicros();
     if (nowMicros == TokenVersions.UNKNOWN_TIME) {
       return TIME_UNCONFIRMED;
+    } else if (token.lifetime().isExpiredAt(nowMicros)) {
+      return EXPIRED;
     }
-    return token.lifetime().isExpiredAt(nowMicros) ? EXPIRED : null;
+    return versions.mayHaveEnded(token.lifetime()) ? TIME_UNCONFIRMED : null;
   }
 
   private byte[][] getPrefixes(Right right) {

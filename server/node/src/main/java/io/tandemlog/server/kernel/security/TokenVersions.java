@@ -17,12 +17,16 @@ public final class TokenVersions {
 
   public static final long UNKNOWN_TIME = 0;
 
+  /** Covers the error of the clock samples, so that an ordinary expiry gets its final error. */
+  private static final long WALL_CLOCK_TOLERANCE_MICROS = 1_000_000;
+
   private final AtomicLong revocationVersion = new AtomicLong();
   private volatile long loadedVersion;
   private volatile boolean isFrozen;
   private volatile boolean isCutOff;
   private volatile boolean isUnverified;
   private volatile LongSupplier confirmedTime = () -> UNKNOWN_TIME;
+  private volatile LongSupplier latestPossibleTime = () -> Long.MAX_VALUE;
 
   public long getRevocationVersion() {
     return revocationVersion.get();
@@ -74,6 +78,19 @@ public final class TokenVersions {
   /** Returns {@link #UNKNOWN_TIME} before {@link #setConfirmedTime}. */
   public long readClusterMicros() {
     return confirmedTime.getAsLong();
+  }
+
+  /** Supplies a time that the wall clocks of a majority of the members have not passed. */
+  public void setLatestPossibleTime(LongSupplier time) {
+    latestPossibleTime = time;
+  }
+
+  /**
+   * Returns whether the wall clocks may have passed the end of {@code lifetime}, which cluster time
+   * reaches later if it is behind them.
+   */
+  public boolean mayHaveEnded(TokenLifetime lifetime) {
+    return lifetime.isExpiredAt(latestPossibleTime.getAsLong() - WALL_CLOCK_TOLERANCE_MICROS);
   }
 
   long getLoadedVersion() {
