@@ -35,6 +35,7 @@ final class BackupAttempt {
   BackupAttempt(
       BackupContext context,
       BackupResponse cluster,
+      int number,
       Inventory inventory,
       LongConsumer storedBytesListener) {
     this.context = context;
@@ -44,7 +45,7 @@ final class BackupAttempt {
     this.storedBytesListener = storedBytesListener;
     header =
         BackupManifest.newBuilder()
-            .setNumber(inventory.lastBackup.getNumber() + 1)
+            .setNumber(number)
             .setId(context.loop().getRandom().nextLong())
             .setClusterId(cluster.getClusterId())
             // The clocks of idle partitions would date the backup to the last commit.
@@ -53,7 +54,7 @@ final class BackupAttempt {
             .build();
   }
 
-  /** Each phase ends in every partition before the next one starts in any. */
+  /** Returns the manifest to write. Each phase ends in all partitions before the next starts. */
   CompletableFuture<BackupManifest> runPhases() {
     cluster
         .getPartitionIdsList()
@@ -71,7 +72,7 @@ final class BackupAttempt {
         // Otherwise the end could wait for one node alone.
         .thenRun(() -> partitions.sort(Comparator.comparingLong(each -> -each.getUncoveredBytes())))
         .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportRecordsAndKeys))
-        .thenCompose(_ -> writeManifest())
+        .thenApply(_ -> buildManifest())
         .whenComplete(
             (_, _) -> {
               hasEnded = true;
@@ -124,21 +125,14 @@ final class BackupAttempt {
     header = header.toBuilder().setTimestamp(Math.max(header.getTimestamp(), clock)).build();
   }
 
-  private CompletableFuture<BackupManifest> writeManifest() {
-    BackupManifest manifest =
-        header.toBuilder()
-            .addAllPartitions(
-                partitions.stream()
-                    .sorted(Comparator.comparingInt(each -> each.partitionId))
-                    .map(PartitionExport::getResult)
-                    .toList())
-            .build();
-    return context.runBlocking(
-        () -> {
-          context.target().checkObjectsExist(manifest);
-          context.target().writeManifest(manifest);
-          return manifest;
-        });
+  private BackupManifest buildManifest() {
+    return header.toBuilder()
+        .addAllPartitions(
+            partitions.stream()
+                .sorted(Comparator.comparingInt(each -> each.partitionId))
+                .map(PartitionExport::getResult)
+                .toList())
+        .build();
   }
 
   private void scheduleRenewal() {

@@ -57,8 +57,8 @@ public record BackupContext(
   }
 
   /**
-   * Runs {@code attempt} with the cluster's description, and again with a new one after a lost pin
-   * or a split.
+   * Runs {@code attempt} with the cluster's description, and again with a new one after a lost pin,
+   * a lost claim or a split.
    *
    * @param notice starts the message about each repeat
    */
@@ -73,10 +73,12 @@ public record BackupContext(
         .thenCompose(attempt)
         .exceptionallyCompose(
             failure -> {
+              Throwable cause = failure.getCause();
               if (remainingCount > 1
-                  && failure.getCause() instanceof TandemException error
-                  && error.getCode() == ErrorCode.EXPIRED) {
-                progress.onNotice(notice + " after " + error.getMessage());
+                  && (cause instanceof ClaimLostException
+                      || (cause instanceof TandemException error
+                          && error.getCode() == ErrorCode.EXPIRED))) {
+                progress.onNotice(notice + " after " + cause.getMessage());
                 return sleepFor(RETRY_DELAY)
                     .thenCompose(_ -> runAttempts(notice, attempt, remainingCount - 1));
               }

@@ -12,22 +12,25 @@ import io.tandemlog.archive.schema.ObjectSummary;
 import io.tandemlog.archive.schema.PartitionBackup;
 import io.tandemlog.archive.schema.RecordTotals;
 import io.tandemlog.archive.store.ObjectStore;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The backups of one cluster in an object store. All instance methods block. */
 public record BackupTarget(ObjectStore store) {
-  private static final String MANIFESTS = "manifests";
-  private static final String OBJECTS = "objects";
+  static final String MANIFESTS = "manifests";
+  static final String OBJECTS = "objects";
+  private static final String DAMAGE_MARKS = "damaged";
 
   /** A name has the backup's number, timestamp and id, so the names of a directory sort by age. */
   private static final Pattern NAME =
-      Pattern.compile(".*/(\\d{8})-\\d{18}-\\p{XDigit}{16}(-[a-z]+-\\d{8})?");
+      Pattern.compile(".*/(\\d{8})-(\\d{18})-\\p{XDigit}{16}(-[a-z]+-\\d{8})?");
 
   /** Returns the number of each complete backup, oldest first. */
   public List<Integer> listBackups() {
@@ -47,7 +50,7 @@ public record BackupTarget(ObjectStore store) {
                 + " is incomplete; \"tandem backup create\" resumes it");
   }
 
-  /** Concurrent commands can give two backups one number. The later one then counts. */
+  /** Commands that start at once can give two backups one number. The later one then counts. */
   public BackupManifest readManifest(int number) {
     for (Map.Entry<String, Long> object : listNames(MANIFESTS).reversed().entrySet()) {
       if (getNumber(object.getKey()) == number) {
@@ -72,7 +75,7 @@ public record BackupTarget(ObjectStore store) {
     return manifest;
   }
 
-  private BackupManifest readManifest(String name, long size) {
+  BackupManifest readManifest(String name, long size) {
     List<Block> blocks = readBlocks(ArchiveFormat.readReference(store, name, size));
     if (blocks.size() != 1 || !getManifestName(blocks.getFirst().getManifest()).equals(name)) {
       throw new DamagedObjectException(name, "has the content of another object");
@@ -80,30 +83,51 @@ public record BackupTarget(ObjectStore store) {
     return blocks.getFirst().getManifest();
   }
 
-  /** Returns whether a backup after the one with {@code number} has stored objects. */
-  public boolean hasObjectsAfter(int number) {
-    return listObjects().keySet().stream().anyMatch(name -> getNumber(name) > number);
+  /** Returns the highest number of a backup that has stored objects, or 0. */
+  public int findLastStartedBackup() {
+    return findHighestNumber(OBJECTS);
   }
 
-  /**
-   * Deletes all but the last {@code keptCount} backups, and returns the freed bytes. A running or
-   * interrupted backup keeps its objects, and builds only on those and on the last backup.
-   */
+  /** Returns the highest number that any name has, or 0. */
+  int findHighestNumber() {
+    // A backup writes its manifest before it deletes its claim.
+    return Stream.of(BackupClaim.DIRECTORY, MANIFESTS, OBJECTS)
+        .mapToInt(this::findHighestNumber)
+        .max()
+        .orElseThrow();
+  }
+
+  private int findHighestNumber(String directory) {
+    return listNames(directory).keySet().stream().mapToInt(BackupTarget::getNumber).max().orElse(0);
+  }
+
+  /** Deletes the backups before the last {@code keptCount} intact ones, and returns their bytes. */
   public long pruneBackups(int keptCount) {
-    List<Integer> keptNumbers = listBackups().reversed().stream().limit(keptCount).toList();
-    int lastNumber = keptNumbers.isEmpty() ? 0 : keptNumbers.getFirst();
-    Map<String, Long> garbage = new LinkedHashMap<>(listNames(MANIFESTS));
-    garbage.putAll(listObjects());
-    garbage.keySet().removeIf(name -> getNumber(name) > lastNumber);
-    for (int number : keptNumbers) {
-      BackupManifest manifest = readManifest(number);
-      garbage.remove(getManifestName(manifest));
-      listReferences(manifest).forEach(object -> garbage.remove(object.getName()));
+    return new BackupPruner(this).pruneBackups(keptCount);
+  }
+
+  /** Records that an object is damaged, so that no later backup reuses it. */
+  void markDamaged(String objectName) {
+    store.putObject(getDamageMarkName(objectName), ByteString.copyFromUtf8(objectName));
+  }
+
+  void deleteDamageMark(String objectName) {
+    store.deleteObject(getDamageMarkName(objectName));
+  }
+
+  /** Returns the names that {@link #markDamaged} has recorded. */
+  Set<String> listDamagedObjects() {
+    return listNames(DAMAGE_MARKS).keySet().stream()
+        .map(name -> OBJECTS + name.substring(DAMAGE_MARKS.length()))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  void deleteUnusedDamageMarks() {
+    Set<String> names = listDamagedObjects();
+    if (!names.isEmpty()) {
+      names.removeAll(listObjects().keySet());
+      names.forEach(this::deleteDamageMark);
     }
-    // The manifests go first, so an interruption leaves no backup with missing objects.
-    garbage.keySet().forEach(store::deleteObject);
-    store.deleteAbandonedWrites(OBJECTS);
-    return garbage.values().stream().mapToLong(Long::longValue).sum();
   }
 
   public static long sumObjectBytes(BackupManifest manifest) {
@@ -126,9 +150,13 @@ public record BackupTarget(ObjectStore store) {
     listReferences(manifest).forEach(object -> checkSize(object, sizes));
   }
 
+  static boolean hasSize(ObjectReference object, Map<String, Long> sizes) {
+    return sizes.getOrDefault(object.getName(), -1L) == object.getSize();
+  }
+
   static void checkSize(ObjectReference object, Map<String, Long> sizes) {
     Long size = sizes.get(object.getName());
-    if (size == null || size != object.getSize()) {
+    if (!hasSize(object, sizes)) {
       throw new DamagedObjectException(
           object.getName(),
           size == null ? "is missing" : "has " + size + " bytes, expected " + object.getSize());
@@ -172,6 +200,10 @@ public record BackupTarget(ObjectStore store) {
     return Integer.parseInt(NAME.matcher(name).replaceFirst("$1"));
   }
 
+  static long getTimestamp(String name) {
+    return Long.parseLong(NAME.matcher(name).replaceFirst("$2"));
+  }
+
   /** In the order of a restore: a stream's state, and then its records by offset. */
   static List<ObjectReference> listReferences(PartitionBackup partition) {
     return Stream.of(
@@ -182,18 +214,22 @@ public record BackupTarget(ObjectStore store) {
         .toList();
   }
 
-  private static Stream<ObjectReference> listReferences(BackupManifest manifest) {
+  static Stream<ObjectReference> listReferences(BackupManifest manifest) {
     return manifest.getPartitionsList().stream().flatMap(each -> listReferences(each).stream());
   }
 
   /** Leaves out the files that no backup has written. */
-  private SortedMap<String, Long> listNames(String directory) {
+  SortedMap<String, Long> listNames(String directory) {
     SortedMap<String, Long> sizes = store.listObjects(directory);
     sizes.keySet().removeIf(NAME.asMatchPredicate().negate());
     return sizes;
   }
 
-  private static String getManifestName(BackupManifest backup) {
+  private static String getDamageMarkName(String objectName) {
+    return DAMAGE_MARKS + objectName.substring(objectName.indexOf('/'));
+  }
+
+  static String getManifestName(BackupManifest backup) {
     return MANIFESTS + "/" + getBaseName(backup);
   }
 

@@ -9,22 +9,26 @@ import io.tandemlog.archive.schema.ObjectReference;
 import io.tandemlog.archive.schema.PartitionBackup;
 import io.tandemlog.archive.schema.RecordRun;
 import io.tandemlog.archive.schema.StreamEntry;
+import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.protocol.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * Reads every byte of a backup, and checks that a restore would get each untrimmed record once. It
- * needs no cluster.
+ * needs no cluster, and marks damaged objects so that the next backup replaces them.
  */
 public final class BackupVerifier {
   private final BackupTarget target;
   private final ProgressListener progress;
   private final Map<String, Long> sizes;
+  private final Set<String> damagedNames;
+  private final LostKeyCheck lostKeys;
   private final long totalBytes;
   private long doneBytes;
 
@@ -32,6 +36,8 @@ public final class BackupVerifier {
     this.target = target;
     this.progress = progress;
     sizes = target.listObjects();
+    damagedNames = target.listDamagedObjects();
+    lostKeys = new LostKeyCheck(target, manifest);
     totalBytes = BackupTarget.sumObjectBytes(manifest);
   }
 
@@ -46,7 +52,8 @@ public final class BackupVerifier {
                     CompletableFuture.supplyAsync(
                         () -> verifier.new PartitionCheck().findProblems(partition), workers))
             .toList();
-    return checks.stream().flatMap(check -> check.join().stream()).toList();
+    List<String> problems = checks.stream().flatMap(check -> check.join().stream()).toList();
+    return problems.isEmpty() ? verifier.lostKeys.findProblem().stream().toList() : problems;
   }
 
   private synchronized void addProgress(long bytes) {
@@ -77,9 +84,11 @@ public final class BackupVerifier {
     }
 
     private void checkObject(ObjectReference object) {
+      boolean isDamaged = false;
       try {
         BackupTarget.checkSize(object, sizes);
         for (Block block : target.readBlocks(object)) {
+          lostKeys.addBlock(block);
           for (StreamEntry stream : block.getStreamsList()) {
             // The block's name would keep the whole object in memory.
             nextOffsets.put(
@@ -91,8 +100,30 @@ public final class BackupVerifier {
         }
       } catch (DamagedObjectException e) {
         problems.add(String.valueOf(e.getMessage()));
+        isDamaged = true;
+      }
+      if (sizes.containsKey(object.getName())
+          && isDamaged != damagedNames.contains(object.getName())) {
+        updateDamageMark(object.getName(), isDamaged);
       }
       addProgress(object.getSize());
+    }
+
+    /** The command may lack the right to write. */
+    private void updateDamageMark(String name, boolean isDamaged) {
+      try {
+        if (isDamaged) {
+          target.markDamaged(name);
+        } else {
+          target.deleteDamageMark(name);
+        }
+      } catch (ObjectStoreException e) {
+        if (isDamaged) {
+          problems.add(
+              "delete that object before the next backup, because its damage could not be recorded: "
+                  + e.getMessage());
+        }
+      }
     }
 
     /** Counts the records of {@code run} from {@code offset} on, and returns the next offset. */

@@ -31,6 +31,7 @@ final class Inventory {
   Inventory(BackupTarget target, String clusterId) {
     lastBackup = target.readLastManifest(clusterId);
     sizes = target.listObjects();
+    sizes.keySet().removeAll(target.listDamagedObjects());
     for (PartitionBackup partition : lastBackup.getPartitionsList()) {
       lastPartitions.put(partition.getPartitionId(), partition);
       partition.getRecordObjectsList().stream()
@@ -43,6 +44,16 @@ final class Inventory {
             addUnlistedObject(target.store(), name, size, clusterId);
           }
         });
+  }
+
+  /** Returns every object that the new backup may reuse. */
+  List<ObjectReference> listReusableObjects() {
+    List<ObjectReference> objects = new ArrayList<>();
+    recordObjects.values().forEach(chain -> objects.addAll(chain.values()));
+    for (PartitionBackup partition : lastBackup.getPartitionsList()) {
+      partition.getKeyObjectsList().stream().filter(this::isStored).forEach(objects::add);
+    }
+    return objects;
   }
 
   /** Returns the newest chain of record objects that belongs to the partition's {@code history}. */
@@ -95,10 +106,10 @@ final class Inventory {
   }
 
   private boolean isStored(ObjectReference object) {
-    return sizes.getOrDefault(object.getName(), -1L) == object.getSize();
+    return BackupTarget.hasSize(object, sizes);
   }
 
-  private static boolean containsMark(List<HistoryMark> history, HistoryMark mark) {
+  static boolean containsMark(List<HistoryMark> history, HistoryMark mark) {
     return history.stream()
         .anyMatch(
             end ->

@@ -65,7 +65,7 @@ final class PartitionExport {
               setRecordChain(inventory.findRecordChain(partitionId, history));
               List<ObjectReference> keyObjects = inventory.findKeyObjects(partitionId, history);
               keyCoverageTimestamp = expiredTimestamp;
-              if (keyObjects != null) {
+              if (keyObjects != null && !response.getHasKeysBeforeRecovery()) {
                 keyCoverageTimestamp =
                     Math.max(expiredTimestamp, inventory.lastBackup.getTimestamp());
                 keyObjects.stream()
@@ -85,7 +85,8 @@ final class PartitionExport {
                   result.getRecordObjectsList().stream()
                       .mapToLong(object -> object.getSummary().getRecordBytes())
                       .sum();
-              if (chainBytes > MAX_CHAIN_GROWTH * (untrimmedBytes - uncoveredBytes)) {
+              long coveredBytes = untrimmedBytes - uncoveredBytes;
+              if (chainBytes < coveredBytes || chainBytes > MAX_CHAIN_GROWTH * coveredBytes) {
                 setRecordChain(List.of());
                 uncoveredBytes = untrimmedBytes;
               }

@@ -2,6 +2,8 @@ package io.tandemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.testkit.EmbeddedCluster;
 import java.nio.file.Files;
@@ -40,6 +42,45 @@ class BackupCommandTest {
     assertThat(runOffline(1, "verify").error()).contains(target.relativize(object) + " is damaged");
     Files.delete(findFile("manifests/"));
     assertThat(runOffline(1, "verify").error()).contains("is incomplete");
+  }
+
+  /** The second of two backups has ten keyed exchanges between "inbox" and four agents. */
+  @Test
+  void backupOfRelease030IsRestored() throws Exception {
+    extractReleaseBackups("intact");
+    assertThat(runOffline(0, "verify").output()).contains("Verified backup 2");
+    try (EmbeddedCluster restored = startCluster();
+        TandemClient client =
+            TandemClient.builder().servers(restored.getAddresses().getFirst()).build()) {
+      runOn(restored, "backup", "restore", target.toString());
+      for (int index = 0; index < 10; index++) {
+        Transaction exchange =
+            Transaction.builder()
+                .append("agent-" + index % 4, "receipt " + index)
+                .append("inbox", "result " + index)
+                .idempotencyKey("call-" + index)
+                .build();
+        assertThat(client.commit(exchange).join().isDuplicate()).isTrue();
+      }
+      assertThat(runOn(restored, "read", "inbox").lines())
+          .hasSize(10)
+          .contains("inbox\t9\tresult 9");
+      assertThat(runOn(restored, "retention", "list")).contains("agent-");
+    }
+  }
+
+  /** That release has backed up an empty cluster, restored into it, and backed it up again. */
+  @Test
+  void backupOfRelease030WithoutItsRestoredKeysIsReported() throws Exception {
+    extractReleaseBackups("without-keys");
+
+    assertThat(runOffline(1, "verify").error()).contains("lacks any idempotency keys");
+    runOffline(0, "verify", "--backup=1");
+  }
+
+  private void extractReleaseBackups(String directory) throws Exception {
+    DataArchives.extractArchive(Path.of("src/test/resources/release-0.3.0-backups.zip"), target);
+    target = target.resolve(directory);
   }
 
   @Test

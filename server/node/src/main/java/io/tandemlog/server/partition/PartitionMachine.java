@@ -269,7 +269,7 @@ public final class PartitionMachine implements StateMachine, BackupSource {
 
   private void onCheckpointWritten() {
     isCheckpointPending = false;
-    archive.writeStoredUploads();
+    archive.onCheckpointWritten();
     releaseExcessMemory();
     if (isWaitingForCheckpoint) {
       isWaitingForCheckpoint = false;

@@ -32,6 +32,11 @@ record RetentionAdapter(
   }
 
   @Override
+  public boolean isRestoring() {
+    return state.getRestore().isBlocking();
+  }
+
+  @Override
   public long getBatchBudgetBytes() {
     return batchBudgetBytes.getAsLong();
   }

@@ -25,14 +25,28 @@ public final class BackupOperator {
     this(cluster, cluster.addClient(), isRelayed, objectBytes);
   }
 
+  /** Uses {@code target}, which the nodes cannot reach, instead of the network's object store. */
+  public BackupOperator(SimulatedCluster cluster, BackupTarget target) {
+    this(cluster, cluster.addClient(), target, true, 1 << 20);
+  }
+
   public BackupOperator(
       SimulatedCluster cluster, SimulatedClient client, boolean isRelayed, int objectBytes) {
+    this(cluster, client, getTarget(cluster), isRelayed, objectBytes);
+  }
+
+  private BackupOperator(
+      SimulatedCluster cluster,
+      SimulatedClient client,
+      BackupTarget target,
+      boolean isRelayed,
+      int objectBytes) {
     this.client = client;
     Scheduler scheduler = cluster.getScheduler();
     context =
         new BackupContext(
             new RelayConnections(List.of(client.client())),
-            getTarget(cluster),
+            target,
             isRelayed,
             client.process().getLoop(0),
             work -> client.process().schedule(scheduler.drawDelay(STORE_DELAY_NANOS), work),

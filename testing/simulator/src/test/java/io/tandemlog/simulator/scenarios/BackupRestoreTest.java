@@ -5,10 +5,12 @@ import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.archive.schema.BackupManifest;
 import io.tandemlog.archive.schema.BackupRequest;
 import io.tandemlog.archive.schema.RestoreStage;
 import io.tandemlog.backup.BackupTarget;
+import io.tandemlog.backup.BackupVerifier;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Compression;
 import io.tandemlog.client.Position;
@@ -19,6 +21,7 @@ import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.security.Tokens;
+import io.tandemlog.simulator.cluster.BackupOperator;
 import io.tandemlog.simulator.runtime.SimulatedHost;
 import java.time.Duration;
 import java.util.Arrays;
@@ -303,5 +306,49 @@ class BackupRestoreTest extends BackupFixture {
   private void assertFails(CompletableFuture<?> operation, String expectedText) {
     cluster.waitUntil("the failure", operation::isDone);
     assertThat(operation.exceptionNow()).hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void ruleOfTheNewClusterTrimsNothingBeforeItsExemptionIsRestored() {
+    String rule = "{\"prefix\":\"s-\",\"max_stream_bytes\":5000}";
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"s-1\"}"));
+    cluster.waitFor(client.admin("retention", rule));
+    cluster.waitFor(newClient.admin("retention", rule));
+    var restore = startRestore();
+    steps.runUntil((_, request) -> request.hasImportObject());
+    steps.runUntil((_, request) -> request.hasReadRestore());
+    restored.runFor(100 * SECOND);
+    steps.runToEnd(restore);
+
+    assertThat(restored.readTexts("s-1")).hasSize(20);
+  }
+
+  @Test
+  void backupFromBeforeARestoreHidesNoRestoredKey() {
+    int number = createBackup().manifest().getNumber();
+    BackupTarget newTarget = new BackupTarget(new MemoryObjectStore(1));
+    BackupOperator operator = new BackupOperator(restored.cluster, newTarget);
+    cluster.waitFor(operator.createBackup());
+    steps.runToEnd(steps.operator.restoreBackup(number));
+    BackupManifest second = cluster.waitFor(operator.createBackup()).manifest();
+
+    assertThat(BackupVerifier.findProblems(newTarget, second, Runnable::run, (_, _) -> {}))
+        .isEmpty();
+    Scenario third = SteppedOperator.startEmptyCluster(scenario);
+    cluster.waitFor(new BackupOperator(third.cluster, newTarget).restoreBackup(second.getNumber()));
+    assertThat(third.commit(third.connectClient(), createRound(0)).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void backupThatHasPinnedAPartitionBeforeARestoreStartsAgain() {
+    BackupTarget sourceTarget = new BackupTarget(new MemoryObjectStore(1));
+    cluster.waitFor(new BackupOperator(cluster, sourceTarget).createBackup());
+    int pinnedId = restored.cluster.getPartitionId(STREAMS.getFirst());
+    var backup = steps.operator.createBackup();
+    steps.runUntil((id, request) -> id != pinnedId && request.hasPinCheckpoint());
+    restored.runFor(SECOND);
+    cluster.waitFor(new BackupOperator(restored.cluster, sourceTarget).restoreBackup(1));
+
+    assertRestoresCurrentState(steps.runToEnd(backup));
   }
 }

@@ -46,11 +46,12 @@ public final class BackupCommand {
 
     /** Returns whether the default has skipped an incomplete backup, and prints a notice if so. */
     boolean reportSkippedBackup(Console console, BackupTarget target, int resolvedNumber) {
-      boolean hasSkipped = number == null && target.hasObjectsAfter(resolvedNumber);
+      int startedNumber = number == null ? target.findLastStartedBackup() : resolvedNumber;
+      boolean hasSkipped = startedNumber > resolvedNumber;
       if (hasSkipped) {
         console.printNotice(
             "backup %d is incomplete, so this is about backup %d; unless \"tandem backup create\" is still running, repeat it to resume"
-                .formatted(resolvedNumber + 1, resolvedNumber));
+                .formatted(startedNumber, resolvedNumber));
       }
       return hasSkipped;
     }
@@ -157,7 +158,7 @@ public final class BackupCommand {
         names = "--keep",
         paramLabel = "COUNT",
         required = true,
-        description = "How many of the latest backups to keep.")
+        description = "How many of the latest intact backups to keep.")
     private int keptCount;
 
     PruneCommand(Console console) {

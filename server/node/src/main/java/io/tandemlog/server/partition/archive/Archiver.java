@@ -29,6 +29,13 @@ final class Archiver {
   private long passedPolicyVersion = -1;
   private long nextPassNanos;
 
+  // The count of restored records when the last checkpoint was written, and the one before it.
+  private long lastRestoredCount;
+  private long previousRestoredCount;
+
+  /** Restored records can be older than their rule's age as soon as they are stored. */
+  private boolean hasNewRestoredRecords;
+
   Archiver(ArchiveService service, ReplicaArchive owner, ObjectUploader uploader) {
     this.owner = owner;
     this.uploader = uploader;
@@ -44,6 +51,14 @@ final class Archiver {
     requestedRewrite = selector;
   }
 
+  /** A record that was applied during the write of a checkpoint is only in the next one. */
+  void onCheckpointWritten() {
+    long restoredCount = owner.state.getRestore().getProgress().getTotals().getRecordCount();
+    hasNewRestoredRecords |= restoredCount != previousRestoredCount;
+    previousRestoredCount = lastRestoredCount;
+    lastRestoredCount = restoredCount;
+  }
+
   private void scheduleCheck() {
     context.loop().schedule(intervalNanos, this::startPassIfDue);
   }
@@ -56,6 +71,7 @@ final class Archiver {
     boolean isPassDue =
         policy.rules().stream().anyMatch(rule -> rule.archiveAfterMicros() > 0)
             && (policy.version() != passedPolicyVersion
+                || hasNewRestoredRecords
                 || context.loop().getNanos() - nextPassNanos >= 0);
     RewriteSelector rewrite = requestedRewrite;
     // A pass over an index that lacks earlier uploads would select their records again.
@@ -70,6 +86,7 @@ final class Archiver {
 
   private void archiveOldRecords(RetentionPolicy policy) {
     isRewriteNext = true;
+    hasNewRestoredRecords = false;
     long startNanos = context.loop().getNanos();
     long minAgeMicros =
         policy.rules().stream()

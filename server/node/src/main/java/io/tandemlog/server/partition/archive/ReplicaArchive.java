@@ -72,7 +72,14 @@ public final class ReplicaArchive {
     sweeper = null;
   }
 
-  /** Starts to move the stored uploads to the index. Called after each checkpoint. */
+  public void onCheckpointWritten() {
+    if (archiver != null) {
+      archiver.onCheckpointWritten();
+    }
+    writeStoredUploads();
+  }
+
+  /** Starts to move the stored uploads to the index. */
   public void writeStoredUploads() {
     if (!isWritingExtents && state.getArchive().pollStoredUploads()) {
       isWritingExtents = true;

@@ -106,6 +106,11 @@ public final class RunBuilder {
     archivedRecords.readRecords(archive);
   }
 
+  /** See {@link ArchivedRecordBatch#listReads}. */
+  public List<ArchivedRecordBatch.Read> listArchiveReads(@Nullable ObjectStore archive) {
+    return archivedRecords.listReads(archive);
+  }
+
   /** Returns false if a sweep may have deleted an object of the archived records. Blocks. */
   public boolean areObjectsReferenced() {
     return archivedSamples.values().stream().allMatch(BooleanSupplier::getAsBoolean);

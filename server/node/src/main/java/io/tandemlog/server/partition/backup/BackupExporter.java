@@ -16,9 +16,9 @@ import io.tandemlog.server.partition.archive.RunBuilder;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.snapshot.ExportReader;
+import io.tandemlog.storage.CorruptionException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,12 +107,15 @@ final class BackupExporter {
         id,
         "a transaction that is in doubt",
         pin -> {
-          if (pin.findImage() != null) {
+          PartitionImage image = pin.findImage();
+          if (image != null) {
             call.responder()
                 .sendResult(
                     BackupResponse.newBuilder()
                         .addAllHistory(pin.listHistory())
-                        .setExpiredKeyTimestamp(expiredKeyTimestamp));
+                        .setExpiredKeyTimestamp(expiredKeyTimestamp)
+                        .setHasKeysBeforeRecovery(
+                            image.recoveries.hasRecoveryAfter(expiredKeyTimestamp + 1)));
           } else if (pin.hasCheckpoint() && commits.isDurableThrough(timestamp)) {
             pin.sealAt(timestamp);
           }
@@ -133,7 +136,7 @@ final class BackupExporter {
             context.loop().execute(releaseBytes);
             return;
           }
-          pin.addReference();
+          Runnable releaseReference = pin.addReference();
           ExportReader reader =
               new ExportReader(id.partitionId, context.store(), context.log(), damageListener);
           ObjectJob job =
@@ -141,7 +144,7 @@ final class BackupExporter {
                   context,
                   responder,
                   () -> {
-                    pin.releaseReference();
+                    releaseReference.run();
                     releaseBytes.run();
                   });
           ObjectBuilder builder =
@@ -152,7 +155,17 @@ final class BackupExporter {
                 _ -> job.endWithResult(BackupResponse.newBuilder().setExported(builder.getPlan())));
           } else {
             context.counters().increment("backup.object_exported");
-            runExport(job, builder, request.getUploadUrl());
+            readRecords(
+                job,
+                builder,
+                maxBytes,
+                () -> {
+                  // The upload may stall for longer than the backup runs.
+                  releaseReference.run();
+                  job.runOnTransferWorker(
+                      client -> storeObject(builder, client, request.getUploadUrl()),
+                      job::endWithResult);
+                });
           }
         });
   }
@@ -160,15 +173,12 @@ final class BackupExporter {
   /** Returns the pin, or answers with the error after which the backup takes a new timestamp. */
   @Nullable CheckpointPin renewPin(CallResponder responder, PinId id) {
     CheckpointPin pin = pins.get(id);
-    if (pin != null && !pin.isOverflowed()) {
+    String problem = pin == null ? "no longer has the backup's checkpoint" : pin.findProblem();
+    if (pin != null && problem == null) {
       pin.lastUseNanos = context.loop().getNanos();
       return pin;
     }
     context.counters().increment("backup.pin_lost");
-    String problem =
-        pin == null
-            ? "no longer has the backup's checkpoint"
-            : "has no memory for the changes since the checkpoint";
     responder.sendError(
         ErrorCode.EXPIRED,
         "node %d %s of partition %d"
@@ -187,18 +197,7 @@ final class BackupExporter {
     }
   }
 
-  private void runExport(ObjectJob job, ObjectBuilder builder, String uploadUrl) {
-    Runnable upload =
-        () ->
-            job.runOnTransferWorker(
-                client -> storeObject(builder, client, uploadUrl), job::endWithResult);
-    Runnable readArchive =
-        () ->
-            job.runOnTransferWorker(
-                _ -> readArchivedRecords(builder.getRuns()),
-                failure ->
-                    failure.ifPresentOrElse(
-                        cause -> endWithArchiveFailure(job, builder.getRuns(), cause), upload));
+  private void readRecords(ObjectJob job, ObjectBuilder builder, int maxBytes, Runnable nextStep) {
     job.runOnDiskWorker(
         builder::layOutObject,
         reads ->
@@ -209,26 +208,49 @@ final class BackupExporter {
                     failure ->
                         failure.ifPresentOrElse(
                             job::endWithFailure,
-                            builder.getRuns().hasArchivedRecords() ? readArchive : upload)));
+                            () ->
+                                readArchivedRecords(job, builder.getRuns(), maxBytes, nextStep))));
   }
 
-  private Optional<ObjectStoreException> readArchivedRecords(RunBuilder runs) {
-    try {
-      runs.readArchivedRecords(context.loop().getArchive());
-      return Optional.empty();
-    } catch (ObjectStoreException e) {
-      return Optional.of(e);
+  private void readArchivedRecords(
+      ObjectJob job, RunBuilder runs, int maxBytes, Runnable nextStep) {
+    if (!runs.hasArchivedRecords()) {
+      nextStep.run();
+      return;
     }
+    job.runOnDiskWorker(
+        () -> runs.listArchiveReads(context.loop().getArchive()),
+        reads ->
+            new ParallelReads(
+                    context.loop(),
+                    reads,
+                    // The object's other copies do not exist yet.
+                    (BackupService.OBJECT_COPY_COUNT - 1L) * maxBytes,
+                    failure ->
+                        failure.ifPresentOrElse(
+                            cause -> endWithArchiveFailure(job, runs, cause), nextStep))
+                .startReads());
   }
 
-  /** A pin keeps the archive's objects only while its replica leads. */
   private static void endWithArchiveFailure(
-      ObjectJob job, RunBuilder runs, ObjectStoreException cause) {
-    job.runOnDiskWorker(
-        runs::areObjectsReferenced,
-        areReferenced ->
-            job.endWithError(
-                areReferenced ? ErrorCode.UNAVAILABLE : ErrorCode.EXPIRED, cause.getMessage()));
+      ObjectJob job, RunBuilder runs, RuntimeException cause) {
+    switch (cause) {
+      // No replica has a copy from which the record could be repaired.
+      case CorruptionException _ ->
+          job.endWithError(
+              ErrorCode.RECORD_DAMAGED,
+              cause.getMessage()
+                  + " in the archive; put back an intact copy of its object, or trim the record");
+      // A pin keeps the archive's objects only while its replica leads.
+      case ObjectStoreException _ ->
+          job.runOnDiskWorker(
+              runs::areObjectsReferenced,
+              areReferenced ->
+                  job.endWithError(
+                      areReferenced ? ErrorCode.UNAVAILABLE : ErrorCode.EXPIRED,
+                      cause.getMessage()));
+      default -> job.endWithFailure(cause);
+    }
   }
 
   private static BackupResponse.Builder storeObject(

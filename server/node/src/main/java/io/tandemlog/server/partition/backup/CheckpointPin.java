@@ -31,6 +31,7 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
   private final BackupSource source;
   private final PartitionMap partitions;
   private final ChangeLog changes;
+  private final long restoredBackupId;
   private KeyValueStore.@Nullable Snapshot view;
   private Runnable unpinRecords = () -> {};
   private Runnable unpinObjects = () -> {};
@@ -47,6 +48,7 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
     term = source.getReplica().getTerm();
     partitions = context.cluster().getPartitions();
     changes = new ChangeLog(changeBudget);
+    restoredBackupId = source.getState().getRestore().getRestoredBackupId();
     lastUseNanos = context.loop().getNanos();
   }
 
@@ -75,8 +77,16 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
     return isClosed;
   }
 
-  boolean isOverflowed() {
-    return changes.isOverflowed();
+  /** Returns why the checkpoint and the changes are incomplete, or null. */
+  @Nullable String findProblem() {
+    if (changes.isOverflowed()) {
+      return "has no memory for the changes since the checkpoint";
+    }
+    // The changes have no restored rows. A restore imports nothing until all partitions have
+    // started it, so one that starts after this seal is in no checkpoint of the backup.
+    return !isSealed && source.getState().getRestore().getRestoredBackupId() != restoredBackupId
+        ? "has started a restore since the checkpoint"
+        : null;
   }
 
   /** Returns null until a worker has finished the seal. */
@@ -98,16 +108,20 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
               .setTimestamp(timestamp)
               .setHistory(listHistory().getLast())
               .build();
+      PeerRecoveries recoveries = PeerRecoveries.findRecoveries(context.cluster(), state);
       context
           .loop()
           .runBlocking(
               Priority.MAINTENANCE,
-              () -> new PartitionImage(summary, partitions, checkpoint, changes),
+              () -> new PartitionImage(summary, partitions, checkpoint, changes, recoveries),
               built -> image = built);
     }
   }
 
-  /** Returns the last entry of each timeline that the replica knows, oldest first. */
+  /**
+   * Returns the last entry of each timeline that the replica knows, oldest first. A restore adds
+   * records and keys with earlier timestamps, so it changes each id, and no earlier mark matches.
+   */
   List<HistoryMark> listHistory() {
     Timelines timelines = source.getState().getTimelines();
     HashRange range = partitions.getRange(source.getState().getPartitionId());
@@ -118,33 +132,44 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
             .setHashEnd(range.end());
     List<HistoryMark> marks = new ArrayList<>();
     for (Timelines.Ancestor ancestor : timelines.ancestors()) {
-      marks.add(mark.setTimelineId(ancestor.id()).setEntryIndex(ancestor.lastEntryIndex()).build());
+      marks.add(
+          mark.setTimelineId(ancestor.id() ^ restoredBackupId)
+              .setEntryIndex(ancestor.lastEntryIndex())
+              .build());
     }
     marks.add(
-        mark.setTimelineId(timelines.id())
+        mark.setTimelineId(timelines.id() ^ restoredBackupId)
             .setEntryIndex(source.getState().getLastEntryIndex())
             .build());
     return marks;
   }
 
-  /** Keeps the view open until {@link #releaseReference}. The pin must not be closed. */
-  void addReference() {
+  /** Keeps the view open until the first run of the result. The pin must not be closed. */
+  Runnable addReference() {
     referenceCount++;
+    boolean[] isReleased = {false};
+    return () -> {
+      if (!isReleased[0]) {
+        isReleased[0] = true;
+        releaseReference();
+      }
+    };
   }
 
-  void releaseReference() {
+  private void releaseReference() {
     if (--referenceCount == 0) {
       changes.releaseBudget();
       unpinRecords.run();
-      unpinObjects.run();
       if (view != null) {
         view.close();
       }
     }
   }
 
+  /** A running export may then fail to read the archive, but cannot delay its sweeps. */
   void close() {
     isClosed = true;
+    unpinObjects.run();
     source.getState().detachChangeLog(changes);
     releaseReference();
   }

@@ -17,9 +17,11 @@ import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.archive.RunBuilder;
+import io.tandemlog.server.partition.index.ArchivedRecordBatch;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.partition.keys.KeyScan;
@@ -28,7 +30,9 @@ import io.tandemlog.server.partition.state.ChangeLog;
 import io.tandemlog.storage.CorruptionException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class ObjectBuilder {
   /** Bounds the time of one request if little of the index yields output. */
   private static final long MAX_SCAN_COST = 16 << 20;
+
+  /** Bounds the time of one request if its records are spread over many archived objects. */
+  private static final int MAX_ARCHIVE_READ_COUNT = 64 * ParallelReads.MAX_RUNNING_COUNT;
 
   /** The lookup of a stream's index costs as much as this many of its entries. */
   private static final int STREAM_SCAN_COST = 128;
@@ -59,6 +66,10 @@ final class ObjectBuilder {
   private final Block.Builder block = Block.newBuilder();
   private int blockBytes;
 
+  /** For each archived object, the end of the last record that this object has from it. */
+  private final Map<ArchivedObject, Integer> archivedEnds = new HashMap<>();
+
+  private int archiveReadCount;
   private int coverageIndex;
   private long objectBytes;
   private long scanCost;
@@ -134,7 +145,9 @@ final class ObjectBuilder {
   }
 
   private boolean isFull() {
-    return objectBytes >= maxBytes || scanCost >= MAX_SCAN_COST;
+    return objectBytes >= maxBytes
+        || scanCost >= MAX_SCAN_COST
+        || archiveReadCount >= MAX_ARCHIVE_READ_COUNT;
   }
 
   private boolean visitStream(StreamName name, StreamValue value, ExportPosition start) {
@@ -191,12 +204,23 @@ final class ObjectBuilder {
       if (blockBytes == 0) {
         objectBytes += 2L * name.getBytes().length;
       }
+      if (chunk.isArchived()) {
+        countArchiveRead(chunk, offset);
+      }
       if (!request.getIsPlan()) {
         runs.addRecord(name, chunk, offset);
       }
       countBytes(chunk.getLength(offset));
     }
     return true;
+  }
+
+  private void countArchiveRead(IndexChunk chunk, long offset) {
+    int start = chunk.getObjectPosition(offset);
+    Integer previousEnd = archivedEnds.put(chunk.getObject(), start + chunk.getLength(offset));
+    if (previousEnd == null || start - previousEnd > ArchivedRecordBatch.MAX_GAP_BYTES) {
+      archiveReadCount++;
+    }
   }
 
   /** The records must come in the order of their positions. */
@@ -243,7 +267,9 @@ final class ObjectBuilder {
               .setScopedName(ByteString.copyFrom(scopedName))
               .setTimestamp(original.timestamp())
               .setContentDigest(original.contentDigest());
-      Arrays.stream(original.offsets()).forEach(key::addOffsets);
+      if (!image.recoveries.mayBePartlyLost(original)) {
+        Arrays.stream(original.offsets()).forEach(key::addOffsets);
+      }
       KeyEntry entry = key.build();
       block.addKeys(entry);
       countBytes(entry.getSerializedSize());

@@ -31,6 +31,7 @@ final class PartitionImage {
 
   final KeyValueReader checkpoint;
   final List<ChangeLog.Key> laterKeys;
+  final PeerRecoveries recoveries;
 
   private final PartitionMap partitions;
   private final NavigableMap<byte[], List<ChangeLog.Publication>> laterPublications =
@@ -46,7 +47,9 @@ final class PartitionImage {
       ObjectSummary summary,
       PartitionMap partitions,
       KeyValueReader checkpoint,
-      ChangeLog changes) {
+      ChangeLog changes,
+      PeerRecoveries recoveries) {
+    this.recoveries = recoveries;
     this.summary = summary;
     this.partitions = partitions;
     this.checkpoint = checkpoint;

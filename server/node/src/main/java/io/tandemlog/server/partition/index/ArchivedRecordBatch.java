@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchivedRecordBatch {
   /** Reading this many unneeded bytes costs less than another request. */
-  private static final int MAX_GAP_BYTES = 64 << 10;
+  public static final int MAX_GAP_BYTES = 64 << 10;
 
   private final ClusterIdentity cluster;
   private final Map<ArchivedObject, List<Entry>> entriesByObject = new LinkedHashMap<>();
@@ -29,6 +29,9 @@ public final class ArchivedRecordBatch {
       return start + location.length();
     }
   }
+
+  /** One request for {@code byteCount} bytes. Several can run at once, on different workers. */
+  public record Read(int byteCount, Runnable task) {}
 
   public ArchivedRecordBatch(ClusterIdentity cluster) {
     this.cluster = cluster;
@@ -48,6 +51,12 @@ public final class ArchivedRecordBatch {
    * @throws ObjectStoreException after which the remaining handlers are not called
    */
   public void readRecords(@Nullable ObjectStore archive) {
+    listReads(archive).forEach(read -> read.task.run());
+  }
+
+  /** Returns the requests of {@link #readRecords}, without running them. */
+  public List<Read> listReads(@Nullable ObjectStore archive) {
+    List<Read> reads = new ArrayList<>();
     entriesByObject.forEach(
         (object, entries) -> {
           if (archive == null) {
@@ -59,11 +68,14 @@ public final class ArchivedRecordBatch {
           for (int index = 1; index <= entries.size(); index++) {
             if (index == entries.size()
                 || entries.get(index).start - entries.get(index - 1).getEnd() > MAX_GAP_BYTES) {
-              readSpan(archive, object, entries.subList(startIndex, index));
+              List<Entry> span = entries.subList(startIndex, index);
+              int byteCount = span.getLast().getEnd() - span.getFirst().start;
+              reads.add(new Read(byteCount, () -> readSpan(archive, object, span)));
               startIndex = index;
             }
           }
         });
+    return reads;
   }
 
   private void readSpan(ObjectStore archive, ArchivedObject object, List<Entry> span) {

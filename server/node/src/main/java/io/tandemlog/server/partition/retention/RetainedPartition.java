@@ -20,6 +20,9 @@ public interface RetainedPartition {
    */
   long pollLowestPublishedTimestamp();
 
+  /** Returns whether a backup is being restored, whose rules are incomplete until its end. */
+  boolean isRestoring();
+
   /** Returns the heap that a pass may use to sort expired streams. */
   long getBatchBudgetBytes();
 

@@ -51,9 +51,7 @@ public final class RetentionEnforcer {
   }
 
   public void onPermit(RetentionMessages.Permit permit) {
-    if (currentEpoch != null
-        && currentEpoch.id == permit.epoch()
-        && context.cluster().isAcceptingWrites()) {
+    if (currentEpoch != null && currentEpoch.id == permit.epoch() && canRemoveRecords()) {
       currentEpoch.startPasses(permit.sizeCutoffs());
     }
   }
@@ -64,6 +62,10 @@ public final class RetentionEnforcer {
       currentEpoch.isClosed = true;
       currentEpoch = null;
     }
+  }
+
+  private boolean canRemoveRecords() {
+    return context.cluster().isAcceptingWrites() && !partition.isRestoring();
   }
 
   /** The work under one version of the policy. */
@@ -217,7 +219,7 @@ public final class RetentionEnforcer {
     }
 
     private void appendExpiries(IdlePass pass, IdlePass.Page page) {
-      if (!context.cluster().isAcceptingWrites()) {
+      if (!canRemoveRecords()) {
         isExpiring = false;
         return;
       }
@@ -272,7 +274,7 @@ public final class RetentionEnforcer {
         runNextPage();
         return;
       }
-      if (!context.cluster().isAcceptingWrites()
+      if (!canRemoveRecords()
           || !publicationAges.recordPublications(partition.pollLowestPublishedTimestamp())) {
         // The pass counts the page as trimmed, so a later epoch must select it again.
         close();

@@ -133,6 +133,15 @@ public final class PartitionState {
     return recoveryNumber;
   }
 
+  /** Returns the highest timestamp whose {@link #getRecoveryNumberAt} is below {@code number}. */
+  public long getLastTimestampBeforeRecovery(int number) {
+    long timestamp = 0;
+    for (int i = 0; i < recoveryRises.length && recoveryRises[i] < number; i += 2) {
+      timestamp = recoveryRises[i + 1];
+    }
+    return recoveryNumber < number ? Long.MAX_VALUE : timestamp;
+  }
+
   void setRecoveryNumber(int newNumber) {
     if (newNumber > recoveryNumber) {
       recoveryRises =

@@ -40,6 +40,11 @@ public final class RestoreState {
     return stage == RestoreStage.RESTORE_STAGE_RUNNING && backupId == expectedBackupId;
   }
 
+  /** Returns the id of the backup that is being restored or has been restored, or 0. */
+  public long getRestoredBackupId() {
+    return stage == RestoreStage.RESTORE_STAGE_NONE ? 0 : backupId;
+  }
+
   public boolean isPartitionUsed() {
     return state.streams.hasAnyStream() || state.transactions.getCount() > 0;
   }

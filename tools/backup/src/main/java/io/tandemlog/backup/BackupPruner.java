@@ -1,0 +1,96 @@
+package io.tandemlog.backup;
+
+import io.tandemlog.archive.schema.BackupManifest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Deletes old backups, while other commands may create and prune. The order of its requests is what
+ * makes that safe; see docs/internals/backup.md. All methods block.
+ */
+final class BackupPruner {
+  private final BackupTarget target;
+
+  /** The backups from this number on are kept. */
+  private int minKeptNumber;
+
+  /** An object with a higher number is kept even if no manifest refers to it. */
+  private int maxFinishedNumber;
+
+  BackupPruner(BackupTarget target) {
+    this.target = target;
+  }
+
+  /** Returns the freed bytes. */
+  long pruneBackups(int keptCount) {
+    List<Integer> numbers = target.listBackups();
+    if (numbers.isEmpty()) {
+      target.store().deleteAbandonedWrites(BackupTarget.OBJECTS);
+      return 0;
+    }
+    SortedMap<String, Long> garbage = target.listObjects();
+    Set<String> damagedNames = target.listDamagedObjects();
+    maxFinishedNumber = numbers.getLast();
+    minKeptNumber = findMinKeptNumber(numbers, keptCount, garbage, damagedNames);
+    applyClaims();
+    garbage.keySet().removeIf(name -> BackupTarget.getNumber(name) > maxFinishedNumber);
+    // This listing has every backup that ended before its claim could be listed or deleted.
+    Map<String, Long> oldManifests = new TreeMap<>();
+    target
+        .listNames(BackupTarget.MANIFESTS)
+        .forEach(
+            (name, size) -> {
+              if (BackupTarget.getNumber(name) < minKeptNumber) {
+                oldManifests.put(name, size);
+              } else {
+                BackupTarget.listReferences(target.readManifest(name, size))
+                    .forEach(object -> garbage.remove(object.getName()));
+              }
+            });
+    // The manifests go first, so an interruption leaves no backup with missing objects.
+    long freedBytes = deleteObjects(oldManifests) + deleteObjects(garbage);
+    target.deleteUnusedDamageMarks();
+    target.store().deleteAbandonedWrites(BackupTarget.OBJECTS);
+    return freedBytes;
+  }
+
+  /** A backup with a missing or damaged object does not count, so it displaces no intact one. */
+  private int findMinKeptNumber(
+      List<Integer> numbers, int keptCount, Map<String, Long> sizes, Set<String> damagedNames) {
+    int remainingCount = keptCount;
+    for (int number : numbers.reversed()) {
+      BackupManifest manifest = target.readManifest(number);
+      boolean isComplete =
+          BackupTarget.listReferences(manifest)
+              .allMatch(
+                  object ->
+                      BackupTarget.hasSize(object, sizes)
+                          && !damagedNames.contains(object.getName()));
+      if (isComplete && --remainingCount == 0) {
+        return number;
+      }
+    }
+    return numbers.getFirst();
+  }
+
+  /** Keeps what a running backup may reuse, unless that backup would be pruned itself. */
+  private void applyClaims() {
+    int minClaimedNumber = minKeptNumber;
+    for (BackupClaim claim : BackupClaim.listClaims(target)) {
+      if (claim.number() < minClaimedNumber) {
+        target.store().deleteObject(claim.getName());
+      } else {
+        minKeptNumber = Math.min(minKeptNumber, claim.baseNumber());
+        maxFinishedNumber = Math.min(maxFinishedNumber, claim.baseNumber());
+      }
+    }
+  }
+
+  private long deleteObjects(Map<String, Long> sizes) {
+    sizes.keySet().forEach(target.store()::deleteObject);
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
+  }
+}
