@@ -110,18 +110,31 @@ public final class ArchiveFormat {
 
   /** Describes an object of {@code size} bytes from its footer alone. Blocks. */
   public static ObjectReference readReference(ObjectStore store, String name, long size) {
-    ByteString tail =
-        size < TRAILER_BYTES
-            ? ByteString.EMPTY
-            : readBytes(store, name, size - TRAILER_BYTES, TRAILER_BYTES);
-    Trailer trailer = parseTrailer(name, tail, size);
-    ByteString footer = readBytes(store, name, trailer.footerPosition, trailer.footerBytes);
+    Trailer trailer = readTrailer(store, name, size);
     return ObjectReference.newBuilder()
         .setName(name)
         .setSize((int) size)
         .setChecksum(trailer.checksum)
-        .setSummary(parseMessage(name, Footer.parser(), footer, trailer.checksum).getSummary())
+        .setSummary(readFooter(store, name, trailer).getSummary())
         .build();
+  }
+
+  /** Returns the entries of the blocks of an object of {@code size} bytes. Blocks. */
+  public static List<BlockEntry> readIndex(ObjectStore store, String name, long size) {
+    return readFooter(store, name, readTrailer(store, name, size)).getIndexList();
+  }
+
+  private static Trailer readTrailer(ObjectStore store, String name, long size) {
+    ByteString tail =
+        size < TRAILER_BYTES
+            ? ByteString.EMPTY
+            : readBytes(store, name, size - TRAILER_BYTES, TRAILER_BYTES);
+    return parseTrailer(name, tail, size);
+  }
+
+  private static Footer readFooter(ObjectStore store, String name, Trailer trailer) {
+    ByteString footer = readBytes(store, name, trailer.footerPosition, trailer.footerBytes);
+    return parseMessage(name, Footer.parser(), footer, trailer.checksum);
   }
 
   /** Blocks. */

@@ -24,6 +24,7 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final RandomGenerator random;
   private int failurePercent;
+  private int damagedUploadPercent;
 
   public MemoryObjectStore(long seed) {
     random = new SplittableRandom(seed);
@@ -32,6 +33,11 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   /** Makes that share of calls fail. Half of the failed changes take effect. */
   public void setFailurePercent(int failurePercent) {
     this.failurePercent = failurePercent;
+  }
+
+  /** Flips one bit of that share of uploads, as a store that ignores their digests may. */
+  public void setDamagedUploadPercent(int damagedUploadPercent) {
+    this.damagedUploadPercent = damagedUploadPercent;
   }
 
   /** Returns the names of all objects, without a fault. */
@@ -48,6 +54,9 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   @Override
   public void putObject(String name, ByteString content) {
     applyChange(name, () -> objects.put(name, content.toByteArray()));
+    if (damagedUploadPercent > 0 && random.nextInt(100) < damagedUploadPercent) {
+      damageObject(name);
+    }
   }
 
   @Override

@@ -47,6 +47,16 @@ public interface ClusterView {
     return MessageVersions.BUILD.getMaxFormatLevel();
   }
 
+  /** Returns the last committed id, which may be that of the cluster that this one is a copy of. */
+  default ArchiveId getArchiveId() {
+    return ArchiveId.NONE;
+  }
+
+  /** Returns the members that are not retired, displaced or down for the rebuild delay. */
+  default List<Integer> listPresentNodeIds() {
+    return List.of(getLocalNodeId());
+  }
+
   /** Returns the number of members, whatever their state. */
   default int getNodeCount() {
     return 1;

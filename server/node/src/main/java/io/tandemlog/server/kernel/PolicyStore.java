@@ -31,4 +31,7 @@ public interface PolicyStore {
 
   /** Tries to commit {@code replacement}, unless the rule differs from {@code expected}. */
   void replaceHashRule(HashRule expected, HashRule replacement);
+
+  /** Tries to commit {@code id}, unless its cluster has committed another. Needs format level 2. */
+  void commitArchiveId(ArchiveId id);
 }

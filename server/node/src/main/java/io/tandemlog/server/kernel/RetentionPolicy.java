@@ -107,6 +107,10 @@ public record RetentionPolicy(
     return quotas.stream().filter(quota -> quota.prefix().equals(prefix)).findFirst().orElse(null);
   }
 
+  public boolean hasArchiveRule() {
+    return rules.stream().anyMatch(rule -> rule.archiveAfterMicros() > 0);
+  }
+
   public boolean hasStoredQuota() {
     return quotas.stream().anyMatch(quota -> quota.maxStoredBytes() > 0);
   }

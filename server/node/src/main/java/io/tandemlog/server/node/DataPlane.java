@@ -37,7 +37,7 @@ import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.upgrade.HashRuleDecider;
 import io.tandemlog.server.replication.api.StateMachine;
-import java.util.Optional;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +124,7 @@ public final class DataPlane implements PartitionMetrics {
   public void startControllerTasks(PolicyStore policies) {
     LoopContext context = requireNonNull(partitions).context;
     new HashRuleDecider(context, requireNonNull(upstream), policies).start();
+    requireNonNull(archive).startIdentityChecks(policies);
     new RetentionCoordinator(
             context,
             policies,
@@ -205,8 +206,8 @@ public final class DataPlane implements PartitionMetrics {
   }
 
   @Override
-  public Optional<String> findArchiveFailure() {
-    return Optional.ofNullable(archive).flatMap(ArchiveService::findRecentFailure);
+  public List<String> listArchiveProblems() {
+    return archive == null ? List.of() : archive.listProblems();
   }
 
   /** Returns the submit time below which a partition's replica here has forgotten all ids. */

@@ -137,7 +137,7 @@ public final class PartitionHost
             leaderSettings.deliveryBudgetBytes(),
             this::onDamagedRecord,
             this::getDamageRefusal,
-            archive::reportFailure);
+            archive::reportReadFailure);
   }
 
   public void start() {
@@ -341,6 +341,10 @@ public final class PartitionHost
   }
 
   private void onDamagedRecord(int partitionId, StreamName name, RecordLocation location) {
+    if (location.isArchived()) {
+      archive.reportDamagedRecord(partitionId, name, location.offset());
+      return;
+    }
     Scrubber.reportDamage(context, location.position(), location.position() + location.length());
     repairRecord(partitionId, name, location, () -> {});
   }

@@ -1,5 +1,8 @@
 package io.tandemlog.simulator.cluster;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.ArchiveNames;
 import io.tandemlog.server.partition.index.IndexChunk;
@@ -27,14 +30,31 @@ public final class ArchiveContents {
     }
   }
 
+  /** Returns the names in {@code store}, without those of its identity and owners. */
+  public static SortedSet<String> listRecordObjects(MemoryObjectStore store) {
+    SortedSet<String> names = store.listNames();
+    names.removeIf(name -> ArchiveNames.parseName(name) == null);
+    return names;
+  }
+
+  /** Dates the directories' owners back to time 0, in place of the hours that sweeps wait. */
+  public static void backdateOwners(MemoryObjectStore store) {
+    for (String name : store.listNames()) {
+      if (name.endsWith("/owner")) {
+        String timeline = new String(store.readRange(name, 0, 16), US_ASCII);
+        store.putObject(name, "%s %016x\n".formatted(timeline, 0).getBytes(US_ASCII));
+      }
+    }
+  }
+
   /** Returns the untrimmed records that are in a log, counted once for each replica. */
   public long getLocalRecordCount() {
     return localRecordCount;
   }
 
-  /** Returns the objects that this cluster has uploaded. */
+  /** Returns the objects of records that this cluster has uploaded. */
   public SortedSet<String> listOwnObjects() {
-    SortedSet<String> names = cluster.getNetwork().getArchive().listNames();
+    SortedSet<String> names = listRecordObjects(cluster.getNetwork().getArchive());
     names.removeIf(name -> !name.startsWith(cluster.getIdentity() + "/"));
     return names;
   }

@@ -59,6 +59,7 @@ public final class ArchiveWorkload {
       if (scheduler.getNanos() > deadlineNanos) {
         throw new AssertionError("timed out waiting for " + problem);
       }
+      ArchiveContents.backdateOwners(cluster.getNetwork().getArchive());
       scheduler.runFor(SECOND);
     }
   }

@@ -7,7 +7,9 @@ import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.partition.DataSettings;
+import io.tandemlog.server.partition.index.ArchiveNames;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -20,6 +22,8 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
 import java.util.stream.IntStream;
 
 /** A cluster with an archive, in which records are archived after a second. */
@@ -30,13 +34,24 @@ class ArchiveFixture {
   /** Longer than four sweeps, and than the erase deadline. */
   static final long SWEEPS_NANOS = 30 * SECOND;
 
-  final Scenario scenario = startScenario();
-  final SimulatedCluster cluster = scenario.cluster;
-  final MemoryObjectStore store = scenario.network.getArchive();
-  final TandemClient client = scenario.connectClient();
+  final Scenario scenario;
+  final SimulatedCluster cluster;
+  final MemoryObjectStore store;
+  final TandemClient client;
   private int roundCount;
 
-  private static Scenario startScenario() {
+  ArchiveFixture() {
+    this(FormatLevel.RELEASE_0_3_1);
+  }
+
+  ArchiveFixture(int formatLevel) {
+    scenario = startScenario(formatLevel);
+    cluster = scenario.cluster;
+    store = scenario.network.getArchive();
+    client = scenario.connectClient();
+  }
+
+  private static Scenario startScenario(int formatLevel) {
     ClusterSettings defaults = ClusterSettings.createDefault(3, 3);
     DataSettings data = defaults.data();
     SimulatedCluster cluster =
@@ -54,6 +69,7 @@ class ArchiveFixture {
                     data.withMaintenanceInterval(Duration.ofMillis(100))
                         .withEraseDeadline(Duration.ofSeconds(6))),
             "secret");
+    cluster.setMaxFormatLevel(formatLevel);
     cluster.enableArchive();
     cluster.initialize();
     cluster.waitUntilReplicated();
@@ -111,6 +127,44 @@ class ArchiveFixture {
     assertThat(new ArchiveContents(cluster).findProblem()).isNull();
   }
 
+  final SortedSet<String> listRecordObjects() {
+    return ArchiveContents.listRecordObjects(store);
+  }
+
+  static String readStatus(Scenario owner) {
+    TandemClient statusClient = owner.connectClient();
+    String status = owner.cluster.waitFor(statusClient.admin("status", "{}"));
+    statusClient.close();
+    return status;
+  }
+
+  /** Returns another location with the same objects, as after a move of the archive. */
+  final MemoryObjectStore copyStore() {
+    MemoryObjectStore copy = new MemoryObjectStore(1);
+    store
+        .listObjects(cluster.getIdentity().toString())
+        .forEach((name, size) -> copy.putObject(name, store.readRange(name, 0, size.intValue())));
+    return copy;
+  }
+
+  /** Returns the name of the object that has a record of {@code stream}. */
+  final String findObject(String stream, int offset) {
+    Map<String, Long> sizes = store.listObjects(cluster.getIdentity().toString());
+    return sizes.keySet().stream()
+        .filter(
+            name ->
+                new String(
+                        store.readRange(name, 0, sizes.get(name).intValue()),
+                        StandardCharsets.ISO_8859_1)
+                    .contains(getText(stream, offset)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  final long countLocalRecords() {
+    return new ArchiveContents(cluster).getLocalRecordCount();
+  }
+
   /** Returns the bytes of all objects, one character for each. */
   final String readAllObjects() {
     StringBuilder content = new StringBuilder();
@@ -131,7 +185,10 @@ class ArchiveFixture {
     cluster.waitUntilReplicated();
   }
 
-  /** Returns a view of the store in which each upload takes effect, and then runs {@code hook}. */
+  /**
+   * Returns a view of the store in which each upload of records takes effect, and then runs {@code
+   * hook}.
+   */
   final ObjectStore interceptUploads(Runnable hook) {
     return (ObjectStore)
         Proxy.newProxyInstance(
@@ -140,7 +197,8 @@ class ArchiveFixture {
             (_, method, arguments) -> {
               try {
                 Object result = method.invoke(store, arguments);
-                if (method.getName().equals("putObject")) {
+                if (method.getName().equals("putObject")
+                    && ArchiveNames.parseName((String) arguments[0]) != null) {
                   hook.run();
                 }
                 return result;

@@ -28,7 +28,7 @@ class ArchiveSweepTest extends ArchiveFixture {
     scenario.runFor(SWEEPS_NANOS);
 
     assertThat(cluster.waitFor(client.stat("s-0")).firstOffset()).isEqualTo(20);
-    assertThat(store.listNames()).isEmpty();
+    assertThat(listRecordObjects()).isEmpty();
   }
 
   @Test
@@ -90,7 +90,7 @@ class ArchiveSweepTest extends ArchiveFixture {
   @Test
   void childrenOfASplitShareTheirParentsObjects() {
     archiveRounds(3);
-    SortedSet<String> parentObjects = store.listNames();
+    SortedSet<String> parentObjects = listRecordObjects();
     for (int id = 0; id < 3; id++) {
       cluster.waitFor(client.admin("split", "{\"partition\":" + id + "}"));
       cluster.waitUntil(
@@ -103,7 +103,7 @@ class ArchiveSweepTest extends ArchiveFixture {
 
     assertExactObjectsAfterSweeps();
     assertThat(cluster.getPartitions().getCount()).isEqualTo(6);
-    assertThat(store.listNames()).isEqualTo(parentObjects);
+    assertThat(listRecordObjects()).isEqualTo(parentObjects);
 
     // The lower children sweep their parents' directories.
     Map<Boolean, List<String>> streamsByIsLower =
@@ -120,7 +120,7 @@ class ArchiveSweepTest extends ArchiveFixture {
 
     streamsByIsLower.get(false).forEach(stream -> cluster.waitFor(client.delete(stream)));
     scenario.runFor(SWEEPS_NANOS);
-    assertThat(store.listNames()).isEmpty();
+    assertThat(listRecordObjects()).isEmpty();
   }
 
   @Test
@@ -139,14 +139,14 @@ class ArchiveSweepTest extends ArchiveFixture {
     startArchiving();
 
     scenario.runFor(SWEEPS_NANOS);
-    SortedSet<String> unconfirmedNames = store.listNames();
+    SortedSet<String> unconfirmedNames = listRecordObjects();
     assertThat(unconfirmedNames).isNotEmpty();
     assertThat(scenario.getCount("archive.object_deleted")).isZero();
 
     cluster.getNodes().forEach(scenario::restartNode);
     losesAnswers.set(false);
     assertExactObjectsAfterSweeps();
-    assertThat(store.listNames()).doesNotContainAnyElementsOf(unconfirmedNames);
+    assertThat(listRecordObjects()).doesNotContainAnyElementsOf(unconfirmedNames);
     assertTexts(scenario, STREAMS);
   }
 
@@ -203,7 +203,7 @@ class ArchiveSweepTest extends ArchiveFixture {
   @Test
   void copyOfTheClusterCopiesTheObjectsAndDeletesNoneOfTheOriginal() {
     archiveRounds(3);
-    SortedSet<String> originalNames = store.listNames();
+    SortedSet<String> originalNames = listRecordObjects();
     client.close();
     cluster.getNodes().forEach(SimulatedNode::kill);
     Scenario copy = new Scenario(cluster.createCopy("copy"));
@@ -211,7 +211,7 @@ class ArchiveSweepTest extends ArchiveFixture {
     copy.cluster.getNodes().forEach(SimulatedNode::start);
     copy.runFor(SWEEPS_NANOS);
 
-    assertThat(store.listNames()).containsAll(originalNames);
+    assertThat(listRecordObjects()).containsAll(originalNames);
     originalNames.forEach(store::deleteObject);
     assertTexts(copy, STREAMS);
   }

@@ -54,7 +54,7 @@ class ArchiveTest extends ArchiveFixture {
     setRule("s-", "\"archive_after_s\":20");
     appendRounds(1);
     scenario.runFor(15 * SECOND);
-    assertThat(store.listNames()).isEmpty();
+    assertThat(listRecordObjects()).isEmpty();
 
     appendRounds(1);
     scenario.runFor(10 * SECOND);
@@ -211,15 +211,11 @@ class ArchiveTest extends ArchiveFixture {
             .connectClient(cluster.getNode(0))
             .admin("retention", "{\"prefix\":\"\",\"archive_after_s\":1}"));
     scenario.runFor(SWEEPS_NANOS);
-    String content = readAllObjects();
-    List<String> archived =
-        STREAMS.stream().filter(stream -> content.contains("<" + stream + "@")).toList();
 
     store.setFailurePercent(100);
     cluster.getNode(0).kill();
 
-    assertThat(archived).isNotEmpty();
-    assertTexts(scenario, archived);
+    assertTexts(scenario, STREAMS);
   }
 
   @Test
@@ -243,7 +239,7 @@ class ArchiveTest extends ArchiveFixture {
         client, Transaction.builder().setMetadata("s-3", Map.of("a", "b")).close("s-3"));
     BackupCreation.Result backup =
         cluster.waitFor(new SteppedOperator(scenario, false).operator.createBackup());
-    store.listNames().forEach(store::deleteObject);
+    listRecordObjects().forEach(store::deleteObject);
     Scenario restored = SteppedOperator.startEmptyCluster(scenario);
     if (!hasArchive) {
       restored.cluster.getNodes().forEach(node -> node.getHost().setArchive(null));

@@ -49,6 +49,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StreamMessages.EXPLAIN,
           MisplacedNameFinder.REQUEST,
           ArchiveService.USAGE_REQUEST,
+          ArchiveService.VERIFICATION_REQUEST,
           CommitProtocol.CHECK_DISKS);
 
   private static final byte[] EDGE_BYTES = {0, 1, 0x7F, (byte) 0x80, (byte) 0xFF};

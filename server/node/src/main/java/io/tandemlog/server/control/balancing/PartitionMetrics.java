@@ -3,7 +3,7 @@ package io.tandemlog.server.control.balancing;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.kernel.activity.ActivityScope;
 import io.tandemlog.server.kernel.schema.ActivityReport;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * The figures of one loop's partitions that the control plane reports and balances by. Called on
@@ -27,6 +27,6 @@ public interface PartitionMetrics {
   /** Returns the recent traffic of the loop's leaders and of its gateway. */
   ActivityReport createActivityReport(ActivityScope scope);
 
-  /** Returns the message of the loop's last request to the archive, if that has recently failed. */
-  Optional<String> findArchiveFailure();
+  /** See {@link io.tandemlog.server.kernel.ArchiveProblems}. */
+  List<String> listArchiveProblems();
 }

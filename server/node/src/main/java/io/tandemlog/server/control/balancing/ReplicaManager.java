@@ -191,7 +191,7 @@ public final class ReplicaManager {
         counts,
         timelines,
         splits.copyObstacles(),
-        partitionMetrics.findArchiveFailure().stream().toList());
+        partitionMetrics.listArchiveProblems());
   }
 
   ActivityReport createActivityReport(ActivityScope scope) {

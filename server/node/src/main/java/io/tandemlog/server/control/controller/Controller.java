@@ -8,6 +8,7 @@ import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.SplitHistory;
 import io.tandemlog.server.control.placement.NodeHealth;
+import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.RetentionPolicy;
@@ -150,6 +151,10 @@ public final class Controller implements StateMachine {
   public void replaceWindows(WindowPolicy expected, WindowPolicy replacement) {
     addEdit(
         "windows " + replacement.version(), editor -> editor.replaceWindows(expected, replacement));
+  }
+
+  void commitArchiveId(ArchiveId id) {
+    addEdit("archive id", editor -> editor.setArchiveId(id));
   }
 
   void replaceHashRule(HashRule expected, HashRule replacement) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.routing.RouteTable;
+import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
@@ -193,6 +194,14 @@ public final class RetentionService implements PolicyStore {
     Controller leader = controller.findActiveController();
     if (leader != null) {
       leader.replaceHashRule(expected, replacement);
+    }
+  }
+
+  @Override
+  public void commitArchiveId(ArchiveId id) {
+    Controller leader = controller.findActiveController();
+    if (leader != null) {
+      leader.commitArchiveId(id);
     }
   }
 

@@ -3,6 +3,7 @@ package io.tandemlog.server.control.metadata;
 import com.google.protobuf.ByteString;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -55,7 +56,8 @@ public record ClusterMetadata(
     TokenTable tokens,
     int formatLevel,
     RetentionPolicy retention,
-    WindowPolicy windows) {
+    WindowPolicy windows,
+    ArchiveId archiveId) {
 
   /** The state before version 1, to which a whole copy is applied as a delta. */
   public static final ClusterMetadata EMPTY =
@@ -72,7 +74,8 @@ public record ClusterMetadata(
           TokenTable.EMPTY,
           0,
           RetentionPolicy.UNMIGRATED,
-          WindowPolicy.UNDECIDED);
+          WindowPolicy.UNDECIDED,
+          ArchiveId.NONE);
 
   /** The first byte of an encoded delta. A {@link MetadataDeltaProto} follows it. */
   private static final byte ENCODING_VERSION = 3;
@@ -262,6 +265,9 @@ public record ClusterMetadata(
             .setHashRule(HashRuleProto.valueOf(partitions.getHashRule().name()))
             .setRetention(retention.toProto())
             .setWindows(windows.toProto());
+    if (!archiveId.equals(ArchiveId.NONE)) {
+      delta.setArchiveId(archiveId.toProto());
+    }
     nodes.values().stream()
         .filter(node -> node.version() > baseVersion)
         .forEach(node -> delta.addChangedNodes(node.toProto()));
@@ -335,7 +341,8 @@ public record ClusterMetadata(
         tokens.applyDelta(delta.getTokens()),
         delta.getFormatLevel(),
         RetentionPolicy.fromProto(delta.getRetention()),
-        WindowPolicy.fromProto(delta.getWindows()));
+        WindowPolicy.fromProto(delta.getWindows()),
+        ArchiveId.fromProto(delta.getArchiveId()));
   }
 
   private PartitionMap applyPartitionChanges(MetadataDeltaProto delta) {

@@ -3,6 +3,7 @@ package io.tandemlog.server.control.metadata;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.NodeDescription;
+import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -33,6 +34,7 @@ public final class MetadataEditor {
   private TokenTable tokens;
   private RetentionPolicy retention;
   private WindowPolicy windows;
+  private ArchiveId archiveId;
   private long version;
   private int nextNodeId;
   private int formatLevel;
@@ -54,6 +56,7 @@ public final class MetadataEditor {
     tokens = base.tokens();
     retention = base.retention();
     windows = base.windows();
+    archiveId = base.archiveId();
     formatLevel = base.formatLevel();
   }
 
@@ -73,7 +76,8 @@ public final class MetadataEditor {
             tokens,
             formatLevel,
             retention,
-            windows)
+            windows,
+            archiveId)
         : base;
   }
 
@@ -196,6 +200,14 @@ public final class MetadataEditor {
   }
 
   /** Replaces the hash rule, unless it differs from {@code expected}. */
+  /** Changes nothing if the cluster of {@code id} has an archive already. */
+  public void setArchiveId(ArchiveId id) {
+    if (!archiveId.isCommittedBy(id.incarnationId())) {
+      archiveId = id;
+      isChanged = true;
+    }
+  }
+
   public void replaceHashRule(HashRule expected, HashRule replacement) {
     if (partitions.getHashRule() == expected) {
       partitions = partitions.withHashRule(replacement);

@@ -7,6 +7,7 @@ import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.control.metadata.Presence;
+import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -115,7 +116,8 @@ public final class InitialPlacement {
         TokenTable.EMPTY,
         formatLevel,
         RetentionPolicy.EMPTY,
-        WindowPolicy.UNDECIDED);
+        WindowPolicy.UNDECIDED,
+        ArchiveId.NONE);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tandemlog.server.control.routing;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.NodeAddresses;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
+import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -111,6 +112,16 @@ public final class LoopView implements ClusterView {
   @Override
   public ClusterIdentity getCluster() {
     return cluster;
+  }
+
+  @Override
+  public ArchiveId getArchiveId() {
+    return metadata.archiveId();
+  }
+
+  @Override
+  public List<Integer> listPresentNodeIds() {
+    return metadata.nodes().keySet().stream().filter(id -> !metadata.isLost(id)).toList();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.tandemlog.server.control.status;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.command.ProblemList;
@@ -84,7 +82,7 @@ final class HealthCheck {
               .formatted(ProblemList.formatIds("node", slowIds)));
     }
     addErasureWarnings(problems);
-    addArchiveWarning(problems);
+    ArchiveWarnings.addWarnings(status, problems);
     List<Integer> forkedIds = status.findNodes(report -> report.usage().hasForkFiles());
     if (!forkedIds.isEmpty()) {
       problems.addWarning(
@@ -238,18 +236,6 @@ final class HealthCheck {
       problems.addWarning(
           "the cluster's %s override the settings of %s; remove those, or run \"tandem cluster windows\""
               .formatted(windows, ProblemList.formatIds("node", nodeIds)));
-    }
-  }
-
-  private void addArchiveWarning(ProblemList problems) {
-    List<Integer> nodeIds = status.findNodes(report -> !report.loops().archiveFailures().isEmpty());
-    if (!nodeIds.isEmpty()) {
-      NodeReport report = requireNonNull(status.getReport(nodeIds.getFirst()));
-      problems.addWarning(
-          "requests to the archive fail, so old records stay on the disks: %s; check archive-url and its store (%s)"
-              .formatted(
-                  ProblemList.formatIds("node", nodeIds),
-                  report.loops().archiveFailures().getFirst()));
     }
   }
 

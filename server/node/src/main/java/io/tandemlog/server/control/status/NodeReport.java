@@ -56,7 +56,7 @@ public record NodeReport(
    *
    * @param timelines by partition id, the status of each leader that does not serve yet
    * @param splitObstacles by partition id, what the leader of a pending split waits for
-   * @param archiveFailures the error of each loop whose requests to the archive fail
+   * @param archiveFailures see {@link io.tandemlog.server.kernel.ArchiveProblems}
    */
   public record LoopPart(
       List<ReplicaReport> replicas,

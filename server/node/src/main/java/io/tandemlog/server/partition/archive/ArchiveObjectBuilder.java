@@ -1,24 +1,25 @@
 package io.tandemlog.server.partition.archive;
 
-import io.tandemlog.archive.format.ArchiveFormat;
-import io.tandemlog.archive.schema.Block;
-import io.tandemlog.archive.schema.ObjectSummary;
 import io.tandemlog.archive.schema.RecordRun;
-import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.protocol.ClusterIdentity;
-import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.ArchivedRecordBatch;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.snapshot.ExportReader;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 
-/** Builds one object of the archive, and its row. One worker at a time uses it. */
+/** Collects the records of one object of the archive. One worker at a time uses it. */
 final class ArchiveObjectBuilder {
   /** A replay of one stream gets up to this much for each request to the store. */
   private static final int TARGET_RUN_BYTES = 1 << 20;
@@ -36,27 +37,22 @@ final class ArchiveObjectBuilder {
   private final int maxBytes;
   private final List<RecordRun> endedRuns = new ArrayList<>();
 
-  /** By stream, its lowest damaged offset. Several workers change it. */
-  private final Map<StreamName, Long> damagedOffsets = new ConcurrentHashMap<>();
+  /** For each record of the runs, in their order, the chunk that has it. */
+  private final List<IndexChunk> sourceChunks = new ArrayList<>();
+
+  /** By stream, its damaged offsets. Several workers change it. */
+  private final Map<StreamName, NavigableSet<Long>> damagedOffsets = new ConcurrentHashMap<>();
+
+  private final Set<StreamName> streamsWithLocalRecords = new HashSet<>();
 
   private StreamName lastStream = new StreamName(new byte[0]);
   private long nextOffset;
   private long objectBytes;
   private long rowBytes;
 
-  /** An object with its content. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Result(ArchiveUpload upload, byte[] content) {}
-
   ArchiveObjectBuilder(ExportReader reader, ClusterIdentity cluster, int maxBytes) {
     this.maxBytes = maxBytes;
-    runs =
-        new RunBuilder(
-            reader, cluster, (name, offset) -> damagedOffsets.merge(name, offset, Math::min));
-  }
-
-  boolean isEmpty() {
-    return objectBytes == 0;
+    runs = new RunBuilder(reader, cluster, this::recordDamage);
   }
 
   boolean isFull() {
@@ -73,6 +69,10 @@ final class ArchiveObjectBuilder {
       rowBytes += EXTENT_BYTES + name.getBytes().length;
     }
     runs.addRecord(name, chunk, offset);
+    sourceChunks.add(chunk);
+    if (!chunk.isArchived()) {
+      streamsWithLocalRecords.add(name);
+    }
     lastStream = name;
     nextOffset = offset + 1;
     objectBytes += chunk.getLength(offset) + RECORD_OVERHEAD_BYTES;
@@ -84,51 +84,45 @@ final class ArchiveObjectBuilder {
     return runs.takeLogReads();
   }
 
-  /** See {@link RunBuilder#readArchivedRecords}. */
-  void readArchivedRecords(ObjectStore archive) {
-    runs.readArchivedRecords(archive);
+  List<ArchivedRecordBatch.Read> listArchiveReads() {
+    return runs.listArchiveReads();
   }
 
-  Set<StreamName> getDamagedStreams() {
-    return damagedOffsets.keySet();
+  /** Returns the streams whose later local records must stay, because the archive has no gaps. */
+  Set<StreamName> listIncompleteStreams() {
+    Set<StreamName> names = new HashSet<>(damagedOffsets.keySet());
+    names.retainAll(streamsWithLocalRecords);
+    return names;
   }
 
   /**
-   * Encodes the records that have been read, without a stream's runs from its first damaged one on.
-   *
-   * @param object has all fields but the size
-   * @return empty if no run remains
+   * Returns the records that have been read intact. An unread record that is archived stays where
+   * it is, and a damaged local one also excludes the later local records of its stream.
    */
-  Optional<Result> encodeObject(ObjectSummary summary, ArchivedObject object) {
-    ArchiveUpload.Builder upload = ArchiveUpload.newBuilder();
-    List<Block> blocks = new ArrayList<>();
-    int position = 0;
-    int recordBytes = 0;
+  List<RecordRun> listIntactRuns(Set<ArchivedObject> unreadObjects) {
+    List<RecordRun> intactRuns = new ArrayList<>();
+    Iterator<IndexChunk> chunks = sourceChunks.iterator();
     for (RecordRun run : endedRuns) {
-      long endOffset = run.getFirstOffset() + run.getLengthsCount();
-      StreamName name = new StreamName(run.getStream().toByteArray());
-      if (endOffset <= damagedOffsets.getOrDefault(name, Long.MAX_VALUE)) {
-        blocks.add(Block.newBuilder().setRecords(run).build());
-        // The content is the last field of a run, so the records end with their block.
-        position += blocks.getLast().getSerializedSize();
-        recordBytes += run.getContent().size();
-        upload
-            .addExtentsBuilder()
-            .setStream(run.getStream())
-            .setFirstOffset(run.getFirstOffset())
-            .setEndOffset(endOffset)
-            .setEndPosition(position);
+      NavigableSet<Long> damaged =
+          damagedOffsets.getOrDefault(
+              new StreamName(run.getStream().toByteArray()), Collections.emptyNavigableSet());
+      BitSet indexes = new BitSet();
+      for (int index = 0; index < run.getLengthsCount(); index++) {
+        long offset = run.getFirstOffset() + index;
+        IndexChunk chunk = chunks.next();
+        indexes.set(
+            index,
+            chunk.isArchived()
+                ? !damaged.contains(offset) && !unreadObjects.contains(chunk.getObject())
+                : damaged.isEmpty() || offset < damaged.first());
       }
+      intactRuns.addAll(RecordRuns.selectRecords(run, indexes));
     }
-    if (blocks.isEmpty()) {
-      return Optional.empty();
-    }
-    ArchiveFormat.EncodedObject encoded = ArchiveFormat.encodeObject(summary, blocks);
-    upload
-        .setObject(object.toBuilder().setRecordBytes(recordBytes))
-        .setObjectBytes(encoded.reference().getSize())
-        .setFooterChecksum(encoded.reference().getChecksum());
-    return Optional.of(new Result(upload.build(), encoded.content()));
+    return intactRuns;
+  }
+
+  private void recordDamage(StreamName name, long offset) {
+    damagedOffsets.computeIfAbsent(name, _ -> new ConcurrentSkipListSet<>()).add(offset);
   }
 
   private void endRun() {

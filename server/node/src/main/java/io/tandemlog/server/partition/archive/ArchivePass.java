@@ -1,8 +1,11 @@
 package io.tandemlog.server.partition.archive;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.schema.ArchiveUpload;
+import io.tandemlog.server.kernel.schema.ArchivedExtent;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
@@ -10,6 +13,8 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.retention.NameRange;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +69,24 @@ final class ArchivePass {
             partitionId,
             pass.createVisitor(
                 (name, chunk) -> selector.isDue(name, chunk) ? chunk.getEndOffset() : 0)));
+    return pass;
+  }
+
+  /** Selects the records of {@code upload}, which must be the first that the index lacks. */
+  static ArchivePass selectUploadedRecords(
+      KeyValueReader store, int partitionId, ArchiveUpload upload) {
+    Map<StreamName, List<ArchivedExtent>> extentsByStream =
+        upload.getExtentsList().stream()
+            .collect(groupingBy(extent -> new StreamName(extent.getStream().toByteArray())));
+    ArchivePass pass = new ArchivePass();
+    Selector selector =
+        (name, chunk) ->
+            extentsByStream.getOrDefault(name, List.of()).stream()
+                .filter(extent -> extent.getFirstOffset() < chunk.getEndOffset())
+                .mapToLong(extent -> Math.min(extent.getEndOffset(), chunk.getEndOffset()))
+                .max()
+                .orElse(0);
+    pass.walks.add(new IndexWalk(store, partitionId, pass.createVisitor(selector)));
     return pass;
   }
 

@@ -1,27 +1,37 @@
 package io.tandemlog.server.partition.archive;
 
 import io.tandemlog.archive.format.DamagedObjectException;
+import io.tandemlog.archive.store.MissingObjectException;
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.ObjectStoreException;
+import io.tandemlog.archive.store.TruncatedObjectException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.ArchiveProblems;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageId;
+import io.tandemlog.server.kernel.PolicyStore;
 import io.tandemlog.server.kernel.Protos;
+import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.kernel.schema.ArchiveUsage;
 import io.tandemlog.server.kernel.schema.ArchiveUsageQuery;
 import io.tandemlog.server.messages.RequestType;
+import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.UpstreamRequests;
+import io.tandemlog.server.partition.index.ArchivedRecordBatch;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.snapshot.ExportReader;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.replication.api.Replica;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +46,15 @@ public final class ArchiveService {
           input -> Protos.parse(ArchiveUsage.parser(), Wire.readBytes(input), 0),
           (usage, output) -> Wire.writeBytes(output, usage.toByteArray()));
 
+  public static final RequestType<ArchiveUpload, Integer> VERIFICATION_REQUEST =
+      PeerVerification.REQUEST;
+
   static final int MAX_BACKOFF_LEVEL = 6;
+
+  /** By default a minute, which exceeds the time for which running reads get trimmed records. */
+  private static final int INTERVALS_PER_SWEEP = 30;
+
+  private static final int MAX_REPORTED_PROBLEM_COUNT = 4;
 
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveService.class);
@@ -49,7 +67,10 @@ public final class ArchiveService {
   /** The memory of the objects that leaders are building or uploading. */
   final BudgetQueue uploads;
 
-  private final Map<Integer, ReplicaArchive> replicas = new HashMap<>();
+  final ObjectVerifier verifier;
+
+  private final Map<Integer, ReplicaArchive> replicas = new TreeMap<>();
+  private @Nullable IdentityKeeper identityKeeper;
   private long nextWarningNanos;
 
   /** The message of the last failed request, until {@link #callStore} succeeds. */
@@ -64,8 +85,18 @@ public final class ArchiveService {
     this.eraseDeadline = eraseDeadline;
     intervalNanos = interval.toNanos();
     uploads = new BudgetQueue(context.memory(), context.largeReads().getLimitBytes());
+    long verifiedBytes = uploads.getLimitBytes() / ObjectUploader.OBJECT_COPY_COUNT;
+    verifier = new ObjectVerifier(this, new BudgetQueue(context.memory(), verifiedBytes));
     nextWarningNanos = context.loop().getNanos();
+    context.messenger().register(VERIFICATION_REQUEST.messageType(), this::onVerificationRequest);
     context.messenger().register(USAGE_REQUEST.messageType(), this::onUsageRequest);
+  }
+
+  /** Called once, on loop 0. */
+  public void startIdentityChecks(PolicyStore policies) {
+    if (context.loop().getArchive() != null) {
+      identityKeeper = new IdentityKeeper(this, policies);
+    }
   }
 
   /** {@code damageListener} is called on a worker. */
@@ -83,35 +114,94 @@ public final class ArchiveService {
     replicas.remove(removed.partitionId, removed);
   }
 
-  /** Runs {@code work}, which uses the object store, and then one of the two callbacks. */
-  <T> void callStore(Supplier<T> work, Consumer<T> onSuccess, Runnable onFailure) {
+  /** Returns whether the store has answered that an object is missing or damaged. */
+  static boolean concernsObject(RuntimeException failure) {
+    return failure instanceof MissingObjectException
+        || failure instanceof TruncatedObjectException
+        || failure instanceof DamagedObjectException;
+  }
+
+  /**
+   * Like {@link #callStore}, but fails unless the store is the cluster's archive. Whatever writes,
+   * confirms or deletes an object must use this.
+   */
+  <T> void callArchive(
+      Function<ObjectStore, T> work, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+    ArchiveIdentity identity = ArchiveIdentity.fromView(context.cluster());
+    callStore(
+        store -> {
+          identity.checkStore(store);
+          return work.apply(store);
+        },
+        onSuccess,
+        onFailure);
+  }
+
+  /** Like {@link #runTransfer}, and records the outcome for {@link #listProblems}. */
+  <T> void callStore(
+      Function<ObjectStore, T> work, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+    runTransfer(
+        work,
+        result -> {
+          lastFailure = null;
+          onSuccess.accept(result);
+        },
+        failure -> {
+          reportFailure(failure);
+          onFailure.accept(failure);
+        });
+  }
+
+  /** Runs {@code work} with this node's store, and then one of the two callbacks. */
+  <T> void runTransfer(
+      Function<ObjectStore, T> work, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
     context
         .loop()
         .<Runnable>runTransfer(
             _ -> {
               try {
-                T result = work.get();
-                return () -> {
-                  lastFailure = null;
-                  onSuccess.accept(result);
-                };
+                T result =
+                    work.apply(ArchivedRecordBatch.requireStore(context.loop().getArchive()));
+                return () -> onSuccess.accept(result);
               } catch (ObjectStoreException | DamagedObjectException e) {
-                return () -> {
-                  reportFailure(e);
-                  onFailure.run();
-                };
+                return () -> onFailure.accept(e);
               }
             },
             Runnable::run);
   }
 
+  long getSweepIntervalNanos() {
+    return INTERVALS_PER_SWEEP * intervalNanos;
+  }
+
   /** The delay starts at an eighth of the interval, and doubles with {@code failureCount}. */
+  long getRetryDelayNanos(int failureCount) {
+    return (intervalNanos / 8) << Math.min(failureCount, MAX_BACKOFF_LEVEL);
+  }
+
   void scheduleRetry(int failureCount, Runnable task) {
-    context.loop().schedule((intervalNanos / 8) << Math.min(failureCount, MAX_BACKOFF_LEVEL), task);
+    context.loop().schedule(getRetryDelayNanos(failureCount), task);
+  }
+
+  /** Reports that a read has found an archived record damaged. */
+  public void reportDamagedRecord(int partitionId, StreamName name, long offset) {
+    ReplicaArchive replica = replicas.get(partitionId);
+    if (replica != null) {
+      replica.damagedRecords.addRecord(name, offset);
+    }
+  }
+
+  /** Reports that a read of the partition's records has failed. */
+  public void reportReadFailure(int partitionId, RuntimeException failure) {
+    reportFailure(failure);
+    ReplicaArchive replica = replicas.get(partitionId);
+    if (replica != null && failure instanceof MissingObjectException) {
+      replica.reportMissingObject();
+    }
   }
 
   /** Counts a failure of the store, and logs one in each minute. */
-  public void reportFailure(RuntimeException failure) {
+  void reportFailure(RuntimeException failure) {
     context.counters().increment("archive.store_failed");
     lastFailure = String.valueOf(failure.getMessage());
     lastFailureNanos = context.loop().getNanos();
@@ -121,10 +211,34 @@ public final class ArchiveService {
     }
   }
 
-  /** A failure expires, because a loop that has lost its leaderships makes no further request. */
-  public Optional<String> findRecentFailure() {
-    return Optional.ofNullable(lastFailure)
-        .filter(_ -> context.loop().getNanos() - lastFailureNanos < WARNING_INTERVAL_NANOS);
+  /** Returns texts for {@code status}, in the form that {@link ArchiveProblems} defines. */
+  public List<String> listProblems() {
+    // A failure expires, because a loop that has lost its leaderships makes no further request.
+    Optional<String> failure =
+        Optional.ofNullable(identityKeeper)
+            .flatMap(IdentityKeeper::findFailure)
+            .or(
+                () ->
+                    Optional.ofNullable(lastFailure)
+                        .filter(
+                            _ ->
+                                context.loop().getNanos() - lastFailureNanos
+                                    < WARNING_INTERVAL_NANOS));
+    return Stream.concat(
+            failure.stream(),
+            replicas.values().stream()
+                .flatMap(ReplicaArchive::streamProblems)
+                .limit(MAX_REPORTED_PROBLEM_COUNT))
+        .toList();
+  }
+
+  private void onVerificationRequest(
+      int sourceNodeId, int partitionId, RequestType.Request<ArchiveUpload> request) {
+    PeerVerification.answerRequest(
+        this,
+        VERIFICATION_REQUEST.createResponder(
+            context.messenger(), sourceNodeId, partitionId, request, () -> 0),
+        request.body());
   }
 
   private void onUsageRequest(

@@ -14,13 +14,10 @@ import io.tandemlog.server.partition.index.ArchiveNames;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /**
  * Deletes the objects that no partition refers to, in the directory of one leader's lowest hash.
@@ -28,37 +25,42 @@ import java.util.stream.Collectors;
  * term.
  *
  * <p>A sweep lists the objects first, and then asks the leader of every partition that shares their
- * ranges. A listed object that none of them reports can never be referred to again.
+ * ranges. A listed object that none of them reports can never be referred to again in this history.
+ * It may belong to another history, so nothing is deleted while the {@link DirectoryOwner} is new,
+ * or while a reported object is missing.
  */
 final class ArchiveSweeper {
-  /** By default a minute, which exceeds the time for which running reads get trimmed records. */
-  private static final int INTERVALS_PER_SWEEP = 30;
-
   /** Bounds the share of time for listings, and for the scans of the index that answer them. */
   private static final long PAUSE_NANOS_PER_OBJECT = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Another cluster gets at least this many sweeps to replace a new owner. */
+  private static final int MIN_OWNED_SWEEP_COUNT = 4;
+
   private final ArchiveService service;
   private final LoopContext context;
-  private final ObjectStore archive;
-  private final long directoryHash;
+  private final ReplicaArchive replica;
+  private final SweepHistory history;
+  private final HashRange range;
   private final String directory;
   private final Set<Query> unansweredQueries = new LinkedHashSet<>();
-
-  // The results of the last complete sweep.
-  private Set<String> unreferencedNames = Set.of();
-  private List<Long> sparseIds = List.of();
-
   private boolean isClosed;
 
-  ArchiveSweeper(ArchiveService service, ObjectStore archive, int partitionId) {
+  /** The names of the archived records' objects, and the directory's owner. */
+  private record Listing(Map<String, ArchiveNames.ParsedName> names, DirectoryOwner owner) {}
+
+  ArchiveSweeper(ArchiveService service, ReplicaArchive replica, SweepHistory history) {
     this.service = service;
-    this.archive = archive;
+    this.replica = replica;
+    this.history = history;
     context = service.context;
-    directoryHash = context.cluster().getPartitions().getRange(partitionId).start();
-    directory = ArchiveNames.getDirectory(context.cluster().getCluster(), directoryHash);
+    range = context.cluster().getPartitions().getRange(replica.partitionId);
+    directory = ArchiveNames.getDirectory(context.cluster().getCluster(), range.start());
+    long delayNanos = Math.max(0, history.nextSweepNanos - context.loop().getNanos());
     context
         .loop()
-        .schedule(context.loop().getRandom().nextLong(getPauseNanos(0)), this::listObjects);
+        .schedule(
+            delayNanos + context.loop().getRandom().nextLong(service.intervalNanos),
+            this::listObjects);
   }
 
   void close() {
@@ -67,81 +69,107 @@ final class ArchiveSweeper {
   }
 
   private long getPauseNanos(int objectCount) {
-    return INTERVALS_PER_SWEEP * service.intervalNanos + objectCount * PAUSE_NANOS_PER_OBJECT;
+    return service.getSweepIntervalNanos() + objectCount * PAUSE_NANOS_PER_OBJECT;
   }
 
   private void scheduleSweep(int objectCount) {
+    history.nextSweepNanos = context.loop().getNanos() + getPauseNanos(objectCount);
     context.loop().schedule(getPauseNanos(objectCount), this::listObjects);
   }
 
   private void listObjects() {
     if (!isClosed) {
-      service.callStore(this::readListing, this::queryOwners, () -> scheduleSweep(0));
+      service.callStore(this::readListing, this::onListed, _ -> scheduleSweep(0));
     }
   }
 
-  private Map<String, ArchiveNames.ParsedName> readListing() {
-    archive.deleteAbandonedWrites(directory);
-    Map<String, ArchiveNames.ParsedName> listing = new TreeMap<>();
-    for (String name : archive.listObjects(directory).keySet()) {
-      listing.compute(name, (_, _) -> ArchiveNames.parseName(name));
-    }
-    return listing;
+  private Listing readListing(ObjectStore store) {
+    store.deleteAbandonedWrites(directory);
+    Map<String, Long> sizes = store.listObjects(directory);
+    Map<String, ArchiveNames.ParsedName> names = new TreeMap<>();
+    sizes.keySet().forEach(name -> names.compute(name, (_, _) -> ArchiveNames.parseName(name)));
+    return new Listing(names, DirectoryOwner.readFrom(store, directory, sizes));
   }
 
-  private void queryOwners(Map<String, ArchiveNames.ParsedName> listing) {
+  private void onListed(Listing listing) {
     if (isClosed) {
       return;
     }
+    boolean isOwner = listing.owner.timelineId() == history.timelineId;
+    history.recordOwnership(isOwner);
+    if (isOwner) {
+      queryLeaders(listing);
+      return;
+    }
+    DirectoryOwner owner =
+        new DirectoryOwner(history.timelineId, context.cluster().getClusterMicros());
+    service.callArchive(
+        store -> owner.writeTo(store, directory),
+        _ -> {
+          history.recordClaim();
+          queryLeaders(new Listing(listing.names, owner));
+        },
+        _ -> scheduleSweep(listing.names.size()));
+  }
+
+  private void queryLeaders(Listing listing) {
+    if (isClosed) {
+      return;
+    } else if (listing.names.isEmpty() && history.hasFoundNoReferences()) {
+      scheduleSweep(0);
+      return;
+    }
     long hashEnd =
-        listing.values().stream().mapToLong(ArchiveNames.ParsedName::hashEnd).max().orElse(0);
+        listing.names.values().stream()
+            .mapToLong(ArchiveNames.ParsedName::hashEnd)
+            .reduce(range.end(), Math::max);
     Sweep sweep = new Sweep(listing, new HashMap<>());
     PartitionMap partitions = context.cluster().getPartitions();
     for (int id : partitions.getIds()) {
-      HashRange range = partitions.getRange(id);
-      if (range.start() < hashEnd && range.end() > directoryHash) {
-        unansweredQueries.add(new Query(id, range, sweep));
+      HashRange otherRange = partitions.getRange(id);
+      if (otherRange.start() < hashEnd && otherRange.end() > range.start()) {
+        unansweredQueries.add(new Query(id, otherRange, sweep));
       }
     }
     unansweredQueries.forEach(service.upstream::submit);
-    if (unansweredQueries.isEmpty()) {
-      scheduleSweep(0);
+  }
+
+  private void finishSweep(Sweep sweep) {
+    int objectCount = sweep.listing.names.size();
+    Set<String> garbageNames = history.recordSweep(sweep.listing.names, sweep.usageById);
+    long holdMicros =
+        Math.max(
+            TimeUnit.MICROSECONDS.convert(service.eraseDeadline) / 2,
+            TimeUnit.NANOSECONDS.toMicros(MIN_OWNED_SWEEP_COUNT * getPauseNanos(objectCount)));
+    if (history.getMissingCount() > 0) {
+      replica.reportMissingObject();
+      scheduleSweep(objectCount);
+    } else if (context.cluster().getClusterMicros() - sweep.listing.owner.sinceMicros()
+        < holdMicros) {
+      scheduleSweep(objectCount);
+    } else {
+      deleteObjects(garbageNames.iterator(), objectCount);
     }
   }
 
-  /** Deletes what the previous sweep has found too, so that running reads and followers finish. */
-  private void finishSweep(Sweep sweep) {
-    Set<String> earlierNames = unreferencedNames;
-    unreferencedNames =
-        sweep.listing.entrySet().stream()
-            .filter(object -> !sweep.unusedBytesById.containsKey(object.getValue().id()))
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toCollection(TreeSet::new));
-    sparseIds =
-        sweep.unusedBytesById.entrySet().stream()
-            .filter(object -> object.getValue() > 0)
-            .map(Map.Entry::getKey)
-            .toList();
-    deleteObjects(
-        unreferencedNames.stream().filter(earlierNames::contains).iterator(), sweep.listing.size());
-  }
-
   private void deleteObjects(Iterator<String> names, int objectCount) {
-    if (isClosed || !names.hasNext()) {
+    if (isClosed) {
+      return;
+    } else if (!names.hasNext()) {
       scheduleSweep(objectCount);
       return;
     }
     String name = names.next();
-    service.callStore(
-        () -> {
-          archive.deleteObject(name);
+    service.callArchive(
+        store -> {
+          store.deleteObject(name);
           return name;
         },
         _ -> {
           context.counters().increment("archive.object_deleted");
           deleteObjects(names, objectCount);
         },
-        () -> scheduleSweep(objectCount));
+        _ -> scheduleSweep(objectCount));
   }
 
   private void cancelQueries() {
@@ -149,36 +177,37 @@ final class ArchiveSweeper {
     unansweredQueries.clear();
   }
 
-  /** {@code unusedBytesById} has each reported object's bytes that no answer so far needs. */
-  private record Sweep(
-      Map<String, ArchiveNames.ParsedName> listing, Map<Long, Integer> unusedBytesById) {}
+  /** {@code usageById} has the sum of the answers so far for each reported object. */
+  private record Sweep(Listing listing, Map<Long, ObjectUsage> usageById) {}
 
   private final class Query extends UpstreamRequest<ArchiveUsageQuery, ArchiveUsage> {
-    private final HashRange range;
+    private final HashRange partitionRange;
     private final Sweep sweep;
 
-    Query(int partitionId, HashRange range, Sweep sweep) {
+    Query(int partitionId, HashRange partitionRange, Sweep sweep) {
       super(partitionId, ArchiveService.USAGE_REQUEST);
-      this.range = range;
+      this.partitionRange = partitionRange;
       this.sweep = sweep;
     }
 
     @Override
     protected ArchiveUsageQuery createBody() {
       return ArchiveUsageQuery.newBuilder()
-          .setDirectoryHash(directoryHash)
-          .setHashStart(range.start())
-          .setHashEnd(range.end())
-          .addAllSparseIds(sparseIds)
+          .setDirectoryHash(range.start())
+          .setHashStart(partitionRange.start())
+          .setHashEnd(partitionRange.end())
+          .addAllSparseIds(history.getSparseIds())
           .build();
     }
 
     @Override
     protected void onResult(ArchiveUsage usage) {
       for (ObjectUsage object : usage.getObjectsList()) {
-        int unusedBytes =
-            sweep.unusedBytesById.getOrDefault(object.getId(), object.getRecordBytes());
-        sweep.unusedBytesById.put(object.getId(), unusedBytes - object.getLiveBytes());
+        sweep.usageById.merge(
+            object.getId(),
+            object,
+            (sum, _) ->
+                sum.toBuilder().setLiveBytes(sum.getLiveBytes() + object.getLiveBytes()).build());
       }
       unansweredQueries.remove(this);
       if (unansweredQueries.isEmpty()) {
@@ -203,7 +232,7 @@ final class ArchiveSweeper {
     private void abandonSweep() {
       if (unansweredQueries.contains(this)) {
         cancelQueries();
-        scheduleSweep(sweep.listing.size());
+        scheduleSweep(sweep.listing.names.size());
       }
     }
   }

@@ -1,11 +1,12 @@
 package io.tandemlog.server.partition.archive;
 
-import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a leader runs an {@link ArchivePass}. One instance lives for one term. */
@@ -14,10 +15,12 @@ final class Archiver {
   private static final int PASSES_PER_AGE = 8;
 
   /** A walk takes 1 to 2 µs per chunk, so this pause keeps it at about 2% of a core. */
-  private static final long PAUSE_NANOS_PER_CHUNK = 80_000;
+  static final long PAUSE_NANOS_PER_CHUNK = 80_000;
 
   final ObjectUploader uploader;
+  final ObjectSearch search;
 
+  private final ArchiveService service;
   private final LoopContext context;
   private final ReplicaArchive owner;
   private final long intervalNanos;
@@ -25,6 +28,12 @@ final class Archiver {
 
   /** Both kinds of pass can be due all the time, and then take turns. */
   private boolean isRewriteNext;
+
+  /** The search and the passes can be due all the time too. */
+  private boolean isSearchNext = true;
+
+  /** The last unreadable upload whose records have been uploaded again. */
+  private @Nullable ArchiveUpload repeatedUpload;
 
   private long passedPolicyVersion = -1;
   private long nextPassNanos;
@@ -41,9 +50,10 @@ final class Archiver {
     this.uploader = uploader;
     context = service.context;
     intervalNanos = service.intervalNanos;
-    if (context.cluster().getCluster().incarnationId() != ClusterIdentity.FIRST_INCARNATION) {
-      requestedRewrite = owner.createRewriteSelector(List.of());
-    }
+    this.service = service;
+    search =
+        new ObjectSearch(
+            service, owner, uploader, () -> requestRewrite(owner.createRewriteSelector(List.of())));
     scheduleCheck();
   }
 
@@ -69,13 +79,24 @@ final class Archiver {
     }
     RetentionPolicy policy = context.cluster().getRetentionPolicy();
     boolean isPassDue =
-        policy.rules().stream().anyMatch(rule -> rule.archiveAfterMicros() > 0)
+        policy.hasArchiveRule()
             && (policy.version() != passedPolicyVersion
                 || hasNewRestoredRecords
                 || context.loop().getNanos() - nextPassNanos >= 0);
     RewriteSelector rewrite = requestedRewrite;
+    ArchiveUpload unreadable = owner.indexer.getUnreadableUpload();
+    boolean canPass = (rewrite != null || isPassDue) && !owner.indexer.isRunning();
     // A pass over an index that lacks earlier uploads would select their records again.
-    if ((rewrite == null && !isPassDue) || !owner.advanceIndex()) {
+    if (!(rewrite != null || isPassDue || search.isDue() || unreadable != null)
+        || !owner.storeUploads()
+        || (owner.indexer.isRunning() && unreadable == null)) {
+      scheduleCheck();
+    } else if (unreadable != null && !unreadable.equals(repeatedUpload)) {
+      repeatUpload(unreadable);
+    } else if (search.isDue() && (isSearchNext || !canPass)) {
+      isSearchNext = false;
+      search.runStep(this::finishPass);
+    } else if (!canPass) {
       scheduleCheck();
     } else if (rewrite != null && (isRewriteNext || !isPassDue)) {
       rewriteObjects(rewrite);
@@ -97,7 +118,7 @@ final class Archiver {
     ArchivePass pass =
         ArchivePass.selectOldRecords(
             context.store(), owner.partitionId, policy, context.cluster().getClusterMicros());
-    uploader.runPass(
+    runPass(
         pass,
         isComplete -> {
           passedPolicyVersion = policy.version();
@@ -113,7 +134,7 @@ final class Archiver {
   private void rewriteObjects(RewriteSelector selector) {
     isRewriteNext = false;
     requestedRewrite = null;
-    uploader.runPass(
+    runPass(
         ArchivePass.selectRewrites(context.store(), owner.partitionId, selector),
         isComplete -> {
           if (!isComplete && requestedRewrite == null) {
@@ -123,8 +144,23 @@ final class Archiver {
         });
   }
 
+  /** A leader of release 0.3.0 may have stored it elsewhere. This upload then takes its place. */
+  private void repeatUpload(ArchiveUpload upload) {
+    runPass(
+        ArchivePass.selectUploadedRecords(context.store(), owner.partitionId, upload),
+        isComplete -> {
+          repeatedUpload = isComplete ? upload : null;
+          finishPass();
+        });
+  }
+
+  private void runPass(ArchivePass pass, Consumer<Boolean> onFinished) {
+    isSearchNext = true;
+    new PassRunner(service, owner, uploader, pass, onFinished).continuePass();
+  }
+
   private void finishPass() {
-    owner.advanceIndex();
+    owner.storeUploads();
     scheduleCheck();
   }
 }

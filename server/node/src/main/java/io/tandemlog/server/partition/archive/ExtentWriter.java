@@ -1,18 +1,14 @@
 package io.tandemlog.server.partition.archive;
 
-import com.google.protobuf.ByteString;
-import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.kernel.schema.ArchivedExtent;
+import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
-import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.index.UploadTable;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Points a partition's stored index at the extents of one upload. A repeat after a crash changes
@@ -28,81 +24,45 @@ final class ExtentWriter {
   private final KeyValueStore store;
   private final int partitionId;
   private final UploadTable.Entry entry;
+  private final List<ObjectExtent> extents;
   private int extentIndex;
 
+  record ObjectExtent(ArchivedObject object, ArchivedExtent extent) {}
+
   ExtentWriter(KeyValueStore store, int partitionId, UploadTable.Entry entry) {
+    this(
+        store,
+        partitionId,
+        entry,
+        entry.upload().getExtentsList().stream()
+            .map(extent -> new ObjectExtent(entry.upload().getObject(), extent))
+            .toList());
+  }
+
+  /** {@code extents} take the place of the upload's own. */
+  ExtentWriter(
+      KeyValueStore store, int partitionId, UploadTable.Entry entry, List<ObjectExtent> extents) {
     this.store = store;
     this.partitionId = partitionId;
     this.entry = entry;
+    this.extents = extents;
   }
 
   /** Returns whether extents remain. After the last one it deletes the upload's entry. */
   boolean writePage() {
-    ArchiveUpload upload = entry.upload();
-    for (int chunkCount = 0; extentIndex < upload.getExtentsCount(); extentIndex++) {
+    for (int chunkCount = 0; extentIndex < extents.size(); extentIndex++) {
       if (chunkCount >= MAX_CHUNKS_PER_JOB) {
         return true;
       }
-      chunkCount += CHUNKS_PER_EXTENT + writeExtent(upload.getExtents(extentIndex));
+      ObjectExtent next = extents.get(extentIndex);
+      chunkCount += CHUNKS_PER_EXTENT + writeExtent(next.object, next.extent);
     }
     store.write(batch -> new UploadTable(store, partitionId).deleteEntry(batch, entry));
     return false;
   }
 
-  /**
-   * Returns whether every record of the upload is trimmed or in a later upload, in which case a
-   * sweep may have deleted its object. It may run on any worker.
-   */
-  boolean isObsolete() {
-    Map<ByteString, List<RemainingRange>> rangesByStream = new HashMap<>();
-    for (ArchivedExtent extent : entry.upload().getExtentsList()) {
-      StreamName name = new StreamName(extent.getStream().toByteArray());
-      byte[] value = store.get(PartitionKeys.getStreamKey(partitionId, name));
-      // The children of a split both have their parent's uploads, but only their own streams.
-      if (value != null) {
-        long firstOffset = StreamValueCodec.decode(value).getFirstOffset();
-        rangesByStream
-            .computeIfAbsent(extent.getStream(), _ -> new ArrayList<>())
-            .add(
-                new RemainingRange(
-                    Math.max(firstOffset, extent.getFirstOffset()), extent.getEndOffset()));
-      }
-    }
-    new UploadTable(store, partitionId)
-        .scanEntries(
-            entry.number() + 1,
-            later -> {
-              for (ArchivedExtent extent : later.upload().getExtentsList()) {
-                rangesByStream
-                    .getOrDefault(extent.getStream(), List.of())
-                    .forEach(range -> range.removeExtent(extent));
-              }
-              return true;
-            });
-    return rangesByStream.values().stream()
-        .flatMap(List::stream)
-        .allMatch(range -> range.startOffset >= range.endOffset);
-  }
-
-  /** Later uploads have a stream's records in ascending order. */
-  private static final class RemainingRange {
-    long startOffset;
-    final long endOffset;
-
-    RemainingRange(long startOffset, long endOffset) {
-      this.startOffset = startOffset;
-      this.endOffset = endOffset;
-    }
-
-    void removeExtent(ArchivedExtent extent) {
-      if (extent.getFirstOffset() <= startOffset) {
-        startOffset = Math.max(startOffset, extent.getEndOffset());
-      }
-    }
-  }
-
   /** Replaces the entries of the untrimmed records, and returns how many chunks had them. */
-  private int writeExtent(ArchivedExtent extent) {
+  private int writeExtent(ArchivedObject object, ArchivedExtent extent) {
     StreamName name = new StreamName(extent.getStream().toByteArray());
     long firstOffset = PartitionKeys.readFirstOffset(store, partitionId, name);
     long startOffset = Math.max(firstOffset, extent.getFirstOffset());
@@ -126,8 +86,7 @@ final class ExtentWriter {
     }
     chunks.removeIf(chunk -> chunk.getEndOffset() == startOffset);
     IndexChunk archived =
-        IndexChunk.createArchived(
-            entry.upload().getObject(), extent.getEndPosition(), chunks, startOffset, endOffset);
+        IndexChunk.createArchived(object, extent.getEndPosition(), chunks, startOffset, endOffset);
     store.write(
         batch -> {
           for (IndexChunk chunk : chunks) {

@@ -1,51 +1,48 @@
 package io.tandemlog.server.partition.archive;
 
 import io.tandemlog.archive.schema.ObjectSummary;
-import io.tandemlog.archive.store.ObjectStore;
+import io.tandemlog.archive.schema.RecordRun;
+import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.LoopContext;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.index.ArchiveNames;
-import io.tandemlog.server.partition.snapshot.ExportReader;
 import io.tandemlog.server.partition.state.ArchiveState;
-import io.tandemlog.server.replication.api.LogReleasedException;
+import io.tandemlog.server.replication.api.Replica;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uploads the objects of a leader's passes, one at a time, and logs a row for each. Once its term
- * has ended it logs none, so a sweep may delete what it has uploaded since its last row.
+ * Uploads a leader's objects, one at a time, and logs a row for each once it is verified. After its
+ * term it logs none, so a sweep may delete what it has uploaded since its last row.
  */
 final class ObjectUploader {
   private static final int MAX_OBJECT_BYTES = 8 << 20;
 
   /** The runs, their encoding, and a buffer of the store's client. */
-  private static final int OBJECT_COPY_COUNT = 3;
+  static final int OBJECT_COPY_COUNT = 3;
+
+  final int maxObjectBytes;
 
   private final ArchiveService service;
   private final LoopContext context;
-  private final ObjectStore archive;
-  private final ExportReader reader;
+  private final Replica replica;
   private final EntryWriter entries;
   private final ClusterIdentity cluster;
-  private final int maxObjectBytes;
 
-  /** The object that is being uploaded, until its row is applied. */
+  /** The object that is being uploaded, without its size, until its row is applied. */
   private @Nullable ArchivedObject pendingObject;
 
   private boolean isClosed;
 
-  ObjectUploader(
-      ArchiveService service, ObjectStore archive, ExportReader reader, EntryWriter entries) {
+  ObjectUploader(ArchiveService service, Replica replica, EntryWriter entries) {
     this.service = service;
-    this.archive = archive;
-    this.reader = reader;
+    this.replica = replica;
     this.entries = entries;
     context = service.context;
     cluster = context.cluster().getCluster();
@@ -65,134 +62,130 @@ final class ObjectUploader {
     isClosed = true;
   }
 
-  /** {@code onFinished} learns whether the pass has reached its end, unless the term ends first. */
-  void runPass(ArchivePass pass, Consumer<Boolean> onFinished) {
-    if (pass.isFinished()) {
-      onFinished.accept(true);
-    } else {
-      service.uploads.submitJob(
-          (long) OBJECT_COPY_COUNT * maxObjectBytes,
-          release -> new Upload(pass, onFinished, release).selectRecords());
+  /** Calls {@code starter} with the task that releases the memory of one object. */
+  void reserveMemory(Consumer<Runnable> starter) {
+    service.uploads.submitJob(
+        (long) OBJECT_COPY_COUNT * maxObjectBytes,
+        release -> starter.accept(() -> context.loop().execute(release)));
+  }
+
+  /**
+   * Stores {@code runs}, of which there may be none, as one object. {@code onFinished} learns
+   * whether they are archived, unless the term ends first.
+   */
+  void uploadRuns(List<RecordRun> runs, Runnable releaseMemory, Consumer<Boolean> onFinished) {
+    if (runs.isEmpty() || isClosed) {
+      releaseMemory.run();
+      finishUpload(onFinished, /* isArchived= */ true);
+      return;
+    }
+    HashRange range = context.cluster().getPartitions().getRange(replica.getGroupId());
+    ArchivedObject object =
+        ArchivedObject.newBuilder()
+            .setIncarnationId(cluster.incarnationId())
+            .setHashStart(range.start())
+            .setHashEnd(range.end())
+            .setId(context.loop().getRandom().nextLong())
+            .setCreatedMicros(context.cluster().getClusterMicros())
+            .build();
+    ObjectSummary summary =
+        ObjectSummary.newBuilder()
+            .setClusterId(cluster.toString())
+            .setPartitionId(replica.getGroupId())
+            .setTimestamp(object.getCreatedMicros())
+            .build();
+    pendingObject = object;
+    context
+        .loop()
+        .runTransfer(
+            _ -> RecordRuns.encodeUpload(runs, summary, object),
+            encoded -> new Upload(encoded, releaseMemory, onFinished).storeObject());
+  }
+
+  /** At format level 1 the peers cannot be asked, and verify the object after its row. */
+  private void askPeers(ArchiveUpload upload, int failureCount, Consumer<Boolean> onFinished) {
+    if (isClosed) {
+      return;
+    } else if (context.cluster().getFormatLevel() < FormatLevel.RELEASE_0_3_1) {
+      logUpload(upload, onFinished);
+      return;
+    }
+    PeerVerification.startRound(
+        service,
+        replica,
+        upload,
+        isVerified -> {
+          if (isVerified) {
+            logUpload(upload, onFinished);
+            return;
+          }
+          service.reportFailure(
+              new ObjectStoreException(
+                  "too few replicas of partition %d can read its leader's object %s"
+                      .formatted(
+                          replica.getGroupId(),
+                          ArchiveNames.getName(cluster, upload.getObject()))));
+          service.scheduleRetry(
+              failureCount,
+              failureCount < ArchiveService.MAX_BACKOFF_LEVEL
+                  ? () -> askPeers(upload, failureCount + 1, onFinished)
+                  : () -> finishUpload(onFinished, /* isArchived= */ false));
+        });
+  }
+
+  private void logUpload(ArchiveUpload upload, Consumer<Boolean> onFinished) {
+    if (!isClosed) {
+      context.counters().increment("archive.object_uploaded");
+      ArchiveState.writeRow(entries.addRow(), upload);
+      entries.commitRows(() -> finishUpload(onFinished, /* isArchived= */ true));
     }
   }
 
-  /** The steps of one object. It holds its memory until it is stored or abandoned. */
+  private void finishUpload(Consumer<Boolean> onFinished, boolean isArchived) {
+    pendingObject = null;
+    if (!isClosed) {
+      onFinished.accept(isArchived);
+    }
+  }
+
+  /** The steps that need an object's content. They repeat until this node has verified it. */
   private final class Upload {
-    private final ArchivePass pass;
-    private final Consumer<Boolean> onPassFinished;
+    private final RecordRuns.EncodedUpload encoded;
     private final Runnable releaseMemory;
-    private final ArchiveObjectBuilder builder =
-        new ArchiveObjectBuilder(reader, cluster, maxObjectBytes);
+    private final Consumer<Boolean> onFinished;
+    private int failureCount;
 
-    Upload(ArchivePass pass, Consumer<Boolean> onPassFinished, Runnable releaseMemory) {
-      this.pass = pass;
-      this.onPassFinished = onPassFinished;
+    Upload(RecordRuns.EncodedUpload encoded, Runnable releaseMemory, Consumer<Boolean> onFinished) {
+      this.encoded = encoded;
       this.releaseMemory = releaseMemory;
+      this.onFinished = onFinished;
     }
 
-    void selectRecords() {
-      if (isClosed) {
-        endUpload(() -> {});
-        return;
-      }
-      context
-          .loop()
-          .runBlocking(
-              Priority.MAINTENANCE,
-              () ->
-                  pass.selectPage(builder)
-                      ? Optional.<List<Runnable>>empty()
-                      : Optional.of(builder.takeLogReads()),
-              reads ->
-                  reads.ifPresentOrElse(
-                      jobs -> context.readPacer().runJobs(jobs, this::onLogRead),
-                      this::selectRecords));
-    }
-
-    private void onLogRead(Optional<RuntimeException> failure) {
-      if (failure.isPresent() && !(failure.get() instanceof LogReleasedException)) {
-        throw failure.get();
-      } else if (failure.isPresent() || isClosed) {
-        // The cleaner has freed a record that was trimmed after its selection.
-        endUpload(() -> onPassFinished.accept(false));
-      } else if (builder.isEmpty()) {
-        endUpload(this::continuePass);
-      } else {
-        encodeObject();
-      }
-    }
-
-    private void encodeObject() {
-      HashRange range = context.cluster().getPartitions().getRange(reader.partitionId());
-      ArchivedObject object =
-          ArchivedObject.newBuilder()
-              .setIncarnationId(cluster.incarnationId())
-              .setHashStart(range.start())
-              .setHashEnd(range.end())
-              .setId(context.loop().getRandom().nextLong())
-              .setCreatedMicros(context.cluster().getClusterMicros())
-              .build();
-      ObjectSummary summary =
-          ObjectSummary.newBuilder()
-              .setClusterId(cluster.toString())
-              .setPartitionId(reader.partitionId())
-              .setTimestamp(object.getCreatedMicros())
-              .build();
-      service.callStore(
-          () -> {
-            builder.readArchivedRecords(archive);
-            return builder.encodeObject(summary, object);
+    void storeObject() {
+      String name = ArchiveNames.getName(cluster, encoded.upload().getObject());
+      service.callArchive(
+          store -> {
+            store.putObject(name, encoded.content());
+            return name;
           },
-          encoded -> {
-            pass.skipStreams(builder.getDamagedStreams());
-            encoded.ifPresentOrElse(
-                result -> storeObject(result, 0), () -> endUpload(this::continuePass));
-          },
-          () ->
-              endUpload(
-                  () -> service.scheduleRetry(ArchiveService.MAX_BACKOFF_LEVEL, this::failPass)));
+          _ -> verifyObject(),
+          _ -> retryStep(this::storeObject));
     }
 
-    private void storeObject(ArchiveObjectBuilder.Result result, int failureCount) {
-      if (isClosed) {
-        endUpload(() -> {});
-        return;
-      }
-      ArchiveUpload upload = result.upload();
-      pendingObject = upload.getObject();
-      service.callStore(
+    private void verifyObject() {
+      service.verifier.verifyObject(
+          encoded.upload(),
           () -> {
-            archive.putObject(ArchiveNames.getName(cluster, upload.getObject()), result.content());
-            return upload;
+            releaseMemory.run();
+            askPeers(encoded.upload(), 0, onFinished);
           },
-          _ -> endUpload(() -> logUpload(upload)),
-          () -> service.scheduleRetry(failureCount, () -> storeObject(result, failureCount + 1)));
+          failure ->
+              retryStep(
+                  ArchiveService.concernsObject(failure) ? this::storeObject : this::verifyObject));
     }
 
-    private void logUpload(ArchiveUpload upload) {
-      context.counters().increment("archive.object_uploaded");
-      ArchiveState.writeRow(entries.addRow(), upload);
-      entries.commitRows(
-          () -> {
-            pendingObject = null;
-            continuePass();
-          });
-    }
-
-    private void continuePass() {
-      runPass(pass, onPassFinished);
-    }
-
-    private void failPass() {
-      onPassFinished.accept(false);
-    }
-
-    /** Releases the memory, and runs {@code nextStep} unless the term has ended. */
-    private void endUpload(Runnable nextStep) {
-      context.loop().execute(releaseMemory);
-      if (!isClosed) {
-        nextStep.run();
-      }
+    private void retryStep(Runnable step) {
+      service.scheduleRetry(failureCount++, () -> (isClosed ? releaseMemory : step).run());
     }
   }
 }

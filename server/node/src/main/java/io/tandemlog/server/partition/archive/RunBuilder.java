@@ -3,7 +3,6 @@ package io.tandemlog.server.partition.archive;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tandemlog.archive.schema.RecordRun;
-import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.messages.StreamName;
@@ -18,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lays out the runs of records of one object. Their content stays empty until the reads of the log
@@ -101,14 +99,9 @@ public final class RunBuilder {
     return !archivedSamples.isEmpty();
   }
 
-  /** See {@link ArchivedRecordBatch#readRecords}. */
-  public void readArchivedRecords(@Nullable ObjectStore archive) {
-    archivedRecords.readRecords(archive);
-  }
-
-  /** See {@link ArchivedRecordBatch#listReads}. */
-  public List<ArchivedRecordBatch.Read> listArchiveReads(@Nullable ObjectStore archive) {
-    return archivedRecords.listReads(archive);
+  /** Returns the requests for the archived records. See {@link ParallelReads}. */
+  public List<ArchivedRecordBatch.Read> listArchiveReads() {
+    return archivedRecords.listReads();
   }
 
   /** Returns false if a sweep may have deleted an object of the archived records. Blocks. */
@@ -121,6 +114,11 @@ public final class RunBuilder {
     RecordBatch.RecordHandler handler =
         record -> {
           if (record == null) {
+            if (chunk.isArchived()) {
+              reader
+                  .damageListener()
+                  .onDamagedRecord(reader.partitionId(), name, chunk.getLocation(offset));
+            }
             damageHandler.handleDamage(name, offset);
           } else {
             record.readBytes(content, position, record.readableBytes());

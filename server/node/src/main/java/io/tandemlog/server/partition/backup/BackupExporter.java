@@ -12,6 +12,7 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.partition.archive.ParallelReads;
 import io.tandemlog.server.partition.archive.RunBuilder;
 import io.tandemlog.server.partition.commit.CommitDriver;
 import io.tandemlog.server.partition.index.DamageListener;
@@ -219,16 +220,18 @@ final class BackupExporter {
       return;
     }
     job.runOnDiskWorker(
-        () -> runs.listArchiveReads(context.loop().getArchive()),
+        runs::listArchiveReads,
         reads ->
             new ParallelReads(
                     context.loop(),
                     reads,
                     // The object's other copies do not exist yet.
                     (BackupService.OBJECT_COPY_COUNT - 1L) * maxBytes,
-                    failure ->
-                        failure.ifPresentOrElse(
-                            cause -> endWithArchiveFailure(job, runs, cause), nextStep))
+                    failures ->
+                        failures.values().stream()
+                            .findFirst()
+                            .ifPresentOrElse(
+                                cause -> endWithArchiveFailure(job, runs, cause), nextStep))
                 .startReads());
   }
 

@@ -20,6 +20,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.archive.ParallelReads;
 import io.tandemlog.server.partition.archive.RunBuilder;
 import io.tandemlog.server.partition.index.ArchivedRecordBatch;
 import io.tandemlog.server.partition.index.IndexChunk;

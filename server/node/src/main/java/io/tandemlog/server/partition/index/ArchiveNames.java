@@ -20,6 +20,10 @@ public final class ArchiveNames {
     return "%s/%08x".formatted(cluster, hashStart);
   }
 
+  public static String getIdentityDirectory(ClusterIdentity cluster) {
+    return cluster + "/identity";
+  }
+
   /** {@code cluster} may be a copy of the cluster that has uploaded {@code object}. */
   public static String getName(ClusterIdentity cluster, ArchivedObject object) {
     ClusterIdentity uploader = new ClusterIdentity(cluster.clusterId(), object.getIncarnationId());
@@ -28,7 +32,7 @@ public final class ArchiveNames {
             getDirectory(uploader, object.getHashStart()), object.getHashEnd(), object.getId());
   }
 
-  /** Returns null for a file that no node has written. */
+  /** Returns null unless the object has records. */
   public static @Nullable ParsedName parseName(String name) {
     Matcher matcher = NAME.matcher(name);
     return matcher.matches()

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.ObjectStoreException;
+import io.tandemlog.archive.store.TruncatedObjectException;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +31,32 @@ public final class ArchivedRecordBatch {
     int getEnd() {
       return start + location.length();
     }
+
+    /** The result is empty if {@code bytes}, which are from {@code bytesStart}, end too early. */
+    ByteBuf sliceRecord(ByteBuf bytes, int bytesStart) {
+      return getEnd() - bytesStart > bytes.readableBytes()
+          ? Unpooled.EMPTY_BUFFER
+          : bytes.slice(start - bytesStart, location.length());
+    }
   }
 
-  /** One request for {@code byteCount} bytes. Several can run at once, on different workers. */
-  public record Read(int byteCount, Runnable task) {}
+  /**
+   * One request for {@code byteCount} bytes of {@code object}, which calls the handlers in the
+   * order of their records. Several can run at once, on different workers.
+   */
+  public record Read(ArchivedObject object, int byteCount, Consumer<ObjectStore> task) {
+    /**
+     * Returns the exception of the store or of a handler, after which no handler is called. Blocks.
+     */
+    public Optional<RuntimeException> runWith(@Nullable ObjectStore archive) {
+      try {
+        task.accept(requireStore(archive));
+        return Optional.empty();
+      } catch (RuntimeException e) {
+        return Optional.of(e);
+      }
+    }
+  }
 
   public ArchivedRecordBatch(ClusterIdentity cluster) {
     this.cluster = cluster;
@@ -44,25 +69,24 @@ public final class ArchivedRecordBatch {
         .add(new Entry(chunk.getObjectPosition(offset), chunk.getLocation(offset), handler));
   }
 
-  /**
-   * Calls the handlers, for each object in the order of its records. Blocks.
-   *
-   * @param archive null on a node without the setting {@code archive-url}
-   * @throws ObjectStoreException after which the remaining handlers are not called
-   */
-  public void readRecords(@Nullable ObjectStore archive) {
-    listReads(archive).forEach(read -> read.task.run());
+  /** {@code archive} is null on a node without the setting {@code archive-url}. */
+  public static ObjectStore requireStore(@Nullable ObjectStore archive) {
+    if (archive == null) {
+      throw new ObjectStoreException("this node lacks the setting archive-url");
+    }
+    return archive;
   }
 
-  /** Returns the requests of {@link #readRecords}, without running them. */
-  public List<Read> listReads(@Nullable ObjectStore archive) {
+  /** Reads one span after the other. Blocks. */
+  public void readRecords(@Nullable ObjectStore archive) {
+    listReads().forEach(read -> read.task.accept(requireStore(archive)));
+  }
+
+  /** Returns the requests, with the objects in the order of their first records. */
+  public List<Read> listReads() {
     List<Read> reads = new ArrayList<>();
     entriesByObject.forEach(
         (object, entries) -> {
-          if (archive == null) {
-            throw new ObjectStoreException(
-                "the records are archived, and this node lacks the setting archive-url");
-          }
           entries.sort(Comparator.comparingInt(Entry::start));
           int startIndex = 0;
           for (int index = 1; index <= entries.size(); index++) {
@@ -70,7 +94,7 @@ public final class ArchivedRecordBatch {
                 || entries.get(index).start - entries.get(index - 1).getEnd() > MAX_GAP_BYTES) {
               List<Entry> span = entries.subList(startIndex, index);
               int byteCount = span.getLast().getEnd() - span.getFirst().start;
-              reads.add(new Read(byteCount, () -> readSpan(archive, object, span)));
+              reads.add(new Read(object, byteCount, archive -> readSpan(archive, object, span)));
               startIndex = index;
             }
           }
@@ -78,15 +102,38 @@ public final class ArchivedRecordBatch {
     return reads;
   }
 
+  /** One response can be wrong, so a record is damaged only if two responses agree on its bytes. */
   private void readSpan(ObjectStore archive, ArchivedObject object, List<Entry> span) {
+    String name = ArchiveNames.getName(cluster, object);
     int start = span.getFirst().start;
-    ByteBuf bytes =
-        Unpooled.wrappedBuffer(
-            archive.readRange(
-                ArchiveNames.getName(cluster, object), start, span.getLast().getEnd() - start));
+    int length = span.getLast().getEnd() - start;
+    ByteBuf bytes = readAvailableBytes(archive, name, start, length);
+    ByteBuf repeatedBytes = null;
     for (Entry entry : span) {
-      ByteBuf record = bytes.slice(entry.start - start, entry.location.length());
-      entry.handler.handleRecord(entry.location.matchesRecord(record) ? record : null);
+      ByteBuf record = entry.sliceRecord(bytes, start);
+      if (!entry.location.matchesRecord(record)) {
+        if (repeatedBytes == null) {
+          repeatedBytes = readAvailableBytes(archive, name, start, length);
+        }
+        ByteBuf repeated = entry.sliceRecord(repeatedBytes, start);
+        if (!entry.location.matchesRecord(repeated) && !repeated.equals(record)) {
+          throw new ObjectStoreException(
+              "two responses for " + name + " differ, and both are wrong");
+        }
+        record = entry.location.matchesRecord(repeated) ? repeated : null;
+      }
+      entry.handler.handleRecord(record);
+    }
+  }
+
+  private static ByteBuf readAvailableBytes(
+      ObjectStore archive, String name, int start, int length) {
+    try {
+      return length == 0
+          ? Unpooled.EMPTY_BUFFER
+          : Unpooled.wrappedBuffer(archive.readRange(name, start, length));
+    } catch (TruncatedObjectException e) {
+      return readAvailableBytes(archive, name, start, e.getAvailableBytes());
     }
   }
 }

@@ -64,13 +64,17 @@ public record RecordLocation(long offset, long position, int length, int checksu
         && gapBytes < MIN_FRAME_GAP_BYTES;
   }
 
+  public boolean isArchived() {
+    return position < 0;
+  }
+
   public boolean hasChecksum() {
     return checksum != StoredRecord.UNKNOWN_CHECKSUM;
   }
 
   private boolean readRecord(SharedLog log, ByteBuf output, boolean isUncached) {
-    if (position < 0) {
-      return false; // The record is archived.
+    if (isArchived()) {
+      return false;
     } else if (!hasChecksum()) {
       return log.readVerified(position, length, output, isUncached, this::matchesRecord);
     }

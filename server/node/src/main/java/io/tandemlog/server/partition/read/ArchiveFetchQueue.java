@@ -6,6 +6,7 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.LoopContext;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class ArchiveFetchQueue {
   private final LoopContext context;
   private final BudgetQueue jobs;
   private final Consumer<DiskFetch> completionHandler;
-  private final Consumer<RuntimeException> failureListener;
+  private final BiConsumer<Integer, RuntimeException> failureListener;
   private int runningCount;
 
   /** Whether a fetch has timed out, and none has succeeded since. */
@@ -36,7 +37,7 @@ final class ArchiveFetchQueue {
       LoopContext context,
       long budgetBytes,
       Consumer<DiskFetch> completionHandler,
-      Consumer<RuntimeException> failureListener) {
+      BiConsumer<Integer, RuntimeException> failureListener) {
     this.context = context;
     this.completionHandler = completionHandler;
     this.failureListener = failureListener;
@@ -77,7 +78,8 @@ final class ArchiveFetchQueue {
               failure -> {
                 runningCount--;
                 isStoreStalled &= failure.isPresent();
-                failure.ifPresent(failureListener);
+                failure.ifPresent(
+                    cause -> failureListener.accept(fetch.request.responder.partitionId(), cause));
                 if (unanswered != null) {
                   unanswered = null;
                   completionHandler.accept(fetch);

@@ -19,7 +19,7 @@ import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamCache;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ public final class FetchServer {
       long budgetBytes,
       DamageListener damageListener,
       RepairStatus repairStatus,
-      Consumer<RuntimeException> archiveFailureListener) {
+      BiConsumer<Integer, RuntimeException> archiveFailureListener) {
     this.repairStatus = repairStatus;
     this.budgetBytes = budgetBytes;
     diskFetches = new DiskFetchQueue(context, budgetBytes, this::onDiskFetchFinished);
@@ -174,23 +174,29 @@ public final class FetchServer {
 
   private void sendFromArchive(DiskFetch result) {
     context.counters().increment("follow.fetch_from_archive");
+    RecordLocation damaged = reportDamage(result);
     if (!trySendResult(result)) {
       // No replica has another copy of an archived record.
       result.request.responder.sendError(
-          result.findDamagedRecord() != null
-              ? FetchRefusal.IRREPARABLE
-              : ArchiveFetchQueue.UNAVAILABLE);
+          damaged != null ? FetchRefusal.IRREPARABLE : ArchiveFetchQueue.UNAVAILABLE);
     }
   }
 
-  private void sendFromDisk(DiskFetch result) {
+  /** Returns the first damaged record, if there is one. */
+  private @Nullable RecordLocation reportDamage(DiskFetch result) {
     Fetch fetch = result.request;
-    context.counters().increment("follow.fetch_from_disk");
     RecordLocation damaged = result.findDamagedRecord();
     // A trimmed record needs no repair.
     if (damaged != null && damaged.offset() >= fetch.state.firstOffset()) {
       damageListener.onDamagedRecord(fetch.responder.partitionId(), fetch.name, damaged);
     }
+    return damaged;
+  }
+
+  private void sendFromDisk(DiskFetch result) {
+    Fetch fetch = result.request;
+    context.counters().increment("follow.fetch_from_disk");
+    RecordLocation damaged = reportDamage(result);
     if (!trySendResult(result)) {
       fetch.responder.sendError(
           damaged != null

@@ -1,0 +1,86 @@
+package io.tandemlog.server.partition.archive;
+
+import io.tandemlog.archive.store.MissingObjectException;
+import io.tandemlog.archive.store.ObjectStore;
+import io.tandemlog.archive.store.ObjectStoreException;
+import io.tandemlog.archive.store.TruncatedObjectException;
+import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.kernel.ArchiveId;
+import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.partition.index.ArchiveNames;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells the cluster's archive from any other location. That is the location with the object that
+ * the committed {@link ArchiveId} names. Until there is one, each node writes an object with its
+ * node id, and the archive is the location that has those of a majority. The methods block.
+ */
+record ArchiveIdentity(
+    ClusterIdentity cluster, ArchiveId archiveId, int localNodeId, List<Integer> memberIds) {
+  private static final byte[] CONTENT = {'\n'};
+
+  static ArchiveIdentity fromView(ClusterView view) {
+    ArchiveId id = view.getArchiveId();
+    return id.isCommittedBy(view.getCluster().incarnationId())
+        ? new ArchiveIdentity(view.getCluster(), id, view.getLocalNodeId(), List.of())
+        : new ArchiveIdentity(
+            view.getCluster(), ArchiveId.NONE, view.getLocalNodeId(), view.listPresentNodeIds());
+  }
+
+  boolean isCommitted() {
+    return !archiveId.equals(ArchiveId.NONE);
+  }
+
+  /** Throws {@link ObjectStoreException}, and none of its subclasses, unless it is the archive. */
+  void checkStore(ObjectStore store) {
+    if (isCommitted()) {
+      checkIdObject(store);
+    } else {
+      checkMajority(store);
+    }
+  }
+
+  /** Writes the object of {@code newId} to the archive, so that the id can be committed. */
+  ArchiveId storeId(ObjectStore store, ArchiveId newId) {
+    store.putObject(getIdName(newId), CONTENT);
+    checkMajority(store);
+    return newId;
+  }
+
+  private void checkIdObject(ObjectStore store) {
+    try {
+      store.readRange(getIdName(archiveId), 0, 1);
+    } catch (TruncatedObjectException _) {
+      // An operator may replace a lost object by an empty one.
+    } catch (MissingObjectException _) {
+      throw new ObjectStoreException(
+          "%s is not this cluster's archive, because it lacks the object %s"
+              .formatted(store, getIdName(archiveId)));
+    }
+  }
+
+  private void checkMajority(ObjectStore store) {
+    String directory = ArchiveNames.getIdentityDirectory(cluster);
+    Set<String> names = store.listObjects(directory).keySet();
+    if (!names.contains(getNodeName(localNodeId))) {
+      store.putObject(getNodeName(localNodeId), CONTENT);
+      names = store.listObjects(directory).keySet();
+    }
+    long nodeCount = memberIds.stream().map(this::getNodeName).filter(names::contains).count();
+    if (2 * nodeCount <= memberIds.size()) {
+      throw new ObjectStoreException(
+          ("%s does not count as this cluster's archive, because only %d of %d nodes have written to it;"
+                  + " a majority needs the same archive-url, and release 0.3.1 or later")
+              .formatted(store, nodeCount, memberIds.size()));
+    }
+  }
+
+  private String getIdName(ArchiveId id) {
+    return "%s/archive-%016x".formatted(ArchiveNames.getIdentityDirectory(cluster), id.value());
+  }
+
+  private String getNodeName(int nodeId) {
+    return ArchiveNames.getIdentityDirectory(cluster) + "/node-" + nodeId;
+  }
+}

@@ -1,0 +1,157 @@
+package io.tandemlog.server.partition.archive;
+
+import io.tandemlog.archive.store.ObjectStore;
+import io.tandemlog.protocol.ClusterIdentity;
+import io.tandemlog.server.kernel.HashRange;
+import io.tandemlog.server.kernel.schema.ArchivedObject;
+import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.ArchiveNames;
+import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.IndexWalk;
+import io.tandemlog.storage.KeyValueReader;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Compares the objects that a partition's stored index refers to with the archive's listings. One
+ * thread at a time uses it.
+ */
+final class ObjectInventory {
+  /** A lost history's objects are searched in the directories of this many further splits. */
+  private static final int MAX_SPLIT_DEPTH = 4;
+
+  private final ClusterIdentity cluster;
+  private final HashRange range;
+  private final IndexWalk walk;
+
+  /** For each object, one of its untrimmed records. */
+  private final Map<ArchivedObject, Sample> referencedObjects = new LinkedHashMap<>();
+
+  private final Map<ArchivedObject, Sample> missingObjects = new LinkedHashMap<>();
+  private final SortedMap<String, Long> unreferencedSizes = new TreeMap<>();
+  private long chunkCount;
+  private long foreignCount;
+
+  private record Sample(StreamName stream, long offset) {}
+
+  ObjectInventory(KeyValueReader store, int partitionId, ClusterIdentity cluster, HashRange range) {
+    this.cluster = cluster;
+    this.range = range;
+    walk = new IndexWalk(store, partitionId, this::visitChunk);
+  }
+
+  /** Returns whether the index has another page. Blocks. */
+  boolean scanPage() {
+    return walk.visitPage();
+  }
+
+  boolean hasReferences() {
+    return !referencedObjects.isEmpty();
+  }
+
+  /** Must follow the last page of the index. Blocks. */
+  ObjectInventory compareWith(ObjectStore store) {
+    Set<String> directories = new TreeSet<>();
+    referencedObjects
+        .keySet()
+        .forEach(
+            object ->
+                directories.add(
+                    ArchiveNames.getDirectory(getUploader(object), object.getHashStart())));
+    directories.forEach(directory -> unreferencedSizes.putAll(store.listObjects(directory)));
+    referencedObjects.forEach(
+        (object, sample) -> {
+          if (unreferencedSizes.remove(ArchiveNames.getName(cluster, object)) == null) {
+            missingObjects.put(object, sample);
+          } else if (object.getIncarnationId() != cluster.incarnationId()) {
+            foreignCount++;
+          }
+        });
+    referencedObjects.clear();
+    Set<String> otherDirectories = new TreeSet<>();
+    missingObjects.keySet().stream()
+        .map(this::getUploader)
+        .distinct()
+        .forEach(
+            uploader ->
+                addDirectories(
+                    otherDirectories, uploader, range.start(), range.end(), MAX_SPLIT_DEPTH));
+    otherDirectories.removeAll(directories);
+    otherDirectories.forEach(directory -> unreferencedSizes.putAll(store.listObjects(directory)));
+    unreferencedSizes.keySet().removeIf(name -> missingObjects.isEmpty() || !overlapsRange(name));
+    return this;
+  }
+
+  long getChunkCount() {
+    return chunkCount;
+  }
+
+  /**
+   * Returns whether an object of the cluster that this one was copied from is needed, and exists.
+   */
+  boolean hasForeignObjects() {
+    return foreignCount > 0;
+  }
+
+  Set<ArchivedObject> getMissingObjects() {
+    return missingObjects.keySet();
+  }
+
+  /** Returns the sizes of the objects that may have records of the missing ones, by name. */
+  SortedMap<String, Long> getCandidateSizes() {
+    return unreferencedSizes;
+  }
+
+  /** Returns a predicate about the partition. */
+  Optional<String> findProblem() {
+    Optional<String> missingProblem =
+        missingObjects.entrySet().stream()
+            .findFirst()
+            .map(
+                first ->
+                    ("needs %d objects that the archive lacks, such as %s with offset %d of stream \"%s\";"
+                            + " put them back, or trim past their records")
+                        .formatted(
+                            missingObjects.size(),
+                            ArchiveNames.getName(cluster, first.getKey()),
+                            first.getValue().offset,
+                            first.getValue().stream));
+    return foreignCount == 0
+        ? missingProblem
+        : Optional.of(
+            "still needs %d objects of the original cluster; keep its subdirectory in the archive"
+                .formatted(foreignCount));
+  }
+
+  private boolean visitChunk(StreamName name, IndexChunk chunk, long liveOffset) {
+    chunkCount++;
+    if (chunk.isArchived() && liveOffset < chunk.getEndOffset()) {
+      referencedObjects.computeIfAbsent(chunk.getObject(), _ -> new Sample(name, liveOffset));
+    }
+    return true;
+  }
+
+  private ClusterIdentity getUploader(ArchivedObject object) {
+    return new ClusterIdentity(cluster.clusterId(), object.getIncarnationId());
+  }
+
+  private boolean overlapsRange(String name) {
+    ArchiveNames.ParsedName parsed = ArchiveNames.parseName(name);
+    return parsed != null && parsed.hashEnd() > range.start();
+  }
+
+  /** A split halves its partition's range. */
+  private static void addDirectories(
+      Set<String> directories, ClusterIdentity uploader, long start, long end, int depth) {
+    directories.add(ArchiveNames.getDirectory(uploader, start));
+    if (depth > 0) {
+      addDirectories(directories, uploader, start, (start + end) / 2, depth - 1);
+      addDirectories(directories, uploader, (start + end) / 2, end, depth - 1);
+    }
+  }
+}

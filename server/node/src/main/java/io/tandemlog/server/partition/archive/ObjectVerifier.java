@@ -1,0 +1,83 @@
+package io.tandemlog.server.partition.archive;
+
+import io.tandemlog.archive.format.ArchiveFormat;
+import io.tandemlog.archive.format.DamagedObjectException;
+import io.tandemlog.archive.schema.ObjectReference;
+import io.tandemlog.archive.store.ObjectStore;
+import io.tandemlog.server.kernel.BudgetQueue;
+import io.tandemlog.server.kernel.schema.ArchiveUpload;
+import io.tandemlog.server.partition.index.ArchiveNames;
+import java.util.LinkedHashSet;
+import java.util.function.Consumer;
+
+/** Proves for one loop that the cluster's archive has every byte of an upload. */
+final class ObjectVerifier {
+  /** Covers the uploads between two checkpoints. A forgotten object is read again. */
+  private static final int MAX_REMEMBERED_COUNT = 1024;
+
+  private final ArchiveService service;
+  private final BudgetQueue reads;
+
+  /** The objects that this process has read whole, oldest first. */
+  private final LinkedHashSet<Long> verifiedIds = new LinkedHashSet<>();
+
+  ObjectVerifier(ArchiveService service, BudgetQueue reads) {
+    this.service = service;
+    this.reads = reads;
+  }
+
+  /** Reads the object whole, or only its footer if this loop has read the rest before. */
+  void verifyObject(
+      ArchiveUpload upload, Runnable onVerified, Consumer<RuntimeException> onFailure) {
+    ArchiveIdentity identity = ArchiveIdentity.fromView(service.context.cluster());
+    ObjectReference expected =
+        ObjectReference.newBuilder()
+            .setName(ArchiveNames.getName(identity.cluster(), upload.getObject()))
+            .setSize(upload.getObjectBytes())
+            .setChecksum(upload.getFooterChecksum())
+            .build();
+    long id = upload.getObject().getId();
+    if (verifiedIds.contains(id)) {
+      service.callArchive(store -> checkFooter(store, expected), _ -> onVerified.run(), onFailure);
+      return;
+    }
+    reads.submitJob(
+        expected.getSize(),
+        release ->
+            service.callArchive(
+                store -> {
+                  ArchiveFormat.decodeObject(
+                      expected,
+                      ArchiveFormat.readBytes(store, expected.getName(), 0, expected.getSize()));
+                  // A shared directory may have been unmounted since the first check.
+                  identity.checkStore(store);
+                  return id;
+                },
+                _ -> {
+                  release.run();
+                  rememberObject(id);
+                  onVerified.run();
+                },
+                failure -> {
+                  release.run();
+                  onFailure.accept(failure);
+                }));
+  }
+
+  private void rememberObject(long id) {
+    verifiedIds.add(id);
+    if (verifiedIds.size() > MAX_REMEMBERED_COUNT) {
+      verifiedIds.removeFirst();
+    }
+  }
+
+  private static ObjectReference checkFooter(ObjectStore store, ObjectReference expected) {
+    ObjectReference found =
+        ArchiveFormat.readReference(store, expected.getName(), expected.getSize());
+    if (found.getChecksum() != expected.getChecksum()) {
+      throw new DamagedObjectException(
+          expected.getName(), "has another checksum than its row states");
+    }
+    return found;
+  }
+}

@@ -1,0 +1,121 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.simulator.cluster.ArchiveContents;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.SortedSet;
+import org.junit.jupiter.api.Test;
+
+/** Nothing is deleted on the word of an older or copied state, and its records are found again. */
+class ArchiveHistoryTest extends ArchiveFixture {
+  @Test
+  void oldDisksGetTheRecordsThatALostHistoryHasMoved() {
+    archiveRounds(3);
+    String oldObject = findObject("s-1", 0);
+    Scenario restored = copyWithSameId();
+    STREAMS.forEach(stream -> cluster.waitFor(client.trim(stream, 1)));
+    scenario.runFor(SWEEPS_NANOS);
+    assertThat(listRecordObjects()).doesNotContain(oldObject);
+    SortedSet<String> laterObjects = listRecordObjects();
+    stopCluster();
+
+    restored.cluster.getNodes().forEach(SimulatedNode::start);
+    restored.runFor(SWEEPS_NANOS);
+
+    // The first records have left the archive, and nothing is deleted while they are needed.
+    assertThat(readStatus(restored)).contains("objects that the archive lacks");
+    assertThat(listRecordObjects()).containsAll(laterObjects);
+    TandemClient restoredClient = restored.connectClient();
+    STREAMS.forEach(stream -> restored.cluster.waitFor(restoredClient.trim(stream, 1)));
+    for (String stream : STREAMS) {
+      assertThat(restored.readTexts(stream)).isEqualTo(listTexts(stream, 1));
+    }
+    restored.runFor(SWEEPS_NANOS);
+    assertThat(new ArchiveContents(restored.cluster).findProblem()).isNull();
+    assertThat(readStatus(restored)).doesNotContain("the archive");
+  }
+
+  @Test
+  void copyWithTheSameIdDeletesNothingWhileTheOriginalRuns() {
+    archiveRounds(3);
+    Scenario copy = copyWithSameId();
+    archiveRounds(3);
+    SortedSet<String> originalNames = listRecordObjects();
+
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    TandemClient copyClient = copy.connectClient();
+    STREAMS.forEach(stream -> copy.cluster.waitFor(copyClient.delete(stream)));
+    scenario.runFor(2 * SWEEPS_NANOS);
+
+    assertThat(listRecordObjects()).containsAll(originalNames);
+    assertThat(readStatus(scenario)).contains("another cluster with this cluster's id");
+    assertTexts(scenario, STREAMS);
+
+    copy.cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.waitFor(client.delete("s-0"));
+    scenario.runFor(SWEEPS_NANOS);
+    assertExactObjectsAfterSweeps();
+    assertThat(readAllObjects()).doesNotContain("<s-0@");
+  }
+
+  @Test
+  void copyWithItsOwnIdCopiesTheObjectsBehindAMissingOne() {
+    archiveRounds(1);
+    archiveRounds(2);
+    store.deleteObject(findObject("s-0", 0));
+    SortedSet<String> originalNames = listRecordObjects();
+    stopCluster();
+    Scenario copy = new Scenario(cluster.createCopy("copy"));
+    store.setFailurePercent(100);
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    copy.runFor(10 * SECOND);
+    assertThat(readStatus(copy)).contains("of the original cluster");
+
+    store.setFailurePercent(0);
+    copy.runFor(SWEEPS_NANOS);
+
+    assertThat(readStatus(copy))
+        .doesNotContain("of the original cluster")
+        .contains("objects that the archive lacks");
+    originalNames.forEach(store::deleteObject);
+    TandemClient copyClient = copy.connectClient();
+    for (String stream : STREAMS) {
+      copy.cluster.waitFor(copyClient.trim(stream, 1));
+      assertThat(copy.readTexts(stream)).isEqualTo(listTexts(stream, 1));
+    }
+  }
+
+  @Test
+  void partitionWhoseLeaderKeepsChangingIsSwept() {
+    archiveRounds(3);
+    STREAMS.forEach(stream -> cluster.waitFor(client.delete(stream)));
+
+    // A sweep takes place every 3 s, and no leader lasts for two.
+    for (int step = 0; step < 15; step++) {
+      String node = "{\"node\":%d".formatted(cluster.getNode(step % 3).readNodeId());
+      cluster.waitFor(client.admin("drain", node + ",\"leaders_only\":true}"));
+      scenario.runFor(SECOND);
+      cluster.waitFor(client.admin("drain", node + ",\"cancel\":true}"));
+    }
+
+    assertThat(listRecordObjects()).isEmpty();
+  }
+
+  /** Returns stopped nodes with copies of the disks. The original runs on. */
+  private Scenario copyWithSameId() {
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    Scenario copy = new Scenario(cluster.createUnpreparedCopy("copy"));
+    copy.cluster.setIdentity(cluster.getIdentity());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntilReplicated();
+    return copy;
+  }
+
+  private void stopCluster() {
+    client.close();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+  }
+}
