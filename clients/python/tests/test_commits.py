@@ -182,6 +182,25 @@ async def test_stops_a_series_at_an_expired_transaction_but_not_a_final_failure(
     await assert_nothing_sent(cluster, client)
 
 
+async def test_continues_a_series_after_a_denied_keyed_transaction(cluster, client):
+    series = TransactionSeries("a")
+    future = client.commit(series.create_transaction(idempotency_key="k").append("b", "x"))
+    (commit,) = await cluster.take_commits(1)
+    commit.answer(REFUSED, encode_error(ErrorCode.PERMISSION_DENIED))
+    await assert_error(future, ErrorCode.PERMISSION_DENIED, False)
+    assert not series.is_stopped
+
+
+async def test_holds_a_cursor_behind_a_removal_on_another_stream(cluster, client):
+    removal = client.commit(create_transaction("x").remove_cursor("b", "old"))
+    change = client.commit(create_transaction("y").set_cursor("b", "new", 1))
+    for future in (removal, change):
+        (commit,) = await cluster.take_commits(1)
+        await assert_nothing_sent(cluster, client)
+        commit.answer(ABORTED, encode_error(ErrorCode.STREAM_DELETED))
+        await assert_error(future, ErrorCode.STREAM_DELETED)
+
+
 async def test_stops_a_series_at_a_timeout(cluster, client):
     cluster.on_commit = lambda commit: commit.answer(REFUSED, encode_error(ErrorCode.DISK_FULL))
     commit_texts(client, "w")

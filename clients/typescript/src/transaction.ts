@@ -64,11 +64,14 @@ class StreamPart {
     return this.records.length > 0 || this.#hasCursorFlag(SET_FLAG | REMOVE_FLAG);
   }
 
-  /** A close or a trim relies on the earlier appends, as a condition does. */
+  /**
+   * A close or a trim relies on the earlier appends, as a condition does. A later cursor may rely on
+   * the room that a removal makes.
+   */
   isChecked(): boolean {
     return (
       this.expectedOffsetPlusOne > 0 ||
-      this.#hasCursorFlag(EXPECT_FLAG) ||
+      this.#hasCursorFlag(EXPECT_FLAG | REMOVE_FLAG) ||
       this.isClosed ||
       this.trimOffset !== undefined
     );

@@ -138,6 +138,21 @@ test("reports TIMEOUT for a transaction that is in flight after a quota's refusa
   assert.deepEqual((await result).offsets, [0]);
 });
 
+test("holds a cursor behind a removal on another stream", async (context) => {
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, {});
+  cluster.commitMode = "ignore";
+  const results = [
+    client.commit(new Transaction({ sender: "a" }).removeCursor("b", "old")),
+    client.commit(new Transaction({ sender: "a" }).setCursor("b", "new", 1)),
+  ];
+  await waitUntil(() => cluster.commitCount > 0);
+  assert.equal(cluster.commitCount, 1);
+  cluster.commitMode = "commit";
+  cluster.handler?.onClosed("reset");
+  await Promise.all(results);
+});
+
 test("parses the times of the command line", () => {
   const micros = 1000 * Date.UTC(2027, 0, 8, 10);
   const parseTime = (text: string) => parsePosition(`time:${text}`).value;

@@ -47,6 +47,7 @@ class PendingCommit:
         "gap_position",
         "is_backlog",
         "is_cancelled",
+        "is_denied",
         "is_error_unreported",
         "is_retransmitted",
         "next",
@@ -84,6 +85,8 @@ class PendingCommit:
         self.is_retransmitted = False
         # Whether its series stopped at an earlier transaction, so that it must not be sent again.
         self.is_cancelled = content.series is not None and content.series.is_stopped
+        # Whether a missing right has ended it before any of its transmissions could commit.
+        self.is_denied = False
         self.outcome: CommitResult | TandemError | None = None
         # Whether `outcome` is a final error that arrived while no call waited for it.
         self.is_error_unreported = False
@@ -99,9 +102,9 @@ class PendingCommit:
 
     def is_abandoned(self) -> bool:
         """Returns whether it has failed with an error that stops its series."""
-        return isinstance(self.outcome, TandemError) and (
-            self.outcome.is_retryable or not self.outcome.is_outcome_known
-        )
+        if self.is_denied or not isinstance(self.outcome, TandemError):
+            return False
+        return self.outcome.is_retryable or not self.outcome.is_outcome_known
 
     def may_commit(self) -> bool:
         return self.state in (IN_FLIGHT, UNRESOLVED)

@@ -324,6 +324,7 @@ class CommitPipeline:
             self._expire_commit(commit, error)
             return
         if not error.is_retryable:
+            commit.is_denied = error.code == ErrorCode.PERMISSION_DENIED
             error.is_outcome_known = commit.is_failure_proven_by(error.code)
             self._finish_with_answer(commit, error)
             return

@@ -82,10 +82,14 @@ class _StreamPart:
         )
 
     def is_checked(self) -> bool:
-        """A close or a trim relies on the earlier appends, as a condition does."""
+        """A close or a trim relies on the earlier appends, as a condition does.
+
+        A later cursor may rely on the room that a removal makes.
+        """
         return (
             self.expected_offset_plus_one > 0
             or self._has_cursor_operation("expect")
+            or self._has_cursor_operation("remove")
             or _CLOSE_TAG in self.changes
             or _TRIM_TAG in self.changes
         )

@@ -332,6 +332,7 @@ final class CommitPipeline {
       return;
     }
     if (!error.code().isRetryable()) {
+      commit.isDenied = error.code() == ErrorCode.PERMISSION_DENIED;
       finishWithAnswer(
           commit, new TandemException(error, commit.isFailureProvenBy(error.code()), null));
       return;

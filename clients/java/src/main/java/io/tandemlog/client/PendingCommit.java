@@ -70,6 +70,9 @@ final class PendingCommit {
   /** Whether its series stopped at an earlier transaction, so that it must not be sent again. */
   boolean isCancelled;
 
+  /** Whether a missing right has ended it before any of its transmissions could commit. */
+  boolean isDenied;
+
   /** What the transmission in flight is charged against the commit window. */
   int chargedBytes;
 
@@ -100,7 +103,9 @@ final class PendingCommit {
   /** Returns whether it has failed with an error that stops its series. */
   boolean isAbandoned() {
     TandemException finalError = error;
-    return finalError != null && (finalError.isRetryable() || !finalError.isOutcomeKnown());
+    return finalError != null
+        && !isDenied
+        && (finalError.isRetryable() || !finalError.isOutcomeKnown());
   }
 
   boolean mayCommit() {

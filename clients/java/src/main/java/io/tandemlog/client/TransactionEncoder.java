@@ -201,14 +201,17 @@ final class TransactionEncoder {
         part -> !part.appends.isEmpty() || (part.cursorFlags & CURSOR_CHANGE_FLAGS) != 0);
   }
 
-  /** A close or a trim relies on the earlier appends, as a condition does. */
+  /**
+   * A close or a trim relies on the earlier appends, as a condition does. A later cursor may rely
+   * on the room that a removal makes.
+   */
   List<String> listCheckedStreams() {
     return listOtherStreams(
         part ->
             part.changes.isClose()
                 || part.changes.hasTrim()
                 || part.expectedOffsetPlusOne != 0
-                || (part.cursorFlags & CURSOR_EXPECT_FLAG) != 0);
+                || (part.cursorFlags & (CURSOR_EXPECT_FLAG | CURSOR_REMOVE_FLAG)) != 0);
   }
 
   /** Returns the names of the parts that pass {@code filter}, without the sender. */

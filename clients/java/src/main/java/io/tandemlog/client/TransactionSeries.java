@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The series stops when one of its transactions ends with a retryable error or an unknown
  * outcome: it timed out, expired, or did not fit in the submission buffer. The client then sends
- * none of the later ones. A final failure, such as a deleted receiver, does not stop the series.
- * Commit all its transactions through one client.
+ * none of the later ones. A final failure, such as a deleted receiver or a missing right, does not
+ * stop the series. Commit all its transactions through one client.
  */
 public final class TransactionSeries {
   final String sender;

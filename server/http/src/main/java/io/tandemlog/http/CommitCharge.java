@@ -5,6 +5,8 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.Limits;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Charges one request's transactions for as long as a client holds them, which can be long after
@@ -14,6 +16,12 @@ final class CommitCharge {
   /** Each wait leaves a timer of this duration in the client, which cannot cancel it. */
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
+  /**
+   * A wait that fails fast leaves its transaction pending, so the next one must not start at once.
+   */
+  private static final long WAIT_PAUSE_MILLIS = 1000;
+
+  private final ScheduledExecutorService thread;
   private final TokenShares shares;
   private final String credential;
   private final TandemClient client;
@@ -21,7 +29,9 @@ final class CommitCharge {
   /** The part of the charge that belongs to no submitted transaction. */
   private long unassignedBytes;
 
-  CommitCharge(TokenShares shares, String credential, TandemClient client) {
+  CommitCharge(
+      TokenShares shares, String credential, TandemClient client, ScheduledExecutorService thread) {
+    this.thread = thread;
     this.shares = shares;
     this.credential = credential;
     this.client = client;
@@ -45,15 +55,25 @@ final class CommitCharge {
         commit.whenComplete(
             (_, _) -> {
               if (transaction.isPending()) {
-                // This only waits for the pending submission. A closed client fails it at once.
-                var nextWait = client.commit(transaction, WAIT_TIMEOUT);
-                if (!nextWait.isDone()) {
-                  releaseWhenFinished(transaction, nextWait, byteCount);
-                  return;
-                }
+                var _ =
+                    thread.schedule(
+                        () -> waitAgain(transaction, byteCount),
+                        WAIT_PAUSE_MILLIS,
+                        TimeUnit.MILLISECONDS);
+              } else {
+                shares.release(credential, byteCount);
               }
-              shares.release(credential, byteCount);
             });
+  }
+
+  private void waitAgain(Transaction transaction, long byteCount) {
+    // This only waits for the pending submission. A closed client fails it at once.
+    var nextWait = transaction.isPending() ? client.commit(transaction, WAIT_TIMEOUT) : null;
+    if (nextWait == null || nextWait.isDone()) {
+      shares.release(credential, byteCount);
+    } else {
+      releaseWhenFinished(transaction, nextWait, byteCount);
+    }
   }
 
   /** Called once, after the request's last submission. */

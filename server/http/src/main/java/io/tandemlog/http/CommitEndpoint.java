@@ -63,7 +63,8 @@ final class CommitEndpoint {
         new CommitCharge(
             call.services.commitShares(),
             RequestChecks.findCredential(call.request.headers()),
-            client);
+            client,
+            call.channel.eventLoop());
   }
 
   static void commit(HttpCall call) {

@@ -200,7 +200,7 @@ class CommitCommandTest {
     assertThat(results)
         .map(result -> result.contains("ABORTED"))
         .containsExactly(false, true, false);
-    assertThat(results.get(1)).contains("run the command again from that line on");
+    assertThat(results.get(1)).contains("repeat only the lines with a retryable result");
   }
 
   @Test

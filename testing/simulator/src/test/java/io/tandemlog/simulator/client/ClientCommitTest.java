@@ -8,6 +8,7 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.client.TransactionSeries;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -180,6 +181,24 @@ class ClientCommitTest extends ScriptedClientFixture {
     expectCommits("b:2<0", "c:3<2").forEach(commit -> commit.answerAborted(ErrorCode.CONFLICT));
     expectCommits("b:4<0").getFirst().answerCommitted(1);
     expectCommits("c:5<0", "d:6<5");
+  }
+
+  @Test
+  void holdsACursorBehindARemovalOnAnotherStream() {
+    client.commit(createAppend("s", "a").removeCursor("other", "old").build());
+    client.commit(createAppend("s", "b").setCursor("other", "new", 1).build());
+    expectCommits("a:1<0").getFirst().answerAborted(ErrorCode.STREAM_DELETED);
+    expectCommits("b:2<0");
+  }
+
+  @Test
+  void continuesASeriesAfterADeniedKeyedTransaction() {
+    ErrorDetail denial = ErrorDetail.of(ErrorCode.PERMISSION_DENIED, "denied");
+    cluster.commitHandler = commit -> commit.answer(CommitStatus.REFUSED, denial::write);
+    TransactionSeries series = new TransactionSeries("s");
+    Transaction keyed = series.createBuilder().append("s", "a").idempotencyKey("k").build();
+    assertThat(awaitError(client.commit(keyed)).getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(series.isStopped()).isFalse();
   }
 
   @Test

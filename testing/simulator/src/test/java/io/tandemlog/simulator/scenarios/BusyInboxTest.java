@@ -95,6 +95,28 @@ class BusyInboxTest extends TwoPartitionFixture {
   }
 
   @Test
+  void duplicatesAndFinalFailuresRefuseNoHeldSuccessor() {
+    scenario.commit(client, appendToAll("keyed", sender, receiver).idempotencyKey("key"));
+    commitFromOtherSenders();
+    var duplicate =
+        client.commit(appendToAll("keyed", sender, receiver).idempotencyKey("key").build());
+    var failure =
+        client.commit(
+            appendToAll("failed", receiver)
+                .append(sender, "x")
+                .expectOffset(99)
+                .sender(sender)
+                .build());
+
+    submitBurst(3).forEach(cluster::waitFor);
+
+    assertThat(cluster.waitFor(duplicate).isDuplicate()).isTrue();
+    assertThat(failure).isCompletedExceptionally();
+    assertThat(scenario.getCount("commit.held_for_predecessor")).isPositive();
+    assertThat(scenario.getCount("commit.refused_by_gateway.ABORTED")).isZero();
+  }
+
+  @Test
   void fastSenderStopsWaitingForResults() {
     commitFromOtherSenders();
     scenario.network.setExtraDelay(participant.getHost(), 5 * MILLISECOND);

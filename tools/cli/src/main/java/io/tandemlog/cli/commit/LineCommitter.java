@@ -195,7 +195,7 @@ final class LineCommitter {
         ErrorCode.ABORTED,
         "an earlier line of sender \""
             + sender
-            + "\" was not committed; run the command again from that line on");
+            + "\" was not committed; repeat only the lines with a retryable result, in their order");
   }
 
   private void reportError(

@@ -222,10 +222,11 @@ public final class ConnectionCommits implements HeldCommits.Owner {
         output.sendTimestamp();
         access.hideUnreadableValues(reason).write(beginResult(sequence).writeByte(status));
         output.endFrame();
-        held.onNotCommitted(sequence);
+        held.onResult(sequence, /* isFinal= */ !reason.code().isRetryable());
         return;
       }
-      if (status != CommitStatus.EXPIRED && status != CommitStatus.RESEND) {
+      boolean isFinal = status != CommitStatus.EXPIRED && status != CommitStatus.RESEND;
+      if (isFinal) {
         upstream.observeTimestamp(body.getLong(body.readerIndex() + 1));
       }
       if (status == CommitStatus.COMMITTED) {
@@ -234,11 +235,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       }
       beginResult(sequence).writeBytes(body);
       output.endFrame();
-      if (status == CommitStatus.COMMITTED) {
-        held.onCommitted(sequence);
-      } else {
-        held.onNotCommitted(sequence);
-      }
+      held.onResult(sequence, isFinal);
     }
   }
 
@@ -535,7 +532,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     highestResentSequence = Math.max(highestResentSequence, transaction.sequence());
     beginResult(transaction.sequence()).writeByte(CommitStatus.RESEND);
     output.endFrame();
-    held.onNotCommitted(transaction.sequence());
+    held.onResult(transaction.sequence(), /* isFinal= */ false);
   }
 
   private void sendRefusal(long sequence, ErrorDetail error) {

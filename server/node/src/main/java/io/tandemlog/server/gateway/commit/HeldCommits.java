@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One connection's transactions that wait in the {@link CommitScheduler}.
  *
  * <p>A coordinator aborts a transaction whose predecessor it does not know. So a successor waits
- * while its predecessor is held, and is refused here if that does not commit.
+ * while its predecessor is held, and is refused here if that gets no final result.
  *
  * <p>A participant of a pipelined chain votes first, and is then blocked for as long as the
  * coordinator waits or is unavailable. So a successor waits for its predecessor's result if that
@@ -123,7 +123,9 @@ final class HeldCommits implements CommitScheduler.Sender {
     boolean mayBeInDoubt;
     boolean isBacklog;
 
-    /** Whether its ticket is queued only once its predecessor, which is in flight, commits. */
+    /**
+     * Whether its ticket is queued only once its predecessor, which is in flight, has its result.
+     */
     boolean awaitsResult;
 
     Held(Ticket ticket, Flow flow, long previousSequence, ByteBuf body) {
@@ -215,10 +217,15 @@ final class HeldCommits implements CommitScheduler.Sender {
     return true;
   }
 
-  /** Records that {@code sequence} has committed, so that a successor that waits for it is sent. */
-  void onCommitted(long sequence) {
+  /**
+   * Records that {@code sequence} has left the transactions in flight. Its held successors go on
+   * after a final result, such as a duplicate or a failed condition, and are refused otherwise.
+   */
+  void onResult(long sequence, boolean isFinal) {
     Held first = hasHeld() ? heldByPredecessor.get(sequence) : null;
-    if (first != null && first.awaitsResult) {
+    if (first != null && !isFinal) {
+      onRefused(sequence);
+    } else if (first != null && first.awaitsResult) {
       first.awaitsResult = false;
       for (Held held = first;
           held != null && first.chainDelayNanos < MAX_CHAIN_DELAY_NANOS;
@@ -304,13 +311,6 @@ final class HeldCommits implements CommitScheduler.Sender {
     refusedSequences.add(refuseSuccessors(sequence));
     if (refusedSequences.size() > MAX_REFUSED_SEQUENCES) {
       refusedSequences.removeFirstLong();
-    }
-  }
-
-  /** Records that {@code sequence} has left the transactions in flight without committing. */
-  void onNotCommitted(long sequence) {
-    if (heldByPredecessor.containsKey(sequence)) {
-      onRefused(sequence);
     }
   }
 
