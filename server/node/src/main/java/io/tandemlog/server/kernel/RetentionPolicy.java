@@ -19,25 +19,28 @@ import org.jspecify.annotations.Nullable;
  *     keep. They count as enforced until every partition has confirmed {@code version}.
  * @param recentChangeIds the ids of the last commands, so that a repeated one is not applied again
  * @param quotas in {@link QuotaRule#PREFIX_ORDER}
+ * @param fullPrefixes those of the quotas that were last measured as full, in the same order. They
+ *     change within a version, and only from format level 2.
  */
 public record RetentionPolicy(
     long version,
     List<RetentionRule> rules,
     List<RetentionRule> supersededRules,
     List<Long> recentChangeIds,
-    List<QuotaRule> quotas) {
+    List<QuotaRule> quotas,
+    List<String> fullPrefixes) {
   /** The policy of a new cluster. */
   public static final RetentionPolicy EMPTY = ofRules(List.of());
 
   /** The policy in metadata of release 0.1.0, whose rules are still in partition 0. */
   public static final RetentionPolicy UNMIGRATED =
-      new RetentionPolicy(0, List.of(), List.of(), List.of(), List.of());
+      new RetentionPolicy(0, List.of(), List.of(), List.of(), List.of(), List.of());
 
   private static final int MAX_RECENT_CHANGES = 128;
 
   /** Returns the first version of a policy. */
   public static RetentionPolicy ofRules(List<RetentionRule> rules) {
-    return new RetentionPolicy(1, rules, List.of(), List.of(), List.of());
+    return new RetentionPolicy(1, rules, List.of(), List.of(), List.of(), List.of());
   }
 
   public static RetentionPolicy fromProto(RetentionPolicyProto proto) {
@@ -46,7 +49,8 @@ public record RetentionPolicy(
         proto.getRulesList().stream().map(RetentionRule::fromProto).toList(),
         proto.getSupersededRulesList().stream().map(RetentionRule::fromProto).toList(),
         List.copyOf(proto.getRecentChangeIdsList()),
-        proto.getQuotasList().stream().map(QuotaRule::fromProto).toList());
+        proto.getQuotasList().stream().map(QuotaRule::fromProto).toList(),
+        List.copyOf(proto.getFullPrefixesList()));
   }
 
   public RetentionPolicyProto toProto() {
@@ -56,6 +60,7 @@ public record RetentionPolicy(
         .addAllSupersededRules(supersededRules.stream().map(RetentionRule::toProto).toList())
         .addAllRecentChangeIds(recentChangeIds)
         .addAllQuotas(quotas.stream().map(QuotaRule::toProto).toList())
+        .addAllFullPrefixes(fullPrefixes)
         .build();
   }
 
@@ -99,7 +104,12 @@ public record RetentionPolicy(
       }
     }
     return new RetentionPolicy(
-        version + 1, List.copyOf(newRules), List.copyOf(superseded), recentChangeIds, quotas);
+        version + 1,
+        List.copyOf(newRules),
+        List.copyOf(superseded),
+        recentChangeIds,
+        quotas,
+        fullPrefixes);
   }
 
   /** Returns the quota for exactly {@code prefix}. */
@@ -125,7 +135,17 @@ public record RetentionPolicy(
                 Stream.of(quota).filter(QuotaRule::hasLimit))
             .sorted(QuotaRule.PREFIX_ORDER)
             .toList();
-    return new RetentionPolicy(version + 1, rules, supersededRules, recentChangeIds, newQuotas);
+    List<String> newFullPrefixes =
+        fullPrefixes.stream()
+            .filter(
+                prefix -> !prefix.equals(quota.prefix()) || quota.isFullAfter(findQuota(prefix)))
+            .toList();
+    return new RetentionPolicy(
+        version + 1, rules, supersededRules, recentChangeIds, newQuotas, newFullPrefixes);
+  }
+
+  public RetentionPolicy withFullPrefixes(List<String> prefixes) {
+    return new RetentionPolicy(version, rules, supersededRules, recentChangeIds, quotas, prefixes);
   }
 
   /**
@@ -143,7 +163,8 @@ public record RetentionPolicy(
         selected.rules,
         selected.supersededRules,
         selected.recentChangeIds,
-        selected.quotas);
+        selected.quotas,
+        selected.fullPrefixes);
   }
 
   /** Returns this version with a record of the command that created it. */
@@ -152,12 +173,12 @@ public record RetentionPolicy(
         Stream.concat(Stream.of(changeId), recentChangeIds.stream())
             .limit(MAX_RECENT_CHANGES)
             .toList();
-    return new RetentionPolicy(version, rules, supersededRules, changeIds, quotas);
+    return new RetentionPolicy(version, rules, supersededRules, changeIds, quotas, fullPrefixes);
   }
 
   /** Returns this version once every partition has confirmed it. */
   public RetentionPolicy toConfirmed() {
-    return new RetentionPolicy(version, rules, List.of(), recentChangeIds, quotas);
+    return new RetentionPolicy(version, rules, List.of(), recentChangeIds, quotas, fullPrefixes);
   }
 
   public static List<RetentionRule> readRules(ByteBuf input) {

@@ -189,6 +189,42 @@ class QuotaTest {
   }
 
   @Test
+  void quotaStaysFullThroughARestartOfAllNodesAndAChangeOfItsRate() {
+    startCluster(3);
+    fillQuota();
+    Producer flood = new Producer(cluster.getNode(0), "a/", 1);
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(SETTLE_NANOS);
+    setQuota("'prefix':'a/','record_rate':1000,'max_stored':7000");
+
+    assertThat(flood.refusedCount).isPositive();
+    assertThat(flood.committedCount).isZero();
+  }
+
+  @Test
+  void trimsFreeAQuotaWhileAnotherPartitionIsUnavailable() {
+    scenario = new Scenario(1, ClusterSettings.createDefault(3, 3).withReplicaCount(1));
+    cluster = scenario.cluster;
+    SimulatedNode controller = cluster.findLeader(MessageTargets.CONTROLLER_GROUP);
+    SimulatedNode survivor = scenario.listOtherNodes(controller).getFirst();
+    String stream = scenario.findStream(survivor, "a/");
+    client = connectFailingFast(survivor);
+    setQuota("'prefix':'a/','max_stored':7000");
+    controller.kill();
+    scenario.runFor(SETTLE_NANOS);
+
+    for (int offset = 0; offset < 5; offset++) {
+      scenario.commit(client, appendToAll(KILOBYTE.repeat(3), stream));
+      cluster.waitFor(client.trim(stream, offset + 1));
+      scenario.runFor(SETTLE_NANOS);
+    }
+
+    assertThat(runQuotaCommand("")).contains("\"stored\":0}");
+  }
+
+  @Test
   void floodStopsSoonAfterTheStoredLimit() {
     startCluster(3);
     setQuota("'prefix':'a/','max_stored':500000");

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The cluster's use of its quotas, in the memory of the controller's leader for one leadership. It
@@ -49,10 +50,26 @@ final class QuotaLedger {
 
     long admittedStoredBytes;
 
+    /** The most that the partitions can hold which are missing from incomplete measurements. */
+    long unmeasuredBytes = Long.MAX_VALUE;
+
     Entry(QuotaRule rule, long nowNanos) {
       this.rule = rule;
       bytes = new Rate(rule.bytesPerSecond(), nowNanos);
       records = new Rate(rule.recordsPerSecond(), nowNanos);
+    }
+
+    boolean isFull() {
+      return rule.maxStoredBytes() > 0 && storedBytes >= rule.maxStoredBytes();
+    }
+
+    /**
+     * An incomplete measurement attributes the rest of the last total to the missing partitions.
+     */
+    void recordMeasurement(long measuredBytes, boolean isComplete) {
+      unmeasuredBytes =
+          isComplete ? Long.MAX_VALUE : Math.clamp(storedBytes - measuredBytes, 0, unmeasuredBytes);
+      storedBytes = measuredBytes + (isComplete ? 0 : unmeasuredBytes);
     }
   }
 
@@ -64,12 +81,17 @@ final class QuotaLedger {
     Map<String, Entry> entriesByPrefix = new HashMap<>();
     entries.forEach(entry -> entriesByPrefix.put(entry.rule.prefix(), entry));
     entries = new ArrayList<>();
+    Set<String> fullPrefixes = Set.copyOf(policy.fullPrefixes());
     for (QuotaRule rule : policy.quotas()) {
       Entry previous = entriesByPrefix.get(rule.prefix());
       Entry entry =
           previous != null && previous.rule.equals(rule) ? previous : new Entry(rule, nowNanos);
       if (previous != null && previous.rule.maxStoredBytes() > 0) {
         entry.storedBytes = previous.storedBytes;
+        // The next measurement lacks the last reports of the previous version.
+        entry.unmeasuredBytes = Long.MAX_VALUE;
+      } else if (fullPrefixes.contains(rule.prefix())) {
+        entry.storedBytes = rule.maxStoredBytes();
       }
       entries.add(entry);
     }
@@ -94,25 +116,31 @@ final class QuotaLedger {
       }
     }
     for (int index = 0; index < entries.size(); index++) {
-      long limit = entries.get(index).rule.maxStoredBytes();
-      if (limit > 0 && entries.get(index).storedBytes >= limit) {
+      if (entries.get(index).isFull()) {
         answer.addFullIndexes(index);
       }
     }
     return answer.build();
   }
 
-  /** An incomplete measurement can only raise the stored bytes. */
-  PolicyStore.StoredBytesListener startMeasurement() {
+  List<String> listFullPrefixes() {
+    return entries.stream().filter(Entry::isFull).map(entry -> entry.rule.prefix()).toList();
+  }
+
+  /**
+   * @param knowsFullQuotas whether the policy names the full quotas. Otherwise only a complete
+   *     measurement lets this ledger free one.
+   */
+  PolicyStore.StoredBytesListener startMeasurement(boolean knowsFullQuotas) {
     List<Entry> measured = entries;
     long[] startBytes = measured.stream().mapToLong(entry -> entry.admittedStoredBytes).toArray();
     return (totalBytes, isComplete) -> {
       for (int index = 0; index < measured.size(); index++) {
         Entry entry = measured.get(index);
-        long storedBytes = totalBytes[index] + entry.admittedStoredBytes - startBytes[index];
-        entry.storedBytes = isComplete ? storedBytes : Math.max(storedBytes, entry.storedBytes);
+        entry.recordMeasurement(
+            totalBytes[index] + entry.admittedStoredBytes - startBytes[index], isComplete);
       }
-      isMeasured |= isComplete;
+      isMeasured |= isComplete || knowsFullQuotas;
     };
   }
 

@@ -12,6 +12,7 @@ import io.tandemlog.server.kernel.quota.QuotaAccount;
 import io.tandemlog.server.kernel.quota.QuotaTable;
 import io.tandemlog.server.kernel.schema.QuotaBalancesProto;
 import io.tandemlog.server.kernel.schema.QuotaReportProto;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -61,9 +62,12 @@ public final class QuotaReporter {
     if (newPolicy.equals(policy) || (newPolicy.quotas().isEmpty() && policy.quotas().isEmpty())) {
       return;
     }
-    policy = newPolicy;
     QuotaTable newTable =
-        table.withRules(policy.version(), policy.quotas(), this::onResumed, context.getNanos());
+        table.withRules(
+            newPolicy.version(), newPolicy.quotas(), this::onResumed, context.getNanos());
+    newTable.adoptFullPrefixes(
+        Set.copyOf(policy.fullPrefixes()), Set.copyOf(newPolicy.fullPrefixes()));
+    policy = newPolicy;
     table = newTable;
     views.publishUpdate(view -> view.setQuotas(newTable));
     nextIdleReportNanos = context.getNanos();

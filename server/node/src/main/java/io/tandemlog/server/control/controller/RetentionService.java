@@ -5,6 +5,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.routing.RouteTable;
 import io.tandemlog.server.kernel.ArchiveId;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
@@ -160,7 +161,26 @@ public final class RetentionService implements PolicyStore {
 
   @Override
   public StoredBytesListener startMeasurement(RetentionPolicy policy) {
-    return getLedger(policy).startMeasurement();
+    boolean storesFullQuotas =
+        controller.getKnownMetadata().formatLevel() >= FormatLevel.RELEASE_0_3_1;
+    StoredBytesListener listener = getLedger(policy).startMeasurement(storesFullQuotas);
+    return (totalBytes, isComplete) -> {
+      listener.onMeasured(totalBytes, isComplete);
+      if (storesFullQuotas) {
+        storeFullPrefixes();
+      }
+    };
+  }
+
+  /** Lets a node that restarts, and the next leader, start from the quotas that are full now. */
+  private void storeFullPrefixes() {
+    RetentionPolicy policy = getLeaderPolicy();
+    if (policy != null) {
+      List<String> prefixes = getLedger(policy).listFullPrefixes();
+      if (!prefixes.equals(policy.fullPrefixes())) {
+        replacePolicy(policy, policy.withFullPrefixes(prefixes));
+      }
+    }
   }
 
   @Override

@@ -101,6 +101,7 @@ final class LegacyMetadataDecoder {
         Decoder.readList(input, RetentionRule::read),
         Decoder.readList(input, RetentionRule::read),
         Decoder.readList(input, Wire::readVarint),
+        List.of(),
         List.of());
   }
 }

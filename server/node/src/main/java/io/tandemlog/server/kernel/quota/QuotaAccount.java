@@ -110,6 +110,10 @@ public final class QuotaAccount {
     }
   }
 
+  boolean isFull() {
+    return isFull;
+  }
+
   void setFull(boolean isFull) {
     this.isFull = isFull;
   }

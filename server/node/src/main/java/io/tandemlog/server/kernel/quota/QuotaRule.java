@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tandemlog.server.kernel.schema.QuotaRuleProto;
 import java.util.Arrays;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits for all streams with {@code prefix} together, in the whole cluster. A limit of 0 is off.
@@ -32,6 +33,11 @@ public record QuotaRule(
         .setRecordsPerSecond(recordsPerSecond)
         .setMaxStoredBytes(maxStoredBytes)
         .build();
+  }
+
+  /** Returns whether this quota is full if it replaces {@code fullQuota}, which is full. */
+  public boolean isFullAfter(@Nullable QuotaRule fullQuota) {
+    return fullQuota != null && maxStoredBytes > 0 && maxStoredBytes <= fullQuota.maxStoredBytes;
   }
 
   public boolean hasLimit() {

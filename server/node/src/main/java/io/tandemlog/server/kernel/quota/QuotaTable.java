@@ -2,10 +2,12 @@ package io.tandemlog.server.kernel.quota;
 
 import io.tandemlog.server.kernel.schema.QuotaBalancesProto;
 import io.tandemlog.server.kernel.schema.QuotaReportProto;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -20,17 +22,30 @@ public record QuotaTable(long policyVersion, QuotaIndex index, List<QuotaAccount
    */
   public QuotaTable withRules(
       long version, List<QuotaRule> rules, Consumer<QuotaAccount> resumeListener, long nowNanos) {
-    Map<QuotaRule, QuotaAccount> accountsByRule = new HashMap<>();
-    accounts.forEach(account -> accountsByRule.put(account.rule, account));
-    return new QuotaTable(
-        version,
-        new QuotaIndex(rules),
-        rules.stream()
-            .map(
-                rule ->
-                    accountsByRule.computeIfAbsent(
-                        rule, _ -> new QuotaAccount(rule, resumeListener, nowNanos)))
-            .toList());
+    Map<String, QuotaAccount> accountsByPrefix = new HashMap<>();
+    accounts.forEach(account -> accountsByPrefix.put(account.rule.prefix(), account));
+    List<QuotaAccount> newAccounts = new ArrayList<>();
+    for (QuotaRule rule : rules) {
+      QuotaAccount previous = accountsByPrefix.get(rule.prefix());
+      if (previous != null && previous.rule.equals(rule)) {
+        newAccounts.add(previous);
+      } else {
+        QuotaAccount account = new QuotaAccount(rule, resumeListener, nowNanos);
+        account.setFull(previous != null && previous.isFull() && rule.isFullAfter(previous.rule));
+        newAccounts.add(account);
+      }
+    }
+    return new QuotaTable(version, new QuotaIndex(rules), List.copyOf(newAccounts));
+  }
+
+  /** Applies only the differences between the two sets, because the leader's answers are newer. */
+  public void adoptFullPrefixes(Set<String> previousPrefixes, Set<String> prefixes) {
+    for (QuotaAccount account : accounts) {
+      boolean isFull = prefixes.contains(account.rule.prefix());
+      if (isFull != previousPrefixes.contains(account.rule.prefix())) {
+        account.setFull(isFull);
+      }
+    }
   }
 
   /** Takes the unreported use of the accounts that {@code filter} accepts. */
