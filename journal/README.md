@@ -52,9 +52,11 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Follows that never caught up](decisions/catch-up-convergence.md) | Current |
 | [One very busy stream](decisions/hot-stream.md) | Current |
 | [Reads during trims and cursor changes](decisions/snapshot-reads.md) | Current |
-| [Each stat and each listing is one snapshot](decisions/stat-and-listing-snapshots.md) | Current |
+| [Each stat and each listing is one snapshot](decisions/stat-and-listing-snapshots.md) | Partly current. Its inexact later pages are superseded by the next entry. |
+| [A call on a prefix is exact or fails](decisions/exact-prefix-calls.md) | Current |
 | [Listing streams](decisions/stream-listing.md) | Current |
 | [Finding the streams with a prefix](decisions/name-watch.md) | Current |
+| [The gateway states where a watched stream starts](decisions/watch-states-starts.md) | Current |
 | [Reads by time and by prefix](decisions/reads-by-time-and-prefix.md) | Current |
 | [Consumer groups](decisions/consumer-groups.md) | Current |
 

@@ -87,9 +87,9 @@ async def test_forgets_deleted_streams(real_client, monkeypatch):
         assert len(follow._watch.entries) < 15
 
 
-async def test_expired_stream_ends_and_is_followed_again_after_an_early_announcement(
-    cluster, client, monkeypatch
-):
+@pytest.fixture
+def announce_name(cluster, monkeypatch):
+    """Makes the gateway accept watches, and returns a function that announces the stream "a"."""
     on_frame = FakeGateway._on_frame
     monkeypatch.setattr(
         FakeGateway,
@@ -97,10 +97,17 @@ async def test_expired_stream_ends_and_is_followed_again_after_an_early_announce
         lambda self, kind, body: kind in (WATCH_OPEN, WATCH_CLOSE) or on_frame(self, kind, body),
     )
 
-    def announce_name(offset):
-        fields = encode_varints(1, 0, 1) + encode_string("a") + encode_varints(offset, offset + 1)
+    def send_names(offset, flags=0):
+        fields = encode_varints(1, flags, 1) + encode_string("a")
+        fields += encode_varints(offset, offset + 1) + encode_string("")
         cluster.gateway.send_frame(WATCH_NAMES, fields)
 
+    return send_names
+
+
+async def test_expired_stream_ends_and_is_followed_again_after_an_early_announcement(
+    cluster, client, announce_name
+):
     cluster.append_records("a", 1)
     follow = client.follow_prefix("")
     announce_name(0)
@@ -114,6 +121,49 @@ async def test_expired_stream_ends_and_is_followed_again_after_an_early_announce
         while type(await anext(events)) is not Ended:
             pass
         assert type(await anext(events)) is Opened
+
+
+async def test_new_stream_of_a_follow_from_a_time_starts_at_its_start_offset(
+    cluster, client, announce_name
+):
+    cluster.append_records("a", 3)
+    follow = client.follow_prefix("", Position.time(2**60))
+    announce_name(1)
+    assert await take_records(follow, 2) == ["a@1", "a@2"]
+
+
+async def test_ended_stream_is_checked_after_each_change_of_history(cluster, client, announce_name):
+    cluster.append_records("a", 1)
+    follow = client.follow_prefix("")
+    announce_name(0)
+    assert await take_records(follow, 1) == ["a@0"]
+    ended_follow = cluster.gateway.find_follow("a")
+    cluster.gateway.end_follow(ended_follow, ErrorCode.STREAM_CLOSED)
+    events = follow.iterate_events()
+    async with asyncio.timeout(30):
+        while type(await anext(events)) is not Ended:
+            pass
+        next_event = asyncio.ensure_future(anext(events))
+        for code in (ErrorCode.STREAM_CLOSED, ErrorCode.HISTORY_CHANGED):
+            while "a" in follow:
+                await asyncio.sleep(0.01)
+            announce_name(0, _watches._HISTORY_CHANGED_FLAG)
+            while "a" not in follow or follow._members["a"].opened_history is None:
+                await asyncio.sleep(0.01)
+            assert follow._members["a"].start.history.end_offset == 1
+            cluster.gateway.end_follow(cluster.gateway.find_follow("a"), code)
+        assert (await next_event).error.code == ErrorCode.HISTORY_CHANGED
+
+
+async def test_listing_requests_its_pages_before_the_loop_needs_them(real_client):
+    await append_records(real_client, "ahead/a", "ahead/b", "ahead/c")
+    listing = real_client.list_streams("ahead/", page_size=1)
+    assert (await anext(listing)).name == "ahead/a"
+    async with asyncio.timeout(30):
+        while listing._pages._has_unrequested_page:
+            await asyncio.sleep(0.01)
+    await real_client.close()
+    assert [summary.name async for summary in listing] == ["ahead/b", "ahead/c"]
 
 
 async def test_refuses_invalid_arguments(real_client):

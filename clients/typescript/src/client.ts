@@ -17,7 +17,9 @@ import {
 } from "./limits.js";
 import {
   deleteStreams,
+  iterateNamedStates,
   iteratePages,
+  iteratePrefixStates,
   listLags,
   type StreamLag,
   type StreamSummary,
@@ -41,6 +43,7 @@ import { WatchTable } from "./watches.js";
 import { FrameType, Writer } from "./wire.js";
 
 const MAX_READ_STREAMS = 100_000;
+const LISTED_OFFSET_TAG = 1;
 const NO_LIMIT = Number.MAX_SAFE_INTEGER - 1;
 
 export interface ClientSettings {
@@ -309,19 +312,19 @@ export class Client {
 
   /** Yields one snapshot of `streams`, stream by stream, in bounded memory. */
   read(streams: string | string[], options: ReadOptions = {}): AsyncGenerator<StreamRecord, void> {
-    const page = Array.from(new Set([streams].flat()), (name) => ({ name: checkStreamName(name) }));
-    checkLimit("stream count of a read", page.length, MAX_READ_STREAMS);
-    return this.#createReader(options).iterateRecords(page.length > 0 ? [page] : []);
+    const names = Array.from(new Set([streams].flat()), (name) => checkStreamName(name));
+    checkLimit("stream count of a read", names.length, MAX_READ_STREAMS);
+    return this.#createReader(options).iterateRecords((bounds) =>
+      iterateNamedStates(this.#createSender({ timeoutMs: options.timeoutMs }), names, bounds),
+    );
   }
 
-  /**
-   * Like `read`, for any number of streams whose names start with `prefix`, in byte order. It omits
-   * the records that are trimmed before their page of 10,000 streams is read.
-   */
+  /** Like `read`, for any number of streams whose names start with `prefix`, in byte order. */
   readPrefix(prefix: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord, void> {
-    const { timeoutMs } = checkOptions(options, READ_OPTION_TYPES);
-    const pages = iteratePages(this.#createSender({ timeoutMs }), checkPrefix(prefix));
-    return this.#createReader(options).iterateRecords(pages);
+    checkPrefix(prefix);
+    return this.#createReader(options).iterateRecords((bounds) =>
+      iteratePrefixStates(this.#createSender({ timeoutMs: options.timeoutMs }), prefix, bounds),
+    );
   }
 
   /** Yields one snapshot of the streams whose names start with `prefix`, in byte order. */
@@ -330,7 +333,7 @@ export class Client {
       yield* page;
   }
 
-  /** Returns the streams whose next offset is furthest above `cursor`, largest first. */
+  /** Returns the streams with the most records from `cursor` on, as one snapshot. */
   async listLags(
     prefix: string,
     cursor: string,
@@ -370,7 +373,9 @@ export class Client {
   async deletePrefix(prefix: string, options: CallOptions = {}): Promise<number> {
     const pages = iteratePages(this.#createSender(options), checkName("prefix", prefix));
     return this.#runCall(options, () =>
-      deleteStreams(pages, (stream) => this.delete(stream, options)),
+      deleteStreams(pages, ({ name, nextOffset }) =>
+        this.#changeStream(FrameType.DELETE, name, [], options, nextOffset),
+      ),
     );
   }
 
@@ -398,17 +403,12 @@ export class Client {
         `${start.history ? "from" : "to"} names a history, which only a follow checks`,
       );
     }
-    return new SnapshotReader(
-      this.#gateway,
-      this.#consumerContext,
-      this.#createSender({ timeoutMs }),
-      {
-        start,
-        end,
-        limitPerStream: checkRange("limitPerStream", options.limitPerStream ?? NO_LIMIT, 0),
-        timeoutMs: checkTimeout("timeoutMs", timeoutMs),
-      },
-    );
+    return new SnapshotReader(this.#gateway, this.#consumerContext, {
+      start,
+      end,
+      limitPerStream: checkRange("limitPerStream", options.limitPerStream ?? NO_LIMIT, 0),
+      timeoutMs: checkTimeout("timeoutMs", timeoutMs),
+    });
   }
 
   #changeStream(
@@ -416,16 +416,18 @@ export class Client {
     stream: string,
     offsets: number[],
     options: CallOptions,
+    listedOffset?: number,
   ): Promise<StreamState> {
     return this.#runCall(options, (timeoutMs) => {
       const body = new Writer().writeString(checkStreamName(stream));
       for (const offset of offsets) body.writeVarints(checkRange("offset", offset, 0));
-      return this.#requests.sendRequest(
-        type,
-        body.writeInt64(this.#gateway.seenTimestamp),
-        timeoutMs,
-        readState,
-      );
+      body.writeInt64(this.#gateway.seenTimestamp);
+      if (listedOffset !== undefined)
+        body.writeTaggedField(
+          LISTED_OFFSET_TAG,
+          new Writer().writeVarints(listedOffset).getBytes(),
+        );
+      return this.#requests.sendRequest(type, body, timeoutMs, readState);
     });
   }
 

@@ -26,7 +26,8 @@ interface QueueNode {
 
 /**
  * The queue between some subscriptions and the loop that iterates over them. While it is full, a
- * subscription that receives a record is closed, so its backlog stays in the log.
+ * subscription that receives a record is closed, so its backlog stays in the log. While any is
+ * paused in that way, the others pause instead of getting more credit, so that all take turns.
  */
 export abstract class Consumer implements SubscriptionOwner {
   /** @internal */
@@ -37,6 +38,9 @@ export abstract class Consumer implements SubscriptionOwner {
   readonly byteWindow = 1 << 20;
   protected readonly context: ConsumerContext;
   readonly #pausedSubscriptions = new Set<Subscription>();
+  /** The paused ones that have queued no record since they last resumed. They resume first. */
+  readonly #starvedSubscriptions = new Set<Subscription>();
+  readonly #resumedWithoutRecord = new WeakSet<Subscription>();
   #head: QueueNode | undefined;
   #tail: QueueNode | undefined;
   #queuedBytes = 0;
@@ -64,6 +68,7 @@ export abstract class Consumer implements SubscriptionOwner {
     this.#error = error;
     this.#head = this.#tail = undefined;
     this.#pausedSubscriptions.clear();
+    this.#starvedSubscriptions.clear();
     this.context.consumers.delete(this);
     this.closeSubscriptions();
     this.#changed.notifyAll();
@@ -72,8 +77,17 @@ export abstract class Consumer implements SubscriptionOwner {
   /** @internal */
   admitRecord(subscription: Subscription): boolean {
     const hasRoom = this.#queuedBytes < this.context.bufferLimitBytes;
-    if (!hasRoom) this.#pausedSubscriptions.add(subscription);
+    const isFirstRecord = this.#resumedWithoutRecord.delete(subscription);
+    if (!hasRoom)
+      (isFirstRecord ? this.#starvedSubscriptions : this.#pausedSubscriptions).add(subscription);
     return hasRoom;
+  }
+
+  /** @internal */
+  admitCredit(subscription: Subscription): boolean {
+    const isAdmitted = this.#pausedSubscriptions.size + this.#starvedSubscriptions.size === 0;
+    if (!isAdmitted) this.#pausedSubscriptions.add(subscription);
+    return isAdmitted;
   }
 
   /** @internal */
@@ -108,7 +122,7 @@ export abstract class Consumer implements SubscriptionOwner {
           if (2 * this.#queuedBytes <= this.context.bufferLimitBytes) this.#resumeSubscriptions(1);
           yield node.event;
         } else {
-          this.#resumeSubscriptions(this.#pausedSubscriptions.size);
+          this.#resumeSubscriptions(Number.POSITIVE_INFINITY);
           await this.#changed.waitForChange();
         }
       }
@@ -120,10 +134,13 @@ export abstract class Consumer implements SubscriptionOwner {
 
   #resumeSubscriptions(maxCount: number): void {
     let count = 0;
-    for (const subscription of this.#pausedSubscriptions) {
-      if (count++ === maxCount) return;
-      this.#pausedSubscriptions.delete(subscription);
-      this.context.subscriptions.openSubscription(subscription);
+    for (const subscriptions of [this.#starvedSubscriptions, this.#pausedSubscriptions]) {
+      for (const subscription of subscriptions) {
+        if (count++ === maxCount) return;
+        subscriptions.delete(subscription);
+        this.#resumedWithoutRecord.add(subscription);
+        this.context.subscriptions.openSubscription(subscription);
+      }
     }
   }
 }

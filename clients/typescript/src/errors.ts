@@ -26,6 +26,7 @@ export const ERROR_CODES = [
   "RECORD_DAMAGED",
   "STREAM_CLOSED",
   "QUOTA_EXCEEDED",
+  "SNAPSHOT_EXPIRED",
 ] as const;
 
 export type ErrorCode = (typeof ERROR_CODES)[number];

@@ -12,6 +12,12 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   readonly #start: Start;
   readonly #names: NameTracker;
   readonly #subscriptions = new Map<string, Subscription>();
+  /** The position after the last record of each stream that has ended normally. */
+  readonly #endPositions = new Map<string, Start>();
+  /** By stream, the offset at which it continues an ended follow, so that the leader checks it. */
+  readonly #checkedOffsets = new Map<string, number>();
+  /** The streams that existed at the start, and whose follows have neither opened nor ended. */
+  readonly #unopenedStreams = new Set<string>();
 
   /** @internal */
   constructor(
@@ -28,15 +34,20 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
       watches,
       prefix,
       {
+        needsStartOffsets: true,
         onStreamFound: (stream, firstOffset, nextOffset, isInitial) =>
-          this.#openStream(stream, this.#getStart(firstOffset, nextOffset, isInitial)),
-        onListed: () => this.markOpened(),
+          this.#openFoundStream(stream, firstOffset, nextOffset, isInitial),
+        onStreamForgotten: (stream) => this.#endPositions.delete(stream),
+        onListed: () => this.#reportIfOpened(),
         onWatchFailed: (error) => this.close(error),
         isFollowing: (stream) => this.#subscriptions.has(stream),
       },
       startsByStream.keys(),
     );
-    for (const [stream, streamStart] of startsByStream) this.#openStream(stream, streamStart);
+    for (const [stream, streamStart] of startsByStream) {
+      this.#unopenedStreams.add(stream);
+      this.#openStream(stream, streamStart);
+    }
   }
 
   [Symbol.asyncIterator](): AsyncGenerator<FollowEvent, void> {
@@ -44,13 +55,27 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   }
 
   /** @internal */
+  override addEvent(event: FollowEvent, frameBytes?: number, onTaken?: () => void): void {
+    if (event.type !== "record") {
+      if (this.#unopenedStreams.delete(event.stream)) this.#reportIfOpened();
+      if (this.#checkedOffsets.has(event.stream)) return;
+    }
+    super.addEvent(event, frameBytes, onTaken);
+  }
+
+  /** @internal */
   onEnded(subscription: Subscription, error: TandemError): void {
     const stream = subscription.stream;
+    const isEndOfStream = error.code === "STREAM_CLOSED" || error.code === "STREAM_DELETED";
+    const isRepeated =
+      isEndOfStream && this.#checkedOffsets.get(stream) === subscription.start.value;
     this.#subscriptions.delete(stream);
-    this.addEvent({ type: "ended", stream, error });
+    this.#checkedOffsets.delete(stream);
+    if (!isRepeated) this.addEvent({ type: "ended", stream, error });
     if (error.code === "OFFSET_TRIMMED") {
       this.#openStream(stream, { kind: StartKind.EARLIEST, value: 0 });
-    } else if (error.code === "STREAM_CLOSED" || error.code === "STREAM_DELETED") {
+    } else if (isEndOfStream) {
+      this.#endPositions.set(stream, subscription.start);
       this.#names.markEnded(stream, subscription.getNextOffset());
     }
   }
@@ -62,19 +87,31 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
     this.#subscriptions.clear();
   }
 
+  #reportIfOpened(): void {
+    if (this.#names.hasCaughtUp && this.#unopenedStreams.size === 0) this.markOpened();
+  }
+
+  #openFoundStream(
+    stream: string,
+    firstOffset: number,
+    nextOffset: number,
+    isInitial: boolean,
+  ): void {
+    const endPosition = this.#endPositions.get(stream);
+    if (this.#endPositions.delete(stream) && nextOffset <= firstOffset)
+      this.#checkedOffsets.set(stream, firstOffset);
+    if (isInitial) this.#unopenedStreams.add(stream);
+    this.#openStream(stream, endPosition ?? this.#getStart(firstOffset, nextOffset, isInitial));
+  }
+
   /** A stream that appears later starts at an offset, so that a trim is reported. */
   #getStart(firstOffset: number, nextOffset: number, isInitial: boolean): Start {
     const { kind, value } = this.#start;
-    if (
-      kind === StartKind.CURSOR ||
-      kind === StartKind.TIME ||
-      (isInitial && kind === StartKind.EARLIEST)
-    )
-      return this.#start;
-    return {
-      kind: StartKind.OFFSET,
-      value: isInitial ? Math.max(firstOffset, nextOffset - value) : firstOffset,
-    };
+    if (kind === StartKind.CURSOR) return this.#start;
+    if (!isInitial) return { kind: StartKind.OFFSET, value: firstOffset };
+    return kind === StartKind.TAIL || kind === StartKind.LAST
+      ? { kind: StartKind.OFFSET, value: Math.max(firstOffset, nextOffset - value) }
+      : this.#start;
   }
 
   #openStream(stream: string, start: Start): void {

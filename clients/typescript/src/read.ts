@@ -1,15 +1,13 @@
 import type { GatewayConnection } from "./connection.js";
 import type { ConsumerContext } from "./consumer.js";
 import { createTimeoutError, TandemError } from "./errors.js";
-import { resolveStart, type SnapshotEntry, statStreams } from "./listing.js";
+import { MAX_SNAPSHOT_COUNT, resolveStart, type SnapshotEntry, type StatePage } from "./listing.js";
 import { type History, type Start, StartKind, UNKNOWN_STAMP } from "./position.js";
 import type { StreamRecord } from "./record.js";
-import type { RequestSender } from "./requests.js";
 import { ChangeSignal } from "./signal.js";
 import { type FollowEvent, Subscription, type SubscriptionOwner } from "./subscriptions.js";
 
 const MAX_OPEN_RANGES = 2048;
-const MAX_SNAPSHOT_COUNT = 8;
 /** The estimated memory of a queued record, beside its frame. */
 const RECORD_OVERHEAD_BYTES = 512;
 
@@ -20,8 +18,8 @@ export interface ReadQuery {
   timeoutMs: number;
 }
 
-/** Streams that share one STAT. One with a `nextOffset` ends there at the latest. */
-export type ReadPage = { name: string; nextOffset?: number }[];
+/** Yields the pages of a new snapshot, whose states resolve `bounds`. */
+export type SnapshotSource = (bounds: Start[]) => AsyncIterable<StatePage>;
 
 /** The unread records of one stream. `history` ends where the read does. */
 interface Range {
@@ -68,7 +66,6 @@ class RangeQueue implements SubscriptionOwner {
 export class SnapshotReader {
   readonly #gateway: GatewayConnection;
   readonly #context: ConsumerContext;
-  readonly #sendRequest: RequestSender;
   readonly #query: ReadQuery;
   /** In reverse order. */
   #unopened: Range[] = [];
@@ -78,44 +75,43 @@ export class SnapshotReader {
   #tokenOpenLimit = MAX_OPEN_RANGES;
   #isContinued = false;
   #hasYielded = false;
+  /** Whether a start is invalid in the snapshot itself, so that another would not help. */
+  #isStartInvalid = false;
   #queuedBytes = 0;
   #receivedCount = 0;
   readonly #changed = new ChangeSignal();
   #closeReason: TandemError | undefined;
 
-  constructor(
-    gateway: GatewayConnection,
-    context: ConsumerContext,
-    sendRequest: RequestSender,
-    query: ReadQuery,
-  ) {
+  constructor(gateway: GatewayConnection, context: ConsumerContext, query: ReadQuery) {
     this.#gateway = gateway;
     this.#context = context;
-    this.#sendRequest = sendRequest;
     this.#query = query;
   }
 
   /**
    * A leader serves a snapshot's records after a trim, but not after a delete or an election. The
-   * read then takes a new snapshot, unless it has yielded a record of that page.
+   * read then takes a new snapshot, unless it has yielded a record.
    */
-  async *iterateRecords(
-    pages: AsyncIterable<ReadPage> | ReadPage[],
-  ): AsyncGenerator<StreamRecord, void> {
+  async *iterateRecords(source: SnapshotSource): AsyncGenerator<StreamRecord, void> {
     this.#context.consumers.add(this);
     try {
-      for await (const page of pages) {
-        await this.#takeSnapshot(page);
-        let snapshotCount = 1;
-        for (let queue = this.#openAhead(); queue; queue = this.#openAhead()) {
-          const error = queue.endError;
-          const record = this.#takeRecord(queue);
-          if (record) yield record;
-          else if (!error) await this.#waitForRecord(queue);
-          else if (error.code === "LIMIT_EXCEEDED") this.#reduceTokenOpenLimit(error);
-          else if (error.code !== "OFFSET_TRIMMED" || this.#hasYielded) throw error;
-          else if (snapshotCount++ === MAX_SNAPSHOT_COUNT) throw error;
-          else await this.#takeSnapshot(page);
+      for (let snapshotCount = 1; ; snapshotCount++) {
+        try {
+          for await (const page of source([this.#query.start, this.#query.end])) {
+            this.#planPage(page);
+            for (let queue = this.#openAhead(); queue; queue = this.#openAhead()) {
+              const error = queue.endError;
+              const record = this.#takeRecord(queue);
+              if (record) yield record;
+              else if (!error) await this.#waitForRecord(queue);
+              else if (error.code === "LIMIT_EXCEEDED") this.#reduceTokenOpenLimit(error);
+              else throw error;
+            }
+          }
+          return;
+        } catch (error) {
+          if (snapshotCount === MAX_SNAPSHOT_COUNT || !this.#canRestartAfter(error)) throw error;
+          this.#closeRangesFrom(0);
         }
       }
     } finally {
@@ -130,40 +126,33 @@ export class SnapshotReader {
     this.#changed.notifyAll();
   }
 
-  async #takeSnapshot(page: ReadPage): Promise<void> {
-    this.#closeRangesFrom(0);
-    const { start, end } = this.#query;
-    const { timestamp, entries } = await statStreams(
-      this.#sendRequest,
-      page.map(({ name }) => name),
-      [start, end].filter(({ kind }) => kind === StartKind.TIME).map(({ value }) => value),
-    );
-    this.#gateway.raiseSeenTimestamp(timestamp);
-    this.#unopened = entries
-      .map((entry, index) => this.#planRange(entry, page[index]?.nextOffset))
-      .filter((range) => range.offset < range.history.endOffset)
-      .reverse();
-    this.#hasYielded = false;
+  #canRestartAfter(error: unknown): boolean {
+    const code = error instanceof TandemError ? error.code : undefined;
+    const isStateLost = code === "OFFSET_TRIMMED" || code === "SNAPSHOT_EXPIRED";
+    return isStateLost && !this.#hasYielded && !this.#isStartInvalid;
   }
 
-  #planRange(
-    { stream, state, branch, timeOffsets }: SnapshotEntry,
-    maxEndOffset = state.nextOffset,
-  ): Range {
+  #planPage({ timestamp, entries }: StatePage): void {
+    this.#gateway.raiseSeenTimestamp(timestamp);
+    this.#unopened = entries
+      .map((entry) => this.#planRange(entry))
+      .filter((range) => range.offset < range.history.endOffset)
+      .reverse();
+  }
+
+  #planRange({ stream, state, branch, timeOffsets }: SnapshotEntry): Range {
     const { start, end, limitPerStream } = this.#query;
-    const limitEnd = (offset: number) => {
-      state.nextOffset = Math.max(state.firstOffset, Math.min(state.nextOffset, offset));
-    };
     const resolveBound = (bound: Start, timeOffset = 0) =>
       bound.kind === StartKind.TIME ? timeOffset : resolveStart(state, bound);
-    limitEnd(maxEndOffset);
-    limitEnd(resolveBound(end, timeOffsets.at(-1)));
+    const boundOffset = resolveBound(end, timeOffsets.at(-1));
+    state.nextOffset = Math.max(state.firstOffset, Math.min(state.nextOffset, boundOffset));
     const offset = resolveBound(start, timeOffsets[0]);
     if (offset < 0) {
       const message = `cursor "${start.cursor}" of stream "${stream}" is ${offset}, which is no offset`;
       throw new TandemError("INVALID_REQUEST", message, { stream, actualValue: BigInt(offset) });
     }
     if (offset < state.firstOffset) {
+      this.#isStartInvalid = true;
       throw new TandemError(
         "OFFSET_TRIMMED",
         `offset ${offset} of stream "${stream}" is ${state.isDeleted ? "deleted" : "trimmed"}; its first offset is ${state.firstOffset}`,

@@ -41,6 +41,8 @@ export interface SubscriptionOwner {
   readonly snapshot?: { readonly history: History; isPrefetch: boolean; isContinued: boolean };
   /** Returns false if it has no room for a record. It then opens `subscription` again later. */
   admitRecord(subscription: Subscription): boolean;
+  /** Returns false if others wait for their turn. It then opens `subscription` again later. */
+  admitCredit?(subscription: Subscription): boolean;
   /** `onTaken` returns the credit of a record. */
   addEvent(event: FollowEvent, frameBytes?: number, onTaken?: () => void): void;
   onEnded(subscription: Subscription, error: TandemError): void;
@@ -227,6 +229,10 @@ export class SubscriptionTable implements ConnectionListener {
       follow.subscription.openFollow === follow &&
       (2 * follow.takenCount >= RECORD_WINDOW || 2 * follow.takenBytes >= follow.byteWindow)
     ) {
+      if (follow.subscription.owner.admitCredit?.(follow.subscription) === false) {
+        this.closeSubscription(follow.subscription);
+        return;
+      }
       const targetWindow = follow.subscription.owner.getBusyByteWindow?.() ?? follow.byteWindow;
       const byteGrant = Math.max(0, follow.takenBytes + targetWindow - follow.byteWindow);
       follow.byteWindow += byteGrant - follow.takenBytes;

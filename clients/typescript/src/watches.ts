@@ -3,18 +3,25 @@ import type { TandemError } from "./errors.js";
 import { REFUSAL_DELAY_MS } from "./subscriptions.js";
 import { FrameType, type Reader, Writer } from "./wire.js";
 
-const [LISTED_FLAG, CAUGHT_UP_FLAG] = [1, 2];
+const [INITIAL_FLAG, CAUGHT_UP_FLAG, HISTORY_CHANGED_FLAG] = [1, 2, 4];
+const STATE_TAG = 1;
 
 export interface Announcement {
   stream: string;
   firstOffset: number;
   nextOffset: number;
-  isListed: boolean;
+  /** Whether the stream existed at the start. */
+  isInitial: boolean;
 }
 
 /** Receives each name with `prefix` at least once for each `watchId`. */
 export interface NameWatch {
   readonly prefix: string;
+  /** Whether the `firstOffset` of a name that is not initial must be its start offset. */
+  readonly needsStartOffsets: boolean;
+  /** That of the latest WATCH_NAMES. The next watch continues from it. */
+  state: Uint8Array;
+  onHistoryChanged(): void;
   onName(announcement: Announcement, watchId: number): void;
   onCaughtUp(watchId: number): void;
   onFailed(error: TandemError): void;
@@ -39,10 +46,10 @@ export class WatchTable implements ConnectionListener {
     this.#idsByWatch.set(watch, id);
     if (id !== 0) {
       this.#watchesById.set(id, watch);
-      this.#gateway.sendFrame(
-        FrameType.WATCH_OPEN,
-        new Writer().writeVarints(id).writeString(watch.prefix),
-      );
+      const value = new Writer().writeByte(Number(watch.needsStartOffsets)).writeBytes(watch.state);
+      const body = new Writer().writeVarints(id).writeString(watch.prefix);
+      body.writeTaggedField(STATE_TAG, value.getBytes());
+      this.#gateway.sendFrame(FrameType.WATCH_OPEN, body);
     }
   }
 
@@ -83,18 +90,15 @@ export class WatchTable implements ConnectionListener {
       return;
     }
     const flags = reader.readByte();
-    const isListed = (flags & LISTED_FLAG) !== 0;
-    for (let count = reader.readVarint(); count > 0; count--) {
-      watch.onName(
-        {
-          stream: reader.readString(),
-          firstOffset: reader.readVarint(),
-          nextOffset: reader.readVarint(),
-          isListed,
-        },
-        id,
-      );
-    }
+    const announcements = reader.readList(() => ({
+      stream: reader.readString(),
+      firstOffset: reader.readVarint(),
+      nextOffset: reader.readVarint(),
+      isInitial: (flags & INITIAL_FLAG) !== 0,
+    }));
+    watch.state = reader.readBytes();
+    for (const announcement of announcements) watch.onName(announcement, id);
+    if (flags & HISTORY_CHANGED_FLAG) watch.onHistoryChanged();
     if (flags & CAUGHT_UP_FLAG) watch.onCaughtUp(id);
   }
 

@@ -179,6 +179,10 @@ export class Reader {
     this.#index = index;
   }
 
+  readRemaining(): Uint8Array {
+    return this.readRaw(this.bytes.length - this.#index);
+  }
+
   hasRemaining(): boolean {
     return this.#index < this.bytes.length;
   }

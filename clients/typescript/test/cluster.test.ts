@@ -300,8 +300,8 @@ test("reads between positions and times, lists lags, and deletes a prefix", asyn
     (await takeRecords(client.follow("timed/b"), 2))[1]?.nextPosition,
   );
   assert.deepEqual(await client.listLags("timed/", "c"), [
-    { stream: "timed/b", nextOffset: 3, cursor: 0n, lag: 3n },
-    { stream: "timed/a", nextOffset: 3, cursor: 2n, lag: 1n },
+    { stream: "timed/b", nextOffset: 3, cursor: 0n, firstOffset: 1, lag: 2n },
+    { stream: "timed/a", nextOffset: 3, cursor: 2n, firstOffset: 0, lag: 1n },
   ]);
   await assert.rejects(client.deletePrefix(""), { code: "INVALID_REQUEST" });
   assert.equal(await client.deletePrefix("timed/"), 2);

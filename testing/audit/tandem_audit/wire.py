@@ -66,6 +66,7 @@ ERROR_NAMES = (
     "RECORD_DAMAGED",
     "STREAM_CLOSED",
     "QUOTA_EXCEEDED",
+    "SNAPSHOT_EXPIRED",
 )
 RETRYABLE_ERRORS = frozenset([*ERROR_NAMES[8:14], "TIMEOUT", "QUOTA_EXCEEDED"])
 START_KINDS = ("offset", "earliest", "tail", "last", "cursor")

@@ -3,20 +3,19 @@
 import asyncio
 import weakref
 from collections import deque
-from collections.abc import Mapping
 from contextlib import suppress
 from typing import NamedTuple, Protocol
 
 from ._follows import FollowTable
 from ._history import History
 from ._iterators import ResumableIterator, ResumableRequest
-from ._limits import MAX_INT64
 from ._subscription import INITIAL_WINDOW, Consumer, Subscription
 from .errors import ErrorCode, TandemError, create_trimmed_error
 from .values import Ended, Position, Record, StartKind, StreamState
 
 _MAX_PREFETCH_RECORDS = 4096
-_MAX_SNAPSHOT_COUNT = 8
+MAX_SNAPSHOT_COUNT = 8
+_RESTART_CODES = (ErrorCode.OFFSET_TRIMMED, ErrorCode.SNAPSHOT_EXPIRED)
 
 
 class StatResult(NamedTuple):
@@ -26,9 +25,7 @@ class StatResult(NamedTuple):
     branches: list[bytes]
     # For each state, the offset of each time in the request.
     time_offsets: list[int]
-    # The streams that must end earlier than their states say.
-    max_end_offsets: Mapping[str, int]
-    # Whether another snapshot follows this one.
+    # Whether the snapshot has a further page.
     has_more: bool = False
 
 
@@ -39,11 +36,11 @@ class ReadQuery(NamedTuple):
 
 
 class SnapshotSource(Protocol):
-    async def request_snapshot(self) -> StatResult:
-        """Returns a new snapshot of the current streams."""
+    async def request_page(self) -> StatResult:
+        """Returns the first page of a new snapshot, or the next after one with `has_more`."""
 
-    def advance_page(self) -> None:
-        """Moves to the next streams, after a snapshot with `has_more`."""
+    def close(self) -> None:
+        """Drops the current snapshot."""
 
 
 # A stream, its start offset, and the history that ends where the read does.
@@ -59,7 +56,7 @@ def plan_ranges(snapshot: StatResult, query: ReadQuery) -> deque[ReadRange]:
         snapshot.states.items(), snapshot.branches, strict=True
     ):
         time_offset = next(time_offsets) if starts_at_time else None
-        state = _limit_end(full_state, snapshot.max_end_offsets.get(stream, MAX_INT64))
+        state = full_state
         if not ends_at_tail:
             is_time = end.kind == StartKind.TIME
             state = _limit_end(state, next(time_offsets) if is_time else state.resolve_start(end))
@@ -108,7 +105,7 @@ class SnapshotReader(ResumableIterator[Record]):
         self._has_more = False
         self._timeout = timeout
         self._request = ResumableRequest[StatResult]()
-        self._snapshot_count = 0
+        self._snapshot_count = 1
         self._has_yielded = False
         self._is_continued_read = False
         self._max_open_count = _MAX_PREFETCH_RECORDS
@@ -119,23 +116,23 @@ class SnapshotReader(ResumableIterator[Record]):
         self._prefetch_count = 0
         # The total of the waits since the last record, including the cancelled ones.
         self._waited_seconds = 0.0
-        weakref.finalize(self, _close_abandoned_follows, table.loop, self._opened)
+        weakref.finalize(self, _close_abandoned_read, table.loop, self._opened, source)
 
     async def _take_item(self) -> Record | None:
         self._table.check_caller()
         while True:
             if self._unopened is None:
-                snapshot = await self._request.wait_for_result(self._source.request_snapshot)
+                try:
+                    snapshot = await self._request.wait_for_result(self._source.request_page)
+                except TandemError as error:
+                    self._restart_or_raise(error)
+                    continue
                 self._unopened = plan_ranges(snapshot, self._query)
                 self._has_more = snapshot.has_more
-                self._snapshot_count += 1
             if self._prefetch_count < _MAX_PREFETCH_RECORDS:
                 self._open_ahead(self._unopened)
             if not self._opened and self._has_more:
-                self._source.advance_page()
                 self._unopened = None
-                self._has_yielded = False
-                self._snapshot_count = 0
                 continue
             if not self._opened:
                 return None
@@ -190,9 +187,12 @@ class SnapshotReader(ResumableIterator[Record]):
         return True
 
     def _restart_or_raise(self, error: TandemError) -> None:
-        can_restart = not self._has_yielded and self._snapshot_count < _MAX_SNAPSHOT_COUNT
-        if error.code != ErrorCode.OFFSET_TRIMMED or not can_restart:
+        can_restart = not self._has_yielded and self._snapshot_count < MAX_SNAPSHOT_COUNT
+        if error.code not in _RESTART_CODES or not can_restart:
             raise error
+        self._snapshot_count += 1
+        self._request = ResumableRequest[StatResult]()
+        self._source.close()
         _close_follows(self._opened)
         self._unopened = None
         self._prefetch_count = 0
@@ -216,6 +216,7 @@ class SnapshotReader(ResumableIterator[Record]):
 
     def _release_resources(self) -> None:
         self._request.cancel()
+        self._source.close()
         _close_follows(self._opened)
 
 
@@ -229,7 +230,10 @@ def _close_follows(opened: deque[Subscription]) -> None:
         opened.popleft().consumer.close()
 
 
-def _close_abandoned_follows(loop: asyncio.AbstractEventLoop, opened: deque[Subscription]) -> None:
+def _close_abandoned_read(
+    loop: asyncio.AbstractEventLoop, opened: deque[Subscription], source: SnapshotSource
+) -> None:
     """The garbage collector calls this on any thread, and in the middle of any operation."""
-    if opened and not loop.is_closed():
+    if not loop.is_closed():
         loop.call_soon_threadsafe(_close_follows, opened)
+        loop.call_soon_threadsafe(source.close)

@@ -27,7 +27,10 @@ _START_OFFSET_FLAG = 8
 
 
 class _Request:
-    def __init__(self, frame_type: int, body: bytes, decode: Callable[[Reader], object]) -> None:
+    def __init__(
+        self, frame_type: int, body: bytes, decode: Callable[[Reader], object], last_fields: bytes
+    ) -> None:
+        self.last_fields = last_fields
         self.frame_type = frame_type
         self.body = body
         self.decode = decode
@@ -59,12 +62,17 @@ class RequestTable:
         self._close_reason: TandemError | None = None
 
     async def run_request(
-        self, frame_type: int, body: bytes, decode: Callable[[Reader], _Result]
+        self,
+        frame_type: int,
+        body: bytes,
+        decode: Callable[[Reader], _Result],
+        last_fields: bytes = b"",
     ) -> _Result:
+        """`last_fields` follow the `seen_timestamp` that each transmission adds."""
         check_limit("request size in bytes", len(body), _MAX_REQUEST_BYTES)
         if self._close_reason:
             raise copy_error(self._close_reason, is_outcome_known=True)
-        request = _Request(frame_type, body, decode)
+        request = _Request(frame_type, body, decode, last_fields)
         self._unfinished.add(request)
         self._queue_to_send(request)
         timer = self._gateway.loop.call_later(self._timeout, self._on_timeout, request)
@@ -107,7 +115,7 @@ class RequestTable:
                 body = request.body
                 if request.frame_type in (wire.TRIM, wire.DELETE):
                     body += wire.INT64.pack(self._gateway.seen_timestamp)
-                self._gateway.send_frame(request.frame_type, fields, body)
+                self._gateway.send_frame(request.frame_type, fields, body + request.last_fields)
 
     def close(self, reason: TandemError) -> None:
         self._close_reason = reason
@@ -179,10 +187,10 @@ def read_stat_page(reader: Reader) -> tuple[int, list[StreamState]]:
     return reader.read_int64(), [read_state(reader) for _ in range(reader.read_varint())]
 
 
-def read_stream_page(reader: Reader) -> tuple[bytes, list[StreamSummary]]:
-    """Returns the encoded snapshot and the streams."""
-    snapshot = wire.INT64.pack(reader.read_int64()) + wire.INT64.pack(reader.read_int64())
-    return snapshot, [
+def read_stream_page(reader: Reader) -> list[StreamSummary]:
+    """Skips the snapshot, and returns the streams."""
+    reader.index += wire.INT64_PAIR.size
+    return [
         StreamSummary(reader.read_string(), reader.read_varint(), reader.read_varint())
         for _ in range(reader.read_varint())
     ]

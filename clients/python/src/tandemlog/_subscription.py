@@ -208,6 +208,10 @@ class Subscription:
         self.byte_credit += byte_grant
         return encode_varints(self.follow_id, record_grant, byte_grant)
 
+    def omit_start_events(self) -> None:
+        """For one that continues an ended follow, which has had `Opened` and `CaughtUp`."""
+        self._is_opened_reported = self._is_caught_up_reported = True
+
     def on_caught_up(self) -> None:
         if self._caught_up_offset == MAX_INT64 and self.receive_offset != UNRESOLVED_OFFSET:
             self._caught_up_offset = self.receive_offset

@@ -220,7 +220,7 @@ class Client:
         query = _create_query(start, end, limit_per_stream)
         names = list_stream_names(streams)
         check_limit("stream count of a read", len(names), limits.MAX_STAT_STREAMS)
-        source = NamedSnapshots(self._core, names, query)
+        source = NamedSnapshots(self._core, names, (query.start, query.end))
         return SnapshotReader(self._core.follows, source, query, self.settings.request_timeout)
 
     def read_prefix(
@@ -231,18 +231,15 @@ class Client:
         end: Position | int = TAIL,
         limit_per_stream: int = limits.MAX_INT64,
     ) -> ResumableIterator[Record]:
-        """Like `read`, for any number of streams whose names start with `prefix`, in byte order.
-
-        It omits the records that are trimmed before their page of 10,000 streams is read.
-        """
+        """Like `read`, for any number of streams whose names start with `prefix`, in byte order."""
         query = _create_query(start, end, limit_per_stream)
-        source = PrefixSnapshots(self._core, prefix, query)
+        source = PrefixSnapshots(self._core, prefix, (query.start, query.end))
         return SnapshotReader(self._core.follows, source, query, self.settings.request_timeout)
 
     async def list_lags(
         self, prefix: str, cursor: str, *, limit: int = limits.MAX_INT64
     ) -> list[StreamLag]:
-        """Returns the streams whose next offset is furthest above `cursor`, largest first."""
+        """Returns the streams with the most records from `cursor` on, as one snapshot."""
         check_range("limit", limit, 1)
         return await list_lags(self._core, prefix, Position.cursor(cursor), limit)
 
@@ -273,7 +270,7 @@ class Client:
     async def delete_prefix(self, prefix: str) -> int:
         """Deletes the streams of one listing of `prefix`, not atomically. Returns their number."""
         limits.encode_name("prefix", prefix)
-        return await delete_streams(self._core.requests, prefix, self.delete)
+        return await delete_streams(self._core.requests, prefix)
 
     async def explain(self, stream: str) -> Any:
         """Returns the decoded JSON of `tandem explain`."""

@@ -36,6 +36,7 @@ class ErrorCode(IntEnum):
     RECORD_DAMAGED = 23
     STREAM_CLOSED = 24
     QUOTA_EXCEEDED = 25
+    SNAPSHOT_EXPIRED = 26
 
     @classmethod
     def _missing_(cls, value: object) -> ErrorCode:

@@ -60,6 +60,10 @@ class _RecordIterator:
     def _on_ended(self, error: TandemError) -> None:
         pass
 
+    def _is_repeated(self, event: Ended) -> bool:
+        """Returns whether an earlier follow of the stream has yielded the same end."""
+        return False
+
     async def _wait_for_event(self) -> FollowEvent | None:
         consumer = self._consumer
         while not consumer.is_closed:
@@ -77,10 +81,14 @@ class _EventIterator(ResumableIterator[FollowEvent]):
 
     async def _take_item(self) -> FollowEvent | None:
         self._source._consumer.check_caller()
-        event = self._source._consumer.take_event() or await self._source._wait_for_event()
-        if type(event) is Ended:
+        while True:
+            event = self._source._consumer.take_event() or await self._source._wait_for_event()
+            if type(event) is not Ended:
+                return event
+            is_repeated = self._source._is_repeated(event)
             self._source._on_ended(event.error)
-        return event
+            if not is_repeated:
+                return event
 
     def _release_resources(self) -> None:
         """The follow stays open until its own `close`."""

@@ -93,6 +93,9 @@ class GroupMember:
     def on_stream_forgotten(self, stream: str) -> None:
         """An inbox ends by its own follow."""
 
+    def on_history_changed(self) -> None:
+        """An ended inbox is found again."""
+
     def on_listed(self) -> None:
         if self._context.host_id in self._active_ids:
             self._is_joined_or_ended.set()

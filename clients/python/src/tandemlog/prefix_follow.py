@@ -8,7 +8,7 @@ from ._subscription import UNRESOLVED_OFFSET, Subscription
 from ._watches import NO_END_OFFSET, NameWatch, WatchTable
 from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError
 from .follow import _RecordIterator
-from .values import EARLIEST, Position, StartKind, StreamSummary
+from .values import EARLIEST, Ended, Position, StartKind, StreamSummary
 
 _TAIL_KINDS = (StartKind.TAIL, StartKind.LAST)
 
@@ -33,14 +33,17 @@ class PrefixFollow(_RecordIterator):
         super().__init__(follows, is_headers_only)
         self._consumer.ends_at_expiry = True
         self._watches = watches
-        self._watch = NameWatch(prefix, self)
+        self._watch = NameWatch(prefix, self, needs_start_offsets=True)
         self._start = start
         # The latest follow of each stream. It stays after its end, until the stream is gone.
         self._members: dict[str, Subscription] = {}
         self._unopened_members: list[Subscription] = []
+        # The streams whose follow continues an ended one, so that the leader checks its position.
+        self._checked_streams: set[str] = set()
         # A stream that has been deleted or lost since must report that, and is not announced.
         for stream, position in positions.items():
             self._add_member(stream, position, is_initial=True)
+            self._watch.add_known_name(stream)
         if not self._consumer.is_closed:
             watches.add_watch(self._watch)
 
@@ -75,19 +78,16 @@ class PrefixFollow(_RecordIterator):
 
     def on_stream_found(self, stream: StreamSummary, is_initial: bool) -> None:
         member = self._members.get(stream.name)
-        if member and not member.is_end_reported:
-            return
-        # A resumed follow can end before the watch finds its stream.
-        if member and stream.next_offset <= _get_end_offset(member):
-            self._watch.mark_ended(stream.name, _get_end_offset(member))
-            return
-        start = self._start
-        # Resolved by each follow, these would skip what a new stream gets until that follow opens.
-        if not is_initial and start.kind in (StartKind.EARLIEST, *_TAIL_KINDS):
-            start = Position.offset(stream.first_offset)
-        elif start.kind in _TAIL_KINDS:
-            start = Position.offset(max(stream.first_offset, stream.next_offset - start.value))
-        self._add_member(stream.name, start, is_initial)
+        if member is None:
+            self._add_member(stream.name, self._select_start(stream, is_initial), is_initial)
+        elif member.is_end_reported:
+            self._add_member(stream.name, member.get_next_position() or member.start, False)
+            if stream.next_offset <= stream.first_offset:
+                self._members[stream.name].omit_start_events()
+                self._checked_streams.add(stream.name)
+
+    def on_history_changed(self) -> None:
+        """Each stream's own follow reports it."""
 
     def on_stream_forgotten(self, stream: str) -> None:
         if stream not in self:
@@ -113,7 +113,24 @@ class PrefixFollow(_RecordIterator):
         if is_initial:
             self._unopened_members.append(member)
 
+    def _select_start(self, stream: StreamSummary, is_initial: bool) -> Position:
+        start = self._start
+        if start.kind in (StartKind.OFFSET, StartKind.CURSOR):
+            return start
+        if not is_initial:
+            # Resolved by its follow, the start would skip what a new stream gets until that opens.
+            return Position.offset(stream.first_offset)
+        if start.kind in _TAIL_KINDS:
+            return Position.offset(max(stream.first_offset, stream.next_offset - start.value))
+        return start
+
+    def _is_repeated(self, event: Ended) -> bool:
+        member = self._members[event.stream]
+        is_checked = event.stream in self._checked_streams
+        return is_checked and _get_end_offset(member) <= member.start.value
+
     def _on_ended(self, error: TandemError) -> None:
+        self._checked_streams.discard(error.stream)
         if error.code == ErrorCode.OFFSET_TRIMMED:
             self._add_member(error.stream, EARLIEST, is_initial=False)
         else:

@@ -310,16 +310,24 @@ class StreamSummary(NamedTuple):
     next_offset: int
 
 
-class StreamLag(NamedTuple):
-    """`cursor` is the offset at which the stream began, if the cursor does not exist."""
-
+class _StreamLagFields(NamedTuple):
     stream: str
     next_offset: int
     cursor: int
 
+
+class StreamLag(_StreamLagFields):
+    """A tuple of `stream`, `next_offset` and `cursor`, with the stream's `first_offset`.
+
+    `cursor` is the offset at which the stream began, if the cursor does not exist.
+    """
+
+    first_offset: int = 0
+
     @property
     def lag(self) -> int:
-        return self.next_offset - self.cursor
+        """The number of records from the cursor on. Trimmed records do not count."""
+        return self.next_offset - max(self.cursor, self.first_offset)
 
 
 @dataclass(slots=True)

@@ -39,6 +39,8 @@ public enum ErrorCode {
   STREAM_CLOSED(24, false),
   /** A prefix of the transaction's streams has reached a limit on its rate or its stored bytes. */
   QUOTA_EXCEEDED(25, true),
+  /** A leader no longer has the state at a listing's timestamp, so the listing must start again. */
+  SNAPSHOT_EXPIRED(26, false),
   /** A code that this version does not know. */
   UNKNOWN(0, false);
 

@@ -29,8 +29,20 @@ public final class FieldTag {
    */
   public static final int SNAPSHOT_TIMESTAMP = 1;
 
-  /** The timestamps whose offsets the STAT of a read also returns. */
+  /** The timestamps whose offsets the STAT or the LIST_STREAMS of a read also returns. */
   public static final int STAT_TIMES = 3;
+
+  /**
+   * The only cursors that the states of a STAT have, which also lack their metadata. With this
+   * field, LIST_STREAMS returns such states too.
+   */
+  public static final int STAT_CURSOR_NAMES = 5;
+
+  /** The next offset that a listing has shown. A DELETE spares a stream that has expired since. */
+  public static final int DELETE_LISTED_OFFSET = 1;
+
+  /** Whether the client needs start offsets, and the state from its previous watch's frames. */
+  public static final int WATCH_OPEN_STATE = 1;
 
   private FieldTag() {}
 }

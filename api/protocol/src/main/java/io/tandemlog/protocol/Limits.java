@@ -23,6 +23,7 @@ public final class Limits {
   public static final int MAX_WATCHES_PER_CONNECTION = 1024;
   public static final int MAX_STAT_STREAMS = 100_000;
   public static final int MAX_STAT_TIMES = 2;
+  public static final int MAX_STAT_CURSOR_NAMES = 2;
   public static final int MAX_LIST_PAGE_STREAMS = 10_000;
   public static final int MAX_REQUESTS_PER_CONNECTION = 1024;
   public static final int MAX_FINISHED_EXCEPTIONS = 4096;

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link TandemClient}. */
 public final class ClientBuilder {
+  public static final long DEFAULT_PAGE_BUFFER_BYTES = 32 << 20;
+
   List<String> servers = List.of("127.0.0.1:7400");
   String secret = "";
   Duration connectTimeout = Duration.ofSeconds(10);
@@ -28,6 +30,7 @@ public final class ClientBuilder {
   Duration silenceTimeout = Duration.ofSeconds(1);
   long submissionBufferBytes = 64 << 20;
   int deliveryBudgetBytes = 32 << 20;
+  long pageBufferBytes = DEFAULT_PAGE_BUFFER_BYTES;
   @Nullable String placementKey;
   boolean isGatewayPinned;
   boolean restartsTimeoutOnProgress;
@@ -141,6 +144,13 @@ public final class ClientBuilder {
   public ClientBuilder deliveryBudgetBytes(int byteCount) {
     checkAtLeast("deliveryBudgetBytes", byteCount, 1024);
     deliveryBudgetBytes = byteCount;
+    return this;
+  }
+
+  /** Sets the limit for the pages that one call on a prefix requests ahead. Default 32 MiB. */
+  public ClientBuilder pageBufferBytes(long byteCount) {
+    checkAtLeast("pageBufferBytes", byteCount, 1);
+    pageBufferBytes = byteCount;
     return this;
   }
 

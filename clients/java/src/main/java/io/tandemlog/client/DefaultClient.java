@@ -67,7 +67,7 @@ final class DefaultClient implements TandemClient {
             buffer,
             core.commits,
             settings.getCompression());
-    requests = new RequestSubmitter(context, core.requests);
+    requests = new RequestSubmitter(context, core.requests, settings.pageBufferBytes);
     context.post(core.gateway::start);
   }
 
@@ -179,9 +179,19 @@ final class DefaultClient implements TandemClient {
       Position end,
       long limitPerStream,
       Consumer<StreamRecord> consumer) {
-    ClientBuilder.checkAtLeast("limitPerStream", limitPerStream, 0);
-    return startRead(
-        new ReadCall.Query(List.copyOf(streams), start, end, limitPerStream, Map.of()), consumer);
+    return createRead(new ReadCall.Query(start, end, limitPerStream), consumer)
+        .readStreams(List.copyOf(streams), /* needsAllValues= */ true);
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> readRecords(
+      List<String> streams,
+      Position start,
+      Position end,
+      long limitPerStream,
+      Consumer<StreamRecord> consumer) {
+    return createRead(new ReadCall.Query(start, end, limitPerStream), consumer)
+        .readStreams(List.copyOf(streams), /* needsAllValues= */ false);
   }
 
   @Override
@@ -191,26 +201,17 @@ final class DefaultClient implements TandemClient {
       Position end,
       long limitPerStream,
       Consumer<StreamRecord> consumer) {
-    ClientBuilder.checkAtLeast("limitPerStream", limitPerStream, 0);
-    return PrefixScan.readStreams(
-        this,
-        prefix,
-        endOffsets ->
-            startRead(
-                new ReadCall.Query(
-                    List.copyOf(endOffsets.keySet()), start, end, limitPerStream, endOffsets),
-                consumer));
+    return createRead(new ReadCall.Query(start, end, limitPerStream), consumer).readPrefix(prefix);
   }
 
   @Override
   public CompletableFuture<List<StreamLag>> listLags(String prefix, String cursorName, int limit) {
     ClientBuilder.checkAtLeast("limit", limit, 1);
-    return PrefixScan.listLags(this, prefix, Position.cursor(cursorName), limit);
+    return PrefixScan.listLags(requests, prefix, Position.cursor(cursorName), limit);
   }
 
-  private CompletableFuture<Snapshot> startRead(
-      ReadCall.Query query, Consumer<StreamRecord> consumer) {
-    return new ReadCall(requests, core.follows, requestTimeoutNanos, query, consumer).start();
+  private ReadCall createRead(ReadCall.Query query, Consumer<StreamRecord> consumer) {
+    return new ReadCall(requests, core.follows, requestTimeoutNanos, query, consumer);
   }
 
   @Override
@@ -223,6 +224,21 @@ final class DefaultClient implements TandemClient {
   public CompletableFuture<StreamPage> listPage(
       String prefix, String after, int limit, ListingSnapshot snapshot) {
     return requests.listPage(prefix, after, limit, snapshot);
+  }
+
+  @Override
+  public CompletableFuture<Long> listAll(
+      String prefix, String after, long limit, Consumer<List<StreamSummary>> pageConsumer) {
+    ClientBuilder.checkAtLeast("limit", limit, 0);
+    return limit == 0
+        ? CompletableFuture.completedFuture(0L)
+        : PrefixScan.listStreams(
+            requests, new PageQueue.Query(prefix, after, limit, null), pageConsumer);
+  }
+
+  @Override
+  public CompletableFuture<StreamState> deleteListed(StreamSummary stream) {
+    return requests.deleteListed(stream);
   }
 
   @Override
@@ -240,7 +256,7 @@ final class DefaultClient implements TandemClient {
     if (prefix.isEmpty()) {
       throw new IllegalArgumentException("prefix is empty, which would delete every stream");
     }
-    return PrefixScan.deleteStreams(this, prefix);
+    return PrefixScan.deleteStreams(requests, prefix);
   }
 
   @Override

@@ -56,9 +56,16 @@ class HandlerFollow extends BufferedFollow implements Runnable {
   /** Called after the handler's last event, even if that has thrown. */
   void afterEnded(TandemException error) {}
 
+  /** Returns whether the handler has had this {@link Event} or error from an earlier follow. */
+  boolean isRepeated(Object item) {
+    return false;
+  }
+
   private void deliver(Object item) {
     if (item instanceof StreamRecord record) {
       handler.onRecord(record);
+    } else if (isRepeated(item)) {
+      return;
     } else if (item == Event.OPENED) {
       handler.onOpened(getStream(), getNextOffset());
       afterOpened();
@@ -72,6 +79,9 @@ class HandlerFollow extends BufferedFollow implements Runnable {
   private void reportEnd(TandemException error) {
     close();
     try {
+      if (isRepeated(error)) {
+        return;
+      }
       switch (error.getCode()) {
         case OFFSET_TRIMMED -> handler.onTrimmed(getStream(), error.getActualValue(), error);
         case STREAM_CLOSED -> handler.onClosed(getStream(), error);

@@ -37,20 +37,34 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
 
   private boolean isClosed;
 
-  /**
-   * @param position null if the stream is deleted
-   * @param endOffset a record at this offset shows that the name is used again
-   */
-  private record IdleStream(@Nullable Position position, long endOffset) {}
+  private record IdleStream(Position position, boolean isDeleted) {}
+
+  private enum MemberKind {
+    /** {@link #whenOpened} waits for it. */
+    INITIAL,
+    LATER,
+    /** It continues an ended follow, so that the leader checks that position. */
+    CHECK
+  }
 
   private final class Member extends HandlerFollow {
     private final Position start;
+    private final boolean isCheck;
     private boolean isAwaited;
 
-    Member(String stream, Position start, boolean isAwaited) {
+    Member(String stream, Position start, MemberKind kind) {
       super(core.follows, stream, options.withStart(start), handler);
       this.start = start;
-      this.isAwaited = isAwaited;
+      isCheck = kind == MemberKind.CHECK;
+      isAwaited = kind == MemberKind.INITIAL;
+    }
+
+    @Override
+    boolean isRepeated(Object item) {
+      return isCheck
+          && (item instanceof TandemException error
+              ? error.isEndOfStream() && getNextOffset() <= start.value
+              : item != Event.HISTORY_UPDATED);
     }
 
     Position getPosition() {
@@ -92,7 +106,7 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     synchronized (this) {
       positions.forEach(
           (stream, position) ->
-              idleStreams.put(stream, new IdleStream(position, NameWatch.NO_END_OFFSET)));
+              idleStreams.put(stream, new IdleStream(position, /* isDeleted= */ false)));
     }
     Map<String, Position> starts = new LinkedHashMap<>(positions);
     Runnable begin =
@@ -102,7 +116,10 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
             return;
           }
           // A stream that has been deleted or lost since must report that, and is not announced.
-          submitEvent(() -> starts.forEach((stream, start) -> addMember(stream, start, true)));
+          submitEvent(
+              () ->
+                  starts.forEach((stream, start) -> addMember(stream, start, MemberKind.INITIAL)));
+          starts.keySet().forEach(watch::addKnownName);
           core.watches.addWatch(watch);
         };
     if (!context.post(begin)) {
@@ -159,7 +176,7 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     Map<String, Position> positions = new LinkedHashMap<>();
     idleStreams.forEach(
         (stream, idle) -> {
-          if (idle.position != null) {
+          if (!idle.isDeleted) {
             positions.put(stream, idle.position);
           }
         });
@@ -176,16 +193,13 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
   }
 
   @Override
+  public boolean needsStartOffsets() {
+    return true;
+  }
+
+  @Override
   public void onStreamFound(StreamSummary stream, boolean isInitial) {
-    Position start = options.start();
-    // Resolved by each follow, these would skip what a new stream gets until that follow opens.
-    if (!isInitial && (isRelativeToTail(start) || start.kind == StartKind.EARLIEST)) {
-      start = Position.offset(stream.firstOffset());
-    } else if (isRelativeToTail(start)) {
-      start = Position.offset(Math.max(stream.firstOffset(), stream.nextOffset() - start.value));
-    }
-    Position memberStart = start;
-    submitEvent(() -> addFoundMember(stream, memberStart, isInitial));
+    submitEvent(() -> addFoundMember(stream, isInitial));
   }
 
   @Override
@@ -208,26 +222,42 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     submitEvent(() -> fail(error));
   }
 
-  /** A resumed follow can end before the watch finds its stream. */
-  private void addFoundMember(StreamSummary stream, Position start, boolean isInitial) {
+  private void addFoundMember(StreamSummary stream, boolean isInitial) {
     IdleStream idle;
     synchronized (this) {
       idle = idleStreams.get(stream.name());
     }
-    if (idle != null && stream.nextOffset() <= idle.endOffset) {
-      context.post(() -> watch.markEnded(stream.name(), idle.endOffset));
+    if (idle == null) {
+      addMember(
+          stream.name(),
+          selectStart(stream, isInitial),
+          isInitial ? MemberKind.INITIAL : MemberKind.LATER);
     } else {
-      addMember(stream.name(), start, isInitial);
+      boolean isReused = stream.nextOffset() > stream.firstOffset();
+      addMember(stream.name(), idle.position, isReused ? MemberKind.LATER : MemberKind.CHECK);
     }
   }
 
-  private void addMember(String stream, Position start, boolean isInitial) {
+  private Position selectStart(StreamSummary stream, boolean isInitial) {
+    Position start = options.start();
+    if (start.kind == StartKind.OFFSET || start.kind == StartKind.CURSOR) {
+      return start;
+    } else if (!isInitial) {
+      // Resolved by its follow, the start would skip what a new stream gets until that opens.
+      return Position.offset(stream.firstOffset());
+    }
+    return isRelativeToTail(start)
+        ? Position.offset(Math.max(stream.firstOffset(), stream.nextOffset() - start.value))
+        : start;
+  }
+
+  private void addMember(String stream, Position start, MemberKind kind) {
     synchronized (this) {
       if (isClosed || members.containsKey(stream)) {
         return;
       }
     }
-    if (!handler.acceptsStream(stream)) {
+    if (kind != MemberKind.CHECK && !handler.acceptsStream(stream)) {
       return;
     }
     synchronized (this) {
@@ -235,9 +265,9 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
         return;
       }
       idleStreams.remove(stream);
-      Member member = new Member(stream, start, isInitial);
+      Member member = new Member(stream, start, kind);
       members.put(stream, member);
-      unopenedCount += isInitial ? 1 : 0;
+      unopenedCount += kind == MemberKind.INITIAL ? 1 : 0;
       member.start();
     }
   }
@@ -248,10 +278,10 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     boolean isDeleted = error.getCode() == ErrorCode.STREAM_DELETED;
     synchronized (this) {
       members.remove(stream);
-      idleStreams.put(stream, new IdleStream(isDeleted ? null : member.getPosition(), endOffset));
+      idleStreams.put(stream, new IdleStream(member.getPosition(), isDeleted));
     }
     if (error.getCode() == ErrorCode.OFFSET_TRIMMED) {
-      addMember(stream, Position.earliest(), /* isInitial= */ false);
+      addMember(stream, Position.earliest(), MemberKind.LATER);
     } else {
       context.post(() -> watch.markEnded(stream, endOffset));
     }

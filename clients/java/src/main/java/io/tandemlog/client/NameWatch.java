@@ -1,6 +1,8 @@
 package io.tandemlog.client;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.FieldTag;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,8 +21,9 @@ final class NameWatch {
   static final long NO_END_OFFSET = Long.MAX_VALUE;
 
   private static final int MIN_REOPEN_NAME_COUNT = 4096;
-  private static final int LISTED_FLAG = 1;
+  private static final int INITIAL_FLAG = 1;
   private static final int CAUGHT_UP_FLAG = 2;
+  private static final int HISTORY_CHANGED_FLAG = 4;
 
   final String prefix;
   final Listener listener;
@@ -33,14 +36,18 @@ final class NameWatch {
   private int reopenNameCount = Integer.MAX_VALUE;
   private boolean hasCaughtUp;
 
+  /** That of the latest WATCH_NAMES. The next watch continues from it. */
+  private byte[] state = new byte[0];
+
   /** Receives the changes of a watch, on the loop. */
   interface Listener {
     /**
-     * Reports a new name, or one that is used again after {@link #markEnded}.
+     * Reports a new name. After {@link #markEnded} it reports the name again if that is used again,
+     * or if its history may have changed.
      *
-     * @param isInitial whether the stream is from the watch's first listing. Otherwise its first
-     *     offset is that of the first record that the listener has not had, even if that is
-     *     trimmed.
+     * @param isInitial whether the stream existed at the start. Otherwise, with {@link
+     *     #needsStartOffsets}, its first offset is that of the first record that the listener has
+     *     not had, even if that is trimmed.
      */
     void onStreamFound(StreamSummary stream, boolean isInitial);
 
@@ -51,16 +58,29 @@ final class NameWatch {
     void onListed();
 
     void onWatchFailed(TandemException error);
+
+    /** Reports that a partition may have lost records, as in a restore or a recovery. */
+    default void onHistoryChanged() {}
+
+    default boolean needsStartOffsets() {
+      return false;
+    }
   }
 
   private static final class Entry {
     /** The latest {@code watch_id} that has announced it. */
     long watchId;
 
-    /** The highest announced next offset. */
+    /** The highest next offset that was announced since it was last reported again. */
     long nextOffset;
 
     long endOffset = NO_END_OFFSET;
+
+    /** Whether its history may have changed since it was last reported. */
+    boolean needsCheck;
+
+    /** Whether its latest report has had its {@link #markEnded}. */
+    boolean isEnded;
   }
 
   NameWatch(WatchTable table, String prefix, Listener listener) {
@@ -73,6 +93,20 @@ final class NameWatch {
     return entries.keySet();
   }
 
+  /** Makes it report {@code stream} only after {@link #markEnded}. */
+  void addKnownName(String stream) {
+    entries.put(stream, new Entry());
+  }
+
+  /** Writes the fields of WATCH_OPEN that follow {@code watch_id}. */
+  void writeOpen(ByteBuf output) {
+    Wire.writeString(output, prefix);
+    TaggedFields.writeField(
+        output,
+        FieldTag.WATCH_OPEN_STATE,
+        value -> Wire.writeBytes(value.writeBoolean(listener.needsStartOffsets()), state));
+  }
+
   /**
    * Records that a follow of the found {@code stream} has ended before {@code endOffset}, or with
    * -1 before it opened. The stream is reported again once it has a later record.
@@ -80,6 +114,7 @@ final class NameWatch {
   void markEnded(String stream, long endOffset) {
     Entry entry = entries.get(stream);
     if (entry != null) {
+      entry.isEnded = true;
       entry.endOffset = endOffset < 0 ? entry.nextOffset : endOffset;
       reportIfReused(stream, entry);
     } else if (hasCaughtUp) {
@@ -99,16 +134,14 @@ final class NameWatch {
       entry.nextOffset = Math.max(entry.nextOffset, stream.nextOffset());
       if (known == null) {
         entries.put(stream.name(), entry);
-        boolean isListed = (flags & LISTED_FLAG) != 0;
-        // A later listing does not show how much of a new stream is trimmed already.
-        listener.onStreamFound(
-            isListed && hasCaughtUp
-                ? new StreamSummary(stream.name(), 0, stream.nextOffset())
-                : stream,
-            isListed && !hasCaughtUp);
+        listener.onStreamFound(stream, (flags & INITIAL_FLAG) != 0);
       } else {
         reportIfReused(stream.name(), entry);
       }
+    }
+    state = Wire.readBytes(body);
+    if ((flags & HISTORY_CHANGED_FLAG) != 0) {
+      onHistoryChanged();
     }
     if ((flags & CAUGHT_UP_FLAG) != 0) {
       onCaughtUp();
@@ -119,21 +152,38 @@ final class NameWatch {
   }
 
   private void reportIfReused(String stream, Entry entry) {
-    if (entry.nextOffset > entry.endOffset) {
-      StreamSummary summary = new StreamSummary(stream, entry.endOffset, entry.nextOffset);
+    long endOffset = entry.endOffset;
+    if (entry.nextOffset > endOffset || (entry.needsCheck && endOffset != NO_END_OFFSET)) {
+      var summary = new StreamSummary(stream, endOffset, Math.max(endOffset, entry.nextOffset));
       entry.endOffset = NO_END_OFFSET;
+      entry.nextOffset = 0;
+      entry.needsCheck = false;
+      entry.isEnded = false;
       listener.onStreamFound(summary, /* isInitial= */ false);
     }
   }
 
+  private void onHistoryChanged() {
+    listener.onHistoryChanged();
+    new LinkedHashMap<>(entries)
+        .forEach(
+            (name, entry) -> {
+              entry.needsCheck = true;
+              reportIfReused(name, entry);
+            });
+  }
+
   private void onCaughtUp() {
     List<String> missingNames = new ArrayList<>();
-    entries.forEach(
-        (name, entry) -> {
-          if (entry.watchId != id) {
-            missingNames.add(name);
-          }
-        });
+    // A restore can bring a deleted stream back, so it forgets names only to bound its memory.
+    if (entries.size() >= MIN_REOPEN_NAME_COUNT) {
+      entries.forEach(
+          (name, entry) -> {
+            if (entry.watchId != id && (entry.isEnded || !entry.needsCheck)) {
+              missingNames.add(name);
+            }
+          });
+    }
     missingNames.forEach(entries::remove);
     missingNames.forEach(listener::onStreamForgotten);
     reopenNameCount = Math.max(MIN_REOPEN_NAME_COUNT, 2 * entries.size());

@@ -11,15 +11,15 @@ import java.util.concurrent.atomic.AtomicLong;
 final class PageDeletion {
   private static final int MAX_PENDING_COUNT = Limits.MAX_REQUESTS_PER_CONNECTION / 2;
 
-  private final TandemClient client;
+  private final RequestSubmitter requests;
   private final List<StreamSummary> page;
   private final AtomicLong deletedCount;
   private final AtomicInteger nextIndex = new AtomicInteger();
   private final AtomicInteger finishedCount = new AtomicInteger();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
-  PageDeletion(TandemClient client, List<StreamSummary> page, AtomicLong deletedCount) {
-    this.client = client;
+  PageDeletion(RequestSubmitter requests, List<StreamSummary> page, AtomicLong deletedCount) {
+    this.requests = requests;
     this.page = page;
     this.deletedCount = deletedCount;
   }
@@ -40,8 +40,8 @@ final class PageDeletion {
       return;
     }
     var unused =
-        client
-            .delete(page.get(index).name())
+        requests
+            .deleteListed(page.get(index))
             .whenComplete(
                 (state, error) -> {
                   if (error == null) {

@@ -1,16 +1,15 @@
 package io.tandemlog.client;
 
-import io.tandemlog.protocol.Limits;
-import io.tandemlog.protocol.ListingSnapshot;
+import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,37 +19,48 @@ final class PrefixScan<T> {
   private static final Comparator<StreamLag> LARGEST_FIRST =
       Comparator.comparingLong(StreamLag::lag).reversed().thenComparing(StreamLag::stream);
 
-  private final TandemClient client;
-  private final String prefix;
-  private final Function<List<StreamSummary>, CompletableFuture<?>> operation;
+  private final PageQueue pages;
+  private final Function<ByteBuf, CompletableFuture<?>> operation;
   private final Supplier<T> resultSupplier;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private volatile @Nullable CompletableFuture<?> runningOperation;
 
   private PrefixScan(
-      TandemClient client,
-      String prefix,
-      Function<List<StreamSummary>, CompletableFuture<?>> operation,
+      PageQueue pages,
+      Function<ByteBuf, CompletableFuture<?>> operation,
       Supplier<T> resultSupplier) {
-    this.client = client;
-    this.prefix = prefix;
+    this.pages = pages;
     this.operation = operation;
     this.resultSupplier = resultSupplier;
   }
 
-  /** {@code reader} gets the listed next offset of each stream of a page, in order. */
+  static CompletableFuture<Long> listStreams(
+      RequestSubmitter requests, PageQueue.Query query, Consumer<List<StreamSummary>> consumer) {
+    AtomicLong streamCount = new AtomicLong();
+    return new PrefixScan<>(
+            new PageQueue(requests, query),
+            page -> {
+              List<StreamSummary> streams = RequestSubmitter.readListedStreams(page);
+              streamCount.addAndGet(streams.size());
+              consumer.accept(streams);
+              return CompletableFuture.allOf();
+            },
+            streamCount::get)
+        .start();
+  }
+
+  /** Passes the states of each page to {@code reader}, and returns the number of records. */
   static CompletableFuture<Long> readStreams(
-      TandemClient client,
+      RequestSubmitter requests,
       String prefix,
-      Function<Map<String, Long>, CompletableFuture<Snapshot>> reader) {
+      StateQuery states,
+      Function<RequestSubmitter.SnapshotResult, CompletableFuture<Snapshot>> reader) {
     AtomicLong recordCount = new AtomicLong();
     return new PrefixScan<>(
-            client,
-            prefix,
+            new PageQueue(requests, PageQueue.Query.ofPrefix(prefix, states)),
             page -> {
-              Map<String, Long> endOffsets = new LinkedHashMap<>();
-              page.forEach(stream -> endOffsets.put(stream.name(), stream.nextOffset()));
-              CompletableFuture<Snapshot> read = reader.apply(endOffsets);
+              CompletableFuture<Snapshot> read =
+                  reader.apply(RequestSubmitter.readStatePage(page, states));
               CompletableFuture<Long> counted =
                   read.thenApply(snapshot -> recordCount.addAndGet(snapshot.recordCount()));
               var unused = counted.whenComplete((count, error) -> read.cancel(false));
@@ -61,77 +71,62 @@ final class PrefixScan<T> {
   }
 
   static CompletableFuture<List<StreamLag>> listLags(
-      TandemClient client, String prefix, Position cursor, int limit) {
+      RequestSubmitter requests, String prefix, Position cursor, int limit) {
+    return SnapshotAttempts.runAttempts(
+        () -> collectLags(requests, prefix, cursor, limit),
+        code -> code == ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  private static CompletableFuture<List<StreamLag>> collectLags(
+      RequestSubmitter requests, String prefix, Position cursor, int limit) {
     PriorityQueue<StreamLag> largest = new PriorityQueue<>(LARGEST_FIRST.reversed());
+    StateQuery states = new StateQuery(List.of(cursor), /* needsAllValues= */ false);
     return new PrefixScan<>(
-            client,
-            prefix,
-            page ->
-                client
-                    .stat(page.stream().map(StreamSummary::name).toList())
-                    .thenAccept(
-                        states -> {
-                          for (int i = 0; i < states.size(); i++) {
-                            StreamState state = states.get(i);
-                            largest.add(
-                                new StreamLag(
-                                    page.get(i).name(),
-                                    state.nextOffset(),
-                                    state.resolveStart(cursor.kind, 0, cursor.cursorName)));
-                            if (largest.size() > limit) {
-                              largest.remove();
-                            }
-                          }
-                        }),
+            new PageQueue(requests, PageQueue.Query.ofPrefix(prefix, states)),
+            page -> {
+              RequestSubmitter.readStatePage(page, states)
+                  .snapshot()
+                  .states()
+                  .forEach(
+                      (stream, state) -> {
+                        largest.add(createLag(stream, state, cursor));
+                        if (largest.size() > limit) {
+                          largest.remove();
+                        }
+                      });
+              return CompletableFuture.allOf();
+            },
             () -> largest.stream().sorted(LARGEST_FIRST).toList())
         .start();
   }
 
-  static CompletableFuture<Long> deleteStreams(TandemClient client, String prefix) {
+  private static StreamLag createLag(String stream, StreamState state, Position cursor) {
+    long cursorValue = state.resolveStart(cursor.kind, 0, cursor.cursorName);
+    return new StreamLag(stream, state.nextOffset(), cursorValue, state.firstOffset());
+  }
+
+  static CompletableFuture<Long> deleteStreams(RequestSubmitter requests, String prefix) {
     AtomicLong deletedCount = new AtomicLong();
     return new PrefixScan<>(
-            client,
-            prefix,
-            page -> new PageDeletion(client, page, deletedCount).start(),
+            new PageQueue(requests, PageQueue.Query.ofPrefix(prefix, null)),
+            page ->
+                new PageDeletion(requests, RequestSubmitter.readListedStreams(page), deletedCount)
+                    .start(),
             deletedCount::get)
         .start();
   }
 
   private CompletableFuture<T> start() {
     var unused = result.whenComplete((value, error) -> cancelOperation());
-    visitPage(client.listPage(prefix, "", Limits.MAX_LIST_PAGE_STREAMS, ListingSnapshot.NEW));
+    visitNextPage();
     return result;
   }
 
-  private void visitPage(CompletableFuture<StreamPage> listing) {
+  private void visitNextPage() {
     var unused =
-        listing
-            .thenCompose(
-                page -> {
-                  if (result.isDone()) {
-                    return result.thenAccept(value -> {});
-                  }
-                  List<StreamSummary> streams = page.streams();
-                  CompletableFuture<?> running = operation.apply(streams);
-                  runningOperation = running;
-                  // The next page is listed while this one is in use.
-                  CompletableFuture<StreamPage> next =
-                      streams.size() < Limits.MAX_LIST_PAGE_STREAMS
-                          ? null
-                          : client.listPage(
-                              prefix,
-                              streams.get(streams.size() - 1).name(),
-                              streams.size(),
-                              page.snapshot());
-                  return running.thenRun(
-                      () -> {
-                        if (next == null) {
-                          result.complete(resultSupplier.get());
-                        } else {
-                          visitPage(next);
-                        }
-                      });
-                })
+        pages
+            .takePage()
+            .thenCompose(this::visitPage)
             .exceptionally(
                 error -> {
                   result.completeExceptionally(
@@ -140,7 +135,24 @@ final class PrefixScan<T> {
                 });
   }
 
+  private CompletableFuture<Void> visitPage(PageQueue.Page page) {
+    if (result.isDone()) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<?> running = operation.apply(page.result());
+    runningOperation = running;
+    return running.thenRun(
+        () -> {
+          if (page.isLast()) {
+            result.complete(resultSupplier.get());
+          } else {
+            visitNextPage();
+          }
+        });
+  }
+
   private void cancelOperation() {
+    pages.close();
     CompletableFuture<?> running = runningOperation;
     if (running != null) {
       running.cancel(false);

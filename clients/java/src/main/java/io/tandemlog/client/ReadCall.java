@@ -1,42 +1,33 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorCode;
-import io.tandemlog.protocol.StartKind;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /**
- * One call of {@link TandemClient#read}. A leader serves a snapshot's records after a trim, but not
- * after a delete or an election. The read then takes a new snapshot, unless it has delivered a
+ * One read of named streams or of a prefix. A leader serves a snapshot's records after a trim, but
+ * not after a delete or an election. The read then takes a new snapshot, unless it has delivered a
  * record.
  */
 final class ReadCall {
-  private static final int MAX_SNAPSHOT_COUNT = 8;
-
   private final RequestSubmitter requests;
   private final FollowTable table;
   private final long timeoutNanos;
   private final Query query;
   private final Consumer<StreamRecord> consumer;
-  private final CompletableFuture<Snapshot> future = new CompletableFuture<>();
-  private volatile boolean hasDelivered;
 
-  /** {@code maxEndOffsets} has the streams that must end earlier than the snapshot says. */
-  record Query(
-      List<String> streams,
-      Position start,
-      Position end,
-      long limitPerStream,
-      Map<String, Long> maxEndOffsets) {
-    /** Returns those of {@code start} and {@code end} that only a stream's leader can resolve. */
-    long[] listTimes() {
-      return Stream.of(start, end)
-          .filter(position -> position.kind == StartKind.TIME)
-          .mapToLong(position -> position.value)
-          .toArray();
+  /** Whether it has delivered a record, or has a start that the snapshot itself has trimmed. */
+  private volatile boolean isFinal;
+
+  record Query(Position start, Position end, long limitPerStream) {
+    Query {
+      ClientBuilder.checkAtLeast("limitPerStream", limitPerStream, 0);
+    }
+
+    StateQuery createStateQuery(boolean needsAllValues) {
+      return new StateQuery(List.of(start, end), needsAllValues);
     }
   }
 
@@ -53,57 +44,62 @@ final class ReadCall {
     this.consumer = consumer;
   }
 
-  CompletableFuture<Snapshot> start() {
-    Position checked = query.start.history != null ? query.start : query.end;
-    if (checked.history == null) {
-      takeSnapshot(1);
-    } else {
-      String message = "position " + checked + " names a history, which only a follow checks";
-      future.completeExceptionally(TandemException.ofFailure(ErrorCode.INVALID_REQUEST, message));
-    }
-    return future;
+  /** See {@link StateQuery} for {@code needsAllValues}. */
+  CompletableFuture<Snapshot> readStreams(List<String> streams, boolean needsAllValues) {
+    return runAttempts(
+        () -> readSnapshot(requests.takeSnapshot(streams, query.createStateQuery(needsAllValues))));
   }
 
-  private void takeSnapshot(int snapshotCount) {
+  CompletableFuture<Long> readPrefix(String prefix) {
+    return runAttempts(
+        () ->
+            PrefixScan.readStreams(
+                requests,
+                prefix,
+                query.createStateQuery(/* needsAllValues= */ false),
+                page -> readSnapshot(CompletableFuture.completedFuture(page))));
+  }
+
+  private <T> CompletableFuture<T> runAttempts(Supplier<CompletableFuture<T>> starter) {
+    Position checked = query.start.history != null ? query.start : query.end;
+    if (checked.history != null) {
+      String message = "position " + checked + " names a history, which only a follow checks";
+      return CompletableFuture.failedFuture(
+          TandemException.ofFailure(ErrorCode.INVALID_REQUEST, message));
+    }
+    return SnapshotAttempts.runAttempts(
+        starter,
+        code ->
+            !isFinal && (code == ErrorCode.OFFSET_TRIMMED || code == ErrorCode.SNAPSHOT_EXPIRED));
+  }
+
+  private CompletableFuture<Snapshot> readSnapshot(
+      CompletableFuture<RequestSubmitter.SnapshotResult> states) {
+    CompletableFuture<Snapshot> future = new CompletableFuture<>();
     var unused =
-        requests
-            .takeSnapshot(query.streams, query.listTimes())
+        states
             .thenAccept(
-                snapshot ->
-                    table.context.postCompletion(() -> readRecords(snapshot, snapshotCount)))
+                snapshot -> table.context.postCompletion(() -> readRecords(snapshot, future)))
             .exceptionally(
                 error -> {
                   future.completeExceptionally(TandemException.unwrap(error));
                   return null;
                 });
+    return future;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Each callback only completes a future.
-  private void readRecords(RequestSubmitter.SnapshotResult snapshot, int snapshotCount) {
-    CompletableFuture<Snapshot> attempt = new CompletableFuture<>();
-
-    future.whenComplete((result, error) -> attempt.cancel(false));
-    attempt.whenComplete(
-        (result, error) -> {
-          if (error == null) {
-            future.complete(result);
-          } else if (!hasDelivered
-              && snapshotCount < MAX_SNAPSHOT_COUNT
-              && TandemException.unwrap(error).getCode() == ErrorCode.OFFSET_TRIMMED) {
-            takeSnapshot(snapshotCount + 1);
-          } else {
-            future.completeExceptionally(error);
-          }
-        });
+  private void readRecords(
+      RequestSubmitter.SnapshotResult snapshot, CompletableFuture<Snapshot> future) {
     try {
-      new SnapshotReader(table, snapshot, query, this::deliverRecord, attempt).start(timeoutNanos);
+      new SnapshotReader(table, snapshot, query, this::deliverRecord, future).start(timeoutNanos);
     } catch (Throwable e) {
+      isFinal = true;
       future.completeExceptionally(TandemException.unwrap(e));
     }
   }
 
   private void deliverRecord(StreamRecord record) {
-    hasDelivered = true;
+    isFinal = true;
     consumer.accept(record);
   }
 }

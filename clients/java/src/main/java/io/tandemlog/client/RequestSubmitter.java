@@ -23,19 +23,21 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The application threads' side of requests: checks arguments, and defines the frames' fields. */
 final class RequestSubmitter {
+  /** A {@link PageQueue} that holds this much requests no further page. */
+  final long pageBufferBytes;
+
   private final ClientContext context;
   private final RequestTable table;
 
-  RequestSubmitter(ClientContext context, RequestTable table) {
+  RequestSubmitter(ClientContext context, RequestTable table, long pageBufferBytes) {
+    this.pageBufferBytes = pageBufferBytes;
     this.context = context;
     this.table = table;
   }
-
-  private record StatResult(
-      long timestamp, List<StreamState> states, List<byte[]> branches, List<Long> timeOffsets) {}
 
   /**
    * {@code branches} has the branch of a {@link HistoryToken} for each state, in their order.
@@ -52,7 +54,11 @@ final class RequestSubmitter {
     }
     return streams.size() > PagedStat.PAGE_STREAMS
         ? new PagedStat(this, streams, pageConsumer).start()
-        : submitStat(streams, false, new long[0])
+        : submitStat(
+                streams,
+                false,
+                TaggedFields.NONE,
+                input -> readStatPage(input, streams.size(), /* mayBeEmpty= */ false))
             .thenAccept(result -> pageConsumer.accept(result.states, 0));
   }
 
@@ -69,7 +75,7 @@ final class RequestSubmitter {
   }
 
   /** Returns the states of the distinct {@code streams} at one timestamp, with no record count. */
-  CompletableFuture<SnapshotResult> takeSnapshot(List<String> streams, long[] times) {
+  CompletableFuture<SnapshotResult> takeSnapshot(List<String> streams, StateQuery query) {
     List<String> names = List.copyOf(new LinkedHashSet<>(streams));
     if (names.isEmpty()) {
       return CompletableFuture.completedFuture(
@@ -78,22 +84,27 @@ final class RequestSubmitter {
       return refuse(
           ErrorDetail.ofLimit("stream count of a read", names.size(), Limits.MAX_STAT_STREAMS));
     }
-    return submitStat(names, true, times)
-        .thenApply(
-            result -> {
-              Map<String, StreamState> states = new LinkedHashMap<>();
-              for (int i = 0; i < names.size(); i++) {
-                states.put(names.get(i), result.states.get(i));
-              }
-              return new SnapshotResult(
-                  new Snapshot(result.timestamp, Collections.unmodifiableMap(states), 0),
-                  result.branches,
-                  result.timeOffsets);
-            });
+    return submitStat(
+        names,
+        true,
+        query.appendFields(TaggedFields.NONE),
+        input -> readSnapshotResult(input, names, query));
   }
 
   CompletableFuture<StreamPage> listPage(
       String prefix, String after, int limit, ListingSnapshot snapshot) {
+    return submitListing(
+        prefix, after, limit, snapshot, null, input -> readStreamPage(input, limit));
+  }
+
+  /** Sends a LIST_STREAMS, whose result also has {@code states} unless that is null. */
+  <T> CompletableFuture<T> submitListing(
+      String prefix,
+      String after,
+      int limit,
+      ListingSnapshot snapshot,
+      @Nullable StateQuery states,
+      Function<ByteBuf, T> decoder) {
     ClientBuilder.checkAtLeast("limit", limit, 1);
     if (limit > Limits.MAX_LIST_PAGE_STREAMS) {
       return refuse(ErrorDetail.ofLimit("page size", limit, Limits.MAX_LIST_PAGE_STREAMS));
@@ -106,7 +117,10 @@ final class RequestSubmitter {
     ByteBuf body = encodeStrings(prefix, after);
     Wire.writeVarint(body, limit);
     TaggedFields.writeField(body, FieldTag.SNAPSHOT_TIMESTAMP, snapshot::write);
-    return submit(FrameType.LIST_STREAMS, body, RequestSubmitter::readStreamPage);
+    if (states != null) {
+      states.appendFields(TaggedFields.NONE).write(body);
+    }
+    return submit(FrameType.LIST_STREAMS, body, decoder);
   }
 
   CompletableFuture<StreamState> trim(String stream, long offset) {
@@ -118,6 +132,19 @@ final class RequestSubmitter {
 
   CompletableFuture<StreamState> delete(String stream) {
     return submitForStream(FrameType.DELETE, stream, encodeStrings(stream), StreamState::read);
+  }
+
+  /** Fails with {@code STREAM_NOT_FOUND} if {@code stream} has expired since its listing. */
+  CompletableFuture<StreamState> deleteListed(StreamSummary stream) {
+    ClientBuilder.checkAtLeast("nextOffset", stream.nextOffset(), 0);
+    ErrorDetail error = NameChecks.checkStreamName(stream.name());
+    if (error != null) {
+      return refuse(error);
+    }
+    TaggedFields fields =
+        TaggedFields.NONE.withField(
+            FieldTag.DELETE_LISTED_OFFSET, value -> Wire.writeVarint(value, stream.nextOffset()));
+    return submit(FrameType.DELETE, encodeStrings(stream.name()), fields, StreamState::read);
   }
 
   CompletableFuture<String> explain(String stream) {
@@ -153,19 +180,6 @@ final class RequestSubmitter {
     }
   }
 
-  private CompletableFuture<StatResult> submitStat(
-      List<String> streams, boolean isRead, long[] times) {
-    int streamCount = streams.size();
-    return submitStat(
-        streams,
-        isRead,
-        times.length == 0
-            ? TaggedFields.NONE
-            : TaggedFields.NONE.withField(
-                FieldTag.STAT_TIMES, value -> Wire.writeVarints(value, times)),
-        input -> readStatResult(input, streamCount, isRead, times.length));
-  }
-
   private <T> CompletableFuture<T> submitStat(
       List<String> streams, boolean isRead, TaggedFields fields, Function<ByteBuf, T> decoder) {
     ByteBuf body = Unpooled.buffer().writeBoolean(isRead);
@@ -178,11 +192,16 @@ final class RequestSubmitter {
       Wire.writeString(body, stream);
     }
     fields.write(body);
-    return submit(FrameType.STAT, body, decoder);
+    return submit(
+        FrameType.STAT,
+        body,
+        input -> {
+          context.observeTimestamp(Wire.readLong(input.duplicate()));
+          return decoder.apply(input);
+        });
   }
 
-  /** Runs on the loop. */
-  private StatPage readStatPage(ByteBuf input, int streamCount, boolean mayBeEmpty) {
+  private static StatPage readStatPage(ByteBuf input, int streamCount, boolean mayBeEmpty) {
     long timestamp = Wire.readLong(input);
     int stateCount = Wire.readLength(input);
     if (stateCount != streamCount && !(mayBeEmpty && stateCount == 0)) {
@@ -193,24 +212,40 @@ final class RequestSubmitter {
     for (int i = 0; i < stateCount; i++) {
       states.add(StreamState.readCompact(input));
     }
-    context.observeTimestamp(timestamp);
     return new StatPage(timestamp, states);
   }
 
-  private StatResult readStatResult(ByteBuf input, int streamCount, boolean isRead, int timeCount) {
-    StatPage page = readStatPage(input, streamCount, /* mayBeEmpty= */ false);
+  private static SnapshotResult readSnapshotResult(
+      ByteBuf input, List<String> names, StateQuery query) {
+    StatPage page = readStatPage(input, names.size(), /* mayBeEmpty= */ false);
+    Map<String, StreamState> states = new LinkedHashMap<>();
     List<byte[]> branches = new ArrayList<>();
-    for (int i = 0; isRead && i < streamCount; i++) {
+    for (int i = 0; i < names.size(); i++) {
+      states.put(names.get(i), page.states.get(i));
       branches.add(Wire.readBytes(input));
     }
     List<Long> timeOffsets = new ArrayList<>();
-    while (timeOffsets.size() < streamCount * timeCount) {
+    for (int count = names.size() * query.listTimes().length; count > 0; count--) {
       timeOffsets.add(Wire.readVarint(input));
     }
-    return new StatResult(page.timestamp, page.states, branches, timeOffsets);
+    return new SnapshotResult(
+        new Snapshot(page.timestamp, Collections.unmodifiableMap(states), 0),
+        branches,
+        timeOffsets);
   }
 
-  private static StreamPage readStreamPage(ByteBuf input) {
+  /** Decodes the result of a LIST_STREAMS with {@code states}. */
+  static SnapshotResult readStatePage(ByteBuf input, StateQuery states) {
+    return readSnapshotResult(
+        input, readListedStreams(input).stream().map(StreamSummary::name).toList(), states);
+  }
+
+  /** Decodes the streams in the result of a LIST_STREAMS. */
+  static List<StreamSummary> readListedStreams(ByteBuf input) {
+    return readStreamPage(input, Integer.MAX_VALUE).streams();
+  }
+
+  private static StreamPage readStreamPage(ByteBuf input, int limit) {
     ListingSnapshot snapshot = ListingSnapshot.read(input);
     List<StreamSummary> summaries = new ArrayList<>();
     for (int count = Wire.readLength(input); count > 0; count--) {
@@ -218,7 +253,11 @@ final class RequestSubmitter {
           new StreamSummary(
               Wire.readString(input), Wire.readVarint(input), Wire.readVarint(input)));
     }
-    return new StreamPage(snapshot, summaries);
+    String nextPageToken =
+        summaries.size() < limit
+            ? null
+            : new PageToken(snapshot, summaries.get(summaries.size() - 1).name()).toString();
+    return new StreamPage(snapshot, summaries, nextPageToken);
   }
 
   private static ByteBuf encodeStrings(String... values) {
@@ -237,12 +276,19 @@ final class RequestSubmitter {
 
   private <T> CompletableFuture<T> submit(
       int frameType, ByteBuf body, Function<ByteBuf, T> decoder) {
+    return submit(frameType, body, TaggedFields.NONE, decoder);
+  }
+
+  /** {@code lastFields} follow the {@code seen_timestamp} that each transmission adds. */
+  private <T> CompletableFuture<T> submit(
+      int frameType, ByteBuf body, TaggedFields lastFields, Function<ByteBuf, T> decoder) {
     int frameBytes = 1 + Wire.getVarintSize(Long.MAX_VALUE) + body.readableBytes();
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       return refuse(
           ErrorDetail.ofLimit("request size in bytes", frameBytes, Limits.MAX_FRAME_BYTES));
     }
-    var request = new RequestTable.Request<>(frameType, ByteBufUtil.getBytes(body), decoder);
+    var request =
+        new RequestTable.Request<>(frameType, ByteBufUtil.getBytes(body), lastFields, decoder);
     return context.postOrFail(request.future, () -> table.submit(request));
   }
 

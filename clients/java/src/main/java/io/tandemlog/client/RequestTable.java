@@ -6,6 +6,7 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Timer;
 import java.util.Iterator;
@@ -30,6 +31,7 @@ final class RequestTable {
     final CompletableFuture<T> future = new CompletableFuture<>();
     private final int frameType;
     private final byte[] body;
+    private final TaggedFields lastFields;
     private final Function<ByteBuf, T> decoder;
     private long deadlineNanos;
     private int failureCount;
@@ -38,7 +40,8 @@ final class RequestTable {
     /** The transmissions that no final error has answered. Each may take effect, even later. */
     private int unresolvedSendCount;
 
-    Request(int frameType, byte[] body, Function<ByteBuf, T> decoder) {
+    Request(int frameType, byte[] body, TaggedFields lastFields, Function<ByteBuf, T> decoder) {
+      this.lastFields = lastFields;
       this.frameType = frameType;
       this.body = body;
       this.decoder = decoder;
@@ -203,6 +206,7 @@ final class RequestTable {
       if (request.changesStream()) {
         output.writeLong(context.getSeenTimestamp());
       }
+      request.lastFields.write(output);
       Wire.endFrame(output, startIndex);
     }
   }

@@ -117,7 +117,6 @@ final class SnapshotReader implements Runnable {
       StreamState state = entry.getValue();
       byte[] branch = source.branches().get(streamIndex++);
       long timeOffset = start.kind == StartKind.TIME ? timeOffsets.next() : 0;
-      state = limitEnd(state, query.maxEndOffsets().getOrDefault(entry.getKey(), Long.MAX_VALUE));
       state =
           limitEnd(
               state,

@@ -5,9 +5,12 @@ package io.tandemlog.client;
  *
  * @param cursor its value. If it does not exist, the offset at which the stream began.
  */
-public record StreamLag(String stream, long nextOffset, long cursor) {
-  /** Returns the next offset minus the cursor, or {@link Long#MAX_VALUE} if that overflows. */
+public record StreamLag(String stream, long nextOffset, long cursor, long firstOffset) {
+  /**
+   * Returns the next offset minus the higher of the cursor and the first offset, and so counts no
+   * trimmed record.
+   */
   public long lag() {
-    return cursor < 0 && nextOffset - cursor < 0 ? Long.MAX_VALUE : nextOffset - cursor;
+    return nextOffset - Math.max(cursor, firstOffset);
   }
 }

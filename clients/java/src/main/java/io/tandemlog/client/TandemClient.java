@@ -142,9 +142,19 @@ public interface TandemClient extends AutoCloseable {
       Consumer<StreamRecord> consumer);
 
   /**
-   * Reads any number of streams whose names start with {@code prefix}, in byte order, and returns
-   * the number of records. They are those of one {@linkplain #listPage listing}'s timestamp,
-   * without any that are trimmed before their page of 10,000 streams is read.
+   * Like {@link #read}, but the result's states have no metadata, and only the cursors of {@code
+   * start} and {@code end}. The size of the others therefore cannot make it fail.
+   */
+  CompletableFuture<Snapshot> readRecords(
+      List<String> streams,
+      Position start,
+      Position end,
+      long limitPerStream,
+      Consumer<StreamRecord> consumer);
+
+  /**
+   * Reads one snapshot of any number of streams whose names start with {@code prefix}, in byte
+   * order, and returns the number of records.
    */
   CompletableFuture<Long> readPrefix(
       String prefix,
@@ -154,15 +164,16 @@ public interface TandemClient extends AutoCloseable {
       Consumer<StreamRecord> consumer);
 
   /**
-   * Returns the {@code limit} streams with {@code prefix} whose next offset is furthest above their
-   * cursor {@code cursorName}, largest first.
+   * Returns the {@code limit} streams with {@code prefix} that have the most records from their
+   * cursor {@code cursorName} on, largest first. They are one snapshot.
    */
   CompletableFuture<List<StreamLag>> listLags(String prefix, String cursorName, int limit);
 
   /** Collects one snapshot of {@code streams} in memory. */
   default CompletableFuture<List<StreamRecord>> readAll(List<String> streams, Position start) {
     List<StreamRecord> records = new ArrayList<>();
-    return read(streams, start, Long.MAX_VALUE, records::add).thenApply(snapshot -> records);
+    return readRecords(streams, start, Position.tail(), Long.MAX_VALUE, records::add)
+        .thenApply(snapshot -> records);
   }
 
   /** Returns the state of each of {@code streams}, in order. The states are one snapshot. */
@@ -190,10 +201,32 @@ public interface TandemClient extends AutoCloseable {
   }
 
   /**
-   * Returns one page of the streams whose names start with {@code prefix}, ascending by bytes. A
-   * page with fewer than {@code limit} streams is the last.
+   * Passes one snapshot of the streams whose names start with {@code prefix} to {@code
+   * pageConsumer}, ascending by bytes, and returns their number.
    *
-   * @param after the last name of the previous page, or empty for the first page
+   * @param after it lists only the names after this one, which may be empty
+   * @param limit the most streams to list, or {@link Long#MAX_VALUE}
+   */
+  CompletableFuture<Long> listAll(
+      String prefix, String after, long limit, Consumer<List<StreamSummary>> pageConsumer);
+
+  /**
+   * Returns one page of a snapshot of the streams whose names start with {@code prefix}. A later
+   * page fails with {@code SNAPSHOT_EXPIRED} if a leader no longer has the snapshot's state, and
+   * with {@code HISTORY_CHANGED} if the cluster may have lost its records.
+   *
+   * @param pageToken the previous page's {@link StreamPage#nextPageToken}, or null for the first
+   * @throws IllegalArgumentException if {@code pageToken} is neither
+   */
+  default CompletableFuture<StreamPage> listPage(
+      String prefix, @Nullable String pageToken, int limit) {
+    PageToken token = pageToken == null ? PageToken.FIRST : PageToken.parse(pageToken);
+    return listPage(prefix, token.after(), limit, token.snapshot());
+  }
+
+  /**
+   * Returns the first {@code limit} streams with {@code prefix} after the name {@code after}, which
+   * may be empty. Each call is a new snapshot, so use {@link #listAll} for more streams.
    */
   default CompletableFuture<List<StreamSummary>> listStreams(
       String prefix, String after, int limit) {
@@ -201,10 +234,9 @@ public interface TandemClient extends AutoCloseable {
   }
 
   /**
-   * Like {@link #listStreams}, where each call is a new snapshot, but for several pages of one. A
-   * later page fails with {@code HISTORY_CHANGED} if the cluster may have lost records of the
-   * snapshot.
+   * Like {@link #listPage(String, String, int)}, with the two parts of a token.
    *
+   * @param after the last name of the previous page, or empty for the first page
    * @param snapshot that of the previous page, or {@link ListingSnapshot#NEW}
    */
   CompletableFuture<StreamPage> listPage(
@@ -215,6 +247,12 @@ public interface TandemClient extends AutoCloseable {
 
   /** Deletes {@code stream} permanently. */
   CompletableFuture<StreamState> delete(String stream);
+
+  /**
+   * Deletes a stream that a listing has shown. It fails with {@code STREAM_NOT_FOUND} if that has
+   * expired since, even if its name is used again.
+   */
+  CompletableFuture<StreamState> deleteListed(StreamSummary stream);
 
   /**
    * Deletes the streams of one listing of {@code prefix}, not atomically, and returns their number.

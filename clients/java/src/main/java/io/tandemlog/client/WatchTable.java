@@ -90,7 +90,7 @@ final class WatchTable {
       ByteBuf output = gateway.getOutput();
       int startIndex = Wire.beginFrame(output, FrameType.WATCH_OPEN);
       Wire.writeVarint(output, watch.id);
-      Wire.writeString(output, watch.prefix);
+      watch.writeOpen(output);
       Wire.endFrame(output, startIndex);
     }
   }

@@ -99,7 +99,11 @@ final class HttpCall {
       responseHeaders.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, foreignOrigin);
       responseHeaders.add(
           HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
-          SeenTimestamp.HEADER + ", " + StreamEndpoints.SNAPSHOT_HEADER);
+          String.join(
+              ", ",
+              SeenTimestamp.HEADER,
+              StreamEndpoints.SNAPSHOT_HEADER,
+              StreamEndpoints.NEXT_PAGE_HEADER));
     }
     route = Route.find(path);
     boolean isPreflight =

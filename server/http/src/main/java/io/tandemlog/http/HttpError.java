@@ -61,7 +61,7 @@ final class HttpError extends RuntimeException {
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
       case CONDITION_FAILED -> HttpResponseStatus.CONFLICT;
-      case STREAM_CLOSED, STREAM_DELETED, OFFSET_TRIMMED, HISTORY_CHANGED ->
+      case STREAM_CLOSED, STREAM_DELETED, OFFSET_TRIMMED, HISTORY_CHANGED, SNAPSHOT_EXPIRED ->
           HttpResponseStatus.GONE;
       case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case KEY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;

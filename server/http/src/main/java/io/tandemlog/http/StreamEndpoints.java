@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tandemlog.client.Position;
+import io.tandemlog.client.StreamPage;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.json.StreamFormat;
@@ -24,6 +25,7 @@ final class StreamEndpoints {
   private static final int DEFAULT_PAGE_STREAMS = 1000;
 
   static final String SNAPSHOT_HEADER = "Tandem-Snapshot";
+  static final String NEXT_PAGE_HEADER = "Tandem-Next-Page";
 
   /** What a typical stream's name, state and response line take. Any excess is charged later. */
   private static final long BYTES_PER_STREAM = 256;
@@ -48,12 +50,19 @@ final class StreamEndpoints {
     CompletableFuture<@Nullable HttpError> end = new CompletableFuture<>();
     call.getBridgedClient().whenClosed(reason -> end.complete(new HttpError(reason)));
     long[] reservedBytes = {streams.size() * BYTES_PER_STREAM};
-    // The read holds its streams' cursors until it ends, or with a prefix those of one page.
+    long[] receivedBytes = {0};
+    long pageBufferBytes = call.getBridgedClient().getPageBufferBytes();
+    // The read holds its streams' states until it ends. With a prefix it holds those of one page,
+    // and later pages in their encoding.
     call.getBridgedClient()
         .setResponseListener(
             stateBytes -> {
               try {
-                long neededBytes = hasPrefix ? PAGE_EXPANSION * stateBytes : stateBytes;
+                long neededBytes =
+                    hasPrefix
+                        ? PAGE_EXPANSION * stateBytes + Math.min(receivedBytes[0], pageBufferBytes)
+                        : stateBytes;
+                receivedBytes[0] += stateBytes;
                 call.reserveMemory(Math.max(0, neededBytes - reservedBytes[0]));
                 reservedBytes[0] = Math.max(reservedBytes[0], neededBytes);
               } catch (HttpError e) {
@@ -74,7 +83,7 @@ final class StreamEndpoints {
         hasPrefix
             ? call.getClient()
                 .readPrefix(parameters.getString("prefix", ""), start, endPosition, limit, consumer)
-            : call.getClient().read(streams, start, endPosition, limit, consumer);
+            : call.getClient().readRecords(streams, start, endPosition, limit, consumer);
     var _ =
         read.whenComplete(
             (_, failure) ->
@@ -131,20 +140,19 @@ final class StreamEndpoints {
   }
 
   static void listStreams(HttpCall call) {
-    Parameters parameters = call.getQuery().checkNames("prefix", "after", "limit", "snapshot");
+    Parameters parameters =
+        call.getQuery().checkNames("prefix", "after", "limit", "snapshot", "page");
     int limit =
         (int) parameters.getLong("limit", DEFAULT_PAGE_STREAMS, 1, Limits.MAX_LIST_PAGE_STREAMS);
     call.reserveMemory(limit * BYTES_PER_STREAM);
     call.respondWhenDone(
-        call.getClient()
-            .listPage(
-                parameters.getString("prefix", ""),
-                parameters.getString("after", ""),
-                limit,
-                parseSnapshot(parameters)),
+        requestPage(call, parameters, limit),
         page -> {
           ResponseLines lines = new ResponseLines(call, limit * BYTES_PER_STREAM);
           call.setResponseHeader(SNAPSHOT_HEADER, page.snapshot());
+          if (page.nextPageToken() != null) {
+            call.setResponseHeader(NEXT_PAGE_HEADER, page.nextPageToken());
+          }
           for (StreamSummary stream : page.streams()) {
             lines.addLine(
                 json ->
@@ -174,10 +182,20 @@ final class StreamEndpoints {
         });
   }
 
-  private static ListingSnapshot parseSnapshot(Parameters parameters) {
+  private static CompletableFuture<StreamPage> requestPage(
+      HttpCall call, Parameters parameters, int limit) {
+    String prefix = parameters.getString("prefix", "");
+    boolean hasToken = parameters.hasValue("page");
+    if (hasToken && (parameters.hasValue("after") || parameters.hasValue("snapshot"))) {
+      throw HttpError.ofInvalidRequest("page cannot be combined with after or snapshot");
+    }
     try {
-      return ListingSnapshot.parse(
-          parameters.getString("snapshot", ListingSnapshot.NEW.toString()));
+      if (hasToken) {
+        return call.getClient().listPage(prefix, parameters.getString("page", ""), limit);
+      }
+      ListingSnapshot snapshot =
+          ListingSnapshot.parse(parameters.getString("snapshot", ListingSnapshot.NEW.toString()));
+      return call.getClient().listPage(prefix, parameters.getString("after", ""), limit, snapshot);
     } catch (IllegalArgumentException e) {
       throw HttpError.ofInvalidRequest(String.valueOf(e.getMessage()));
     }

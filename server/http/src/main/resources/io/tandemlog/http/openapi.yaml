@@ -116,17 +116,18 @@ paths:
   /v1/streams:
     get:
       operationId: listStreams
-      summary: List one page of streams, without state and cursors; a short page is the last
+      summary: List one page of streams, without state and cursors; the last has no header Tandem-Next-Page
       parameters:
         - { name: prefix, in: query, schema: { type: string } }
-        - { name: after, in: query, description: The last name of the previous page., schema: { type: string } }
+        - { name: after, in: query, description: Only names after this one., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
-        - { name: snapshot, in: query, description: The Tandem-Snapshot header of the previous page., schema: { type: string } }
+        - { name: page, in: query, description: The Tandem-Next-Page header of the previous page., schema: { type: string } }
+        - { name: snapshot, in: query, description: The Tandem-Snapshot header of an earlier page. It is for use with after., schema: { type: string } }
       responses: *states
   /v1/lag:
     get:
       operationId: listLags
-      summary: List the streams whose next offset is furthest above a cursor, largest first
+      summary: List the streams that have the most records from a cursor on, largest first
       parameters:
         - { name: prefix, in: query, schema: { type: string } }
         - { name: cursor, in: query, required: true, schema: { type: string } }
@@ -138,12 +139,13 @@ paths:
             application/x-ndjson:
               schema:
                 type: object
-                required: [stream, next_offset, cursor, lag]
+                required: [stream, next_offset, cursor, lag, first_offset]
                 properties:
                   stream: { type: string }
                   next_offset: { $ref: "#/components/schemas/Offset" }
                   cursor: { $ref: "#/components/schemas/CursorValue" }
                   lag: { $ref: "#/components/schemas/CursorValue" }
+                  first_offset: { $ref: "#/components/schemas/Offset" }
         default: *error
   /v1/explain:
     get:

@@ -133,8 +133,12 @@ class RequestTest {
     String path = "/v1/streams?prefix=paged/&limit=1";
     String snapshot =
         cluster.send(path, null).headers().firstValue("Tandem-Snapshot").orElseThrow();
+    String token = cluster.send(path, null).headers().firstValue("Tandem-Next-Page").orElseThrow();
     cluster.append("paged/b", "y");
 
+    assertThat(cluster.send(path + "&page=" + token, null).body())
+        .contains("paged/b", "\"next_offset\":1");
+    assertThat(cluster.send(path + "&page=12", null).body()).contains("INVALID_REQUEST", "token");
     assertThat(cluster.send(path + "&after=paged/a&snapshot=" + snapshot, null).body())
         .contains("\"next_offset\":1");
     assertThat(cluster.send(path + "&after=paged/a", null).body()).contains("\"next_offset\":2");

@@ -62,6 +62,7 @@ public final class StreamFormat {
     json.writeNumberProperty("next_offset", lag.nextOffset());
     JsonNumbers.writeExactProperty(json, "cursor", lag.cursor());
     JsonNumbers.writeExactProperty(json, "lag", lag.lag());
+    json.writeNumberProperty("first_offset", lag.firstOffset());
   }
 
   public static String getStateLabel(StreamState state) {

@@ -1,6 +1,7 @@
 package io.tandemlog.http.bridge;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.Compression;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
@@ -46,6 +47,7 @@ public final class BridgedClient {
   private final CompletableFuture<ErrorDetail> closeReason = new CompletableFuture<>();
   private final Quota recordQuota;
   private final boolean isExclusive;
+  private final long pageBufferBytes;
   private IntConsumer responseListener = _ -> {};
   private boolean isClusterInitialized;
 
@@ -69,6 +71,8 @@ public final class BridgedClient {
     this.server = server;
     this.isExclusive = isExclusive;
     this.executor = executor;
+    pageBufferBytes =
+        Math.clamp(commitQuota.getLimit() / 4, 1, ClientBuilder.DEFAULT_PAGE_BUFFER_BYTES);
     loop = new BridgeLoop(executor, this::connect);
     client =
         TandemClient.builder()
@@ -80,6 +84,7 @@ public final class BridgedClient {
             .sharedTimestamp(seenTimestamp)
             .silenceTimeout(SILENCE_TIMEOUT)
             .deliveryBudgetBytes(DELIVERY_BUDGET_BYTES)
+            .pageBufferBytes(pageBufferBytes)
             .submissionBufferBytes(commitQuota.getLimit())
             .sharedSubmissionBytes(commitQuota::getUsedAmount)
             // The quotas count received bytes, so the gateway decompresses for reads and follows.
@@ -112,6 +117,11 @@ public final class BridgedClient {
    */
   public void setResponseListener(IntConsumer listener) {
     responseListener = listener;
+  }
+
+  /** Returns the limit for the pages that a read by prefix requests ahead. */
+  public long getPageBufferBytes() {
+    return pageBufferBytes;
   }
 
   public boolean isExclusive() {

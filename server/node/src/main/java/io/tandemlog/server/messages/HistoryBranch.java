@@ -6,6 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.HistoryToken;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.HashRange;
+import io.tandemlog.server.kernel.PartitionMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +69,23 @@ public record HistoryBranch(int recoveryNumber, int historyVersion, long timelin
     } catch (MalformedFrameException _) {
       return null;
     }
+  }
+
+  /**
+   * Returns a digest of {@code branches}, which has one for each of {@code partitions}, by id. Each
+   * is weighted by its count of hashes, so that a split leaves the digest unchanged.
+   */
+  public static long computeClusterDigest(
+      long clusterId, PartitionMap partitions, Map<Integer, HistoryBranch> branches) {
+    long digest = clusterId;
+    for (Map.Entry<Integer, HistoryBranch> entry : branches.entrySet()) {
+      HashRange range = partitions.getRange(entry.getKey());
+      HistoryBranch branch = entry.getValue();
+      long branchHash =
+          HashCommon.murmurHash3(HashCommon.murmurHash3(branch.timelineId) + branch.recoveryNumber);
+      digest += (range.end() - range.start()) * branchHash;
+    }
+    return digest;
   }
 
   private long computeDigest() {

@@ -37,6 +37,15 @@ public final class ListMessages {
         RequestType.of(
             MessageId.LIST, ListRange::read, ListRange::write, ListResult::read, ListResult::write);
 
+    /** Has each stream's start offset in place of its first offset. It needs format level 2. */
+    public static final RequestType<ListRange, ListResult> STARTS_TYPE =
+        RequestType.of(
+            MessageId.LIST_STARTS,
+            ListRange::read,
+            ListRange::write,
+            ListResult::read,
+            ListResult::write);
+
     private static ListRange read(ByteBuf input) {
       return new ListRange(
           Wire.readBytes(input),

@@ -165,6 +165,29 @@ public final class StreamMessages {
     }
   }
 
+  /**
+   * Like {@code delete}, but fails with {@code STREAM_NOT_FOUND} if the stream has expired at or
+   * above {@code listedOffset}. It needs format level 2.
+   */
+  public record DeleteListed(Delete delete, long listedOffset) {
+    public static final RequestType<DeleteListed, StreamState> TYPE =
+        RequestType.of(
+            MessageId.DELETE_LISTED,
+            DeleteListed::read,
+            DeleteListed::write,
+            StreamState::read,
+            StreamState::write);
+
+    private static DeleteListed read(ByteBuf input) {
+      return new DeleteListed(Delete.read(input), Wire.readVarint(input));
+    }
+
+    private void write(ByteBuf output) {
+      delete.write(output);
+      Wire.writeVarint(output, listedOffset);
+    }
+  }
+
   /** Trims the records below {@code offset}. The other fields are as in {@link Delete}. */
   public record Trim(StreamName name, long offset, long tokenVersion, long seenTimestamp) {
     public static final RequestType<Trim, StreamState> TYPE =

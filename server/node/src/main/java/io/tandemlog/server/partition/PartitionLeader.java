@@ -17,6 +17,7 @@ import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
+import io.tandemlog.server.messages.StreamMessages.DeleteListed;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.Trim;
@@ -87,7 +88,9 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     barriers =
         new StreamBarriers(
             context, state.getStreams(), commits.getClock(), settings.deliveryBudgetBytes());
-    history = new StreamHistory(context.loop(), undoQueue, commits.getClock().getMicros());
+    history =
+        new StreamHistory(
+            context.loop(), undoQueue, commits.getClock().getMicros(), state.getRemovalTimestamp());
     stampFinder = new StampFinder(context, state);
     requests = new StreamRequests(context, replica, state, commits, barriers, history, stampFinder);
     followStarter = new FollowStarter(context, state, requests, barriers, history, stampFinder);
@@ -164,6 +167,10 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         Trim.TYPE, body -> List.of(body.name()), leader -> leader.requests::onTrim);
     router.registerStreamRequest(
         Delete.TYPE, body -> List.of(body.name()), leader -> leader.requests::onDelete);
+    router.registerStreamRequest(
+        DeleteListed.TYPE,
+        body -> List.of(body.delete().name()),
+        leader -> leader.requests::onDeleteListed);
     router.registerRequest(
         ListMessages.READ_CLOCK,
         leader -> (responder, _) -> leader.listings.onReadClock(responder));
@@ -171,6 +178,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     router.register(
         WatchMessages.UNWATCH, (leader, source, key) -> leader.announcer.onUnwatch(source, key));
     router.registerRequest(ListRange.TYPE, leader -> leader.listings::onList);
+    router.registerRequest(ListRange.STARTS_TYPE, leader -> leader.listings::onListStarts);
     router.registerRequest(MisplacedNameFinder.REQUEST, leader -> leader::onFindMisplacedName);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
     router.registerRequest(

@@ -46,14 +46,8 @@ final class ReadChecks {
       model.report(Kind.FUTURE_READ, "%s precedes every delete", state);
     }
     Commit last = stream.commitsByOffset.get(state.nextOffset() - 1);
-    // A later page can show the offset of a later trim, which may be inside a transaction.
-    boolean mayShowLaterTrim =
-        request.listing != null
-            && request.states.indexOf(state) >= request.listing.pageSize()
-            && state.firstOffset() == state.nextOffset();
-    if (last != null
-        && !mayShowLaterTrim
-        && last.equals(stream.commitsByOffset.get(state.nextOffset()))) {
+    if (last != null && last.equals(stream.commitsByOffset.get(state.nextOffset()))) {
+
       model.report(Kind.HALF_VISIBLE, "%s ends inside %s", state, last);
     }
     if (request.listing != null) {

@@ -56,13 +56,12 @@ public final class Request {
    *
    * @param isComplete whether no stream follows {@code states}
    */
-  public void finishListing(
-      long timestamp, int pageSize, boolean isComplete, List<SeenState> states) {
-    listing = new Listing(timestamp, pageSize, isComplete);
+  public void finishListing(long timestamp, boolean isComplete, List<SeenState> states) {
+    listing = new Listing(timestamp, isComplete);
     finish(states);
   }
 
-  record Listing(long timestamp, int pageSize, boolean isComplete) {}
+  record Listing(long timestamp, boolean isComplete) {}
 
   record ReadResult(Start start, long limitPerStream, long timestamp) {}
 }

@@ -49,14 +49,9 @@ final class SnapshotChecks {
     if (!names.equals(List.copyOf(new TreeSet<>(names)))) {
       model.report(Kind.NOT_CONTIGUOUS, "the listing %s does not ascend", names);
     }
-    for (int index = 0; index < names.size(); index++) {
-      SeenState state = request.states.get(index);
-      boolean mayShowLaterTrim =
-          index >= listing.pageSize() && state.firstOffset() == state.nextOffset();
+    for (SeenState state : request.states) {
       findMissingCommit(listing.timestamp(), state).ifPresent(this::reportDifference);
-      if (!mayShowLaterTrim) {
-        findLaterChange(listing.timestamp(), state).ifPresent(this::reportDifference);
-      }
+      findLaterChange(listing.timestamp(), state).ifPresent(this::reportDifference);
     }
     for (StreamModel stream : model.streams.values()) {
       if (!names.contains(stream.name)

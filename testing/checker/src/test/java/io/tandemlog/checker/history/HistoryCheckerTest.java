@@ -138,7 +138,7 @@ class HistoryCheckerTest {
         List.of(
             new SeenState("a", 0, 1, false, Map.of()),
             new SeenState("b", 0, nextOffset, false, Map.of()));
-    listing.finishListing(10, 1, true, states.subList(0, nextOffset == 0 ? 1 : 2));
+    listing.finishListing(10, true, states.subList(0, nextOffset == 0 ? 1 : 2));
     assertThat(findKinds()).isEqualTo(isValid ? List.of() : List.of(Kind.TORN_SNAPSHOT));
   }
 

@@ -26,6 +26,7 @@ import io.tandemlog.simulator.workload.ExpiryWorkload;
 import io.tandemlog.simulator.workload.GroupWorkload;
 import io.tandemlog.simulator.workload.LifeCycleWorkload;
 import io.tandemlog.simulator.workload.PositionWorkload;
+import io.tandemlog.simulator.workload.PrefixReadWorkload;
 import io.tandemlog.simulator.workload.PrefixWorkload;
 import io.tandemlog.simulator.workload.QuotaWorkload;
 import io.tandemlog.simulator.workload.RetentionWorkload;
@@ -180,6 +181,8 @@ public final class SeedRun {
         workloadSettings.features().contains(WorkloadSettings.Feature.PREFIX_FOLLOWS)
             ? PrefixWorkload.startWorkload(cluster, counts)
             : null;
+    PrefixReadWorkload prefixReads =
+        prefixes != null ? PrefixReadWorkload.startWorkload(cluster, counts) : null;
     GroupWorkload group =
         workloadSettings.features().contains(WorkloadSettings.Feature.CONSUMER_GROUPS)
             ? GroupWorkload.startWorkload(cluster, counts)
@@ -227,6 +230,9 @@ public final class SeedRun {
     if (prefixes != null) {
       prefixes.stop();
     }
+    if (prefixReads != null) {
+      prefixReads.stop();
+    }
     if (group != null) {
       group.stop();
     }
@@ -273,6 +279,9 @@ public final class SeedRun {
     }
     if (prefixes != null) {
       prefixes.finish();
+    }
+    if (prefixReads != null) {
+      prefixReads.finish();
     }
     if (group != null) {
       group.finish();

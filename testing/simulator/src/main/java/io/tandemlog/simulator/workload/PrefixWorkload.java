@@ -1,6 +1,8 @@
 package io.tandemlog.simulator.workload;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
@@ -13,10 +15,13 @@ import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates, closes, deletes and expires streams while prefix follows start, reconnect and resume.
  * Each follow must find every stream, and deliver each offset once and in order. One from the tail
- * must deliver every transaction that was submitted after it had opened.
+ * must deliver every transaction that was submitted after it had opened. From any start, it must
+ * report a trim of such a record, and from the tail no other trim.
  */
 public final class PrefixWorkload {
   private static final String PREFIX = "found/";
@@ -40,12 +46,19 @@ public final class PrefixWorkload {
 
   private static final int MAX_FOLLOWER_COUNT = 3;
 
+  /** This long after its first event, a follow's start is fixed, even if it has not opened. */
+  private static final long START_DELAY_NANOS = 3 * SECOND;
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final Map<String, Long> counts;
   private final TandemClient writer;
   private final List<Follower> followers = new ArrayList<>();
   private final List<CompletableFuture<?>> pendingCalls = new ArrayList<>();
+
+  /** By stream, the offset after its last acknowledged record. */
+  private final Map<String, Long> acknowledgedOffsets = new HashMap<>();
+
   private final int maxStreamCount;
   private int streamCount;
   private boolean isStopped;
@@ -83,9 +96,13 @@ public final class PrefixWorkload {
     cluster.waitUntilQuiescent();
     List<StreamSummary> streams =
         cluster.waitFor(writer.listStreams(PREFIX, "", Limits.MAX_LIST_PAGE_STREAMS));
+    List<String> names = streams.stream().map(StreamSummary::name).toList();
+    Iterator<StreamState> orderedStates = cluster.waitFor(writer.stat(names)).iterator();
+    Map<String, StreamState> states = new HashMap<>();
+    names.forEach(name -> states.put(name, orderedStates.next()));
     for (Follower follower : followers) {
       cluster.waitUntilNoProblem(() -> follower.findUndeliveredStream(streams));
-      follower.checkStarts(streams);
+      follower.checkStarts(streams, states);
       follower.isClosed = true;
       follower.client.close();
     }
@@ -114,12 +131,22 @@ public final class PrefixWorkload {
       case 1 -> follower.resumeFollow();
       case 2, 3 -> {
         if (followers.size() < MAX_FOLLOWER_COUNT) {
-          followers.add(new Follower(random.nextBoolean() ? Position.tail() : Position.earliest()));
+          followers.add(new Follower(pickStart()));
         }
       }
       default -> {}
     }
     cluster.getScheduler().schedule(random.nextLong(150 * MILLISECOND), this::issueCalls);
+  }
+
+  private Position pickStart() {
+    return switch (random.nextInt(7)) {
+      case 0 -> Position.earliest();
+      case 1 -> Position.last(random.nextInt(3));
+      case 2 -> Position.time(0);
+      case 3 -> Position.cursor("unset");
+      default -> Position.tail();
+    };
   }
 
   private String pickStream(boolean isNew) {
@@ -136,36 +163,63 @@ public final class PrefixWorkload {
     }
     // This stream sorts directly after the prefix.
     builder.append("found0", "record");
-    List<Follower> opened = followers.stream().filter(follower -> follower.isOpened).toList();
+    List<Map<String, Long>> maxStartOffsets =
+        followers.stream()
+            .filter(Follower::isStartFixed)
+            .map(follower -> follower.maxStartOffsets)
+            .toList();
     return writer
         .commit(builder.build())
-        .thenAccept(
+        .thenCompose(
             result -> {
-              for (Follower follower : opened) {
-                for (int i = 0; i < streams.size(); i++) {
-                  follower.maxStartOffsets.merge(streams.get(i), result.getOffset(i), Math::min);
+              for (int i = 0; i < streams.size(); i++) {
+                acknowledgedOffsets.merge(streams.get(i), result.getOffset(i) + 1, Math::max);
+                for (Map<String, Long> offsets : maxStartOffsets) {
+                  offsets.merge(streams.get(i), result.getOffset(i), Math::min);
                 }
               }
+              return random.nextInt(8) == 0
+                  ? writer.trim(streams.getFirst(), result.getOffset(0) + 1).thenAccept(_ -> {})
+                  : CompletableFuture.allOf();
             });
   }
 
   private final class Follower implements FollowHandler {
     final TandemClient client = cluster.addClient().client();
-    final Map<String, Long> maxStartOffsets = new TreeMap<>();
+
+    /** By stream, the lowest offset that was submitted after its start was fixed. */
+    Map<String, Long> maxStartOffsets = new TreeMap<>();
+
+    /** A follow from the tail has missed no record below these. It is empty for another start. */
+    final Map<String, Long> minStartOffsets = new HashMap<>();
+
+    final Set<String> trimmedStreams = new HashSet<>();
     final Map<String, Long> startOffsets = new TreeMap<>();
     final Map<String, Long> nextOffsets = new TreeMap<>();
     final Set<String> failedStreams = new HashSet<>();
     final Set<String> endedStreams = new HashSet<>();
     final boolean isFromEarliest;
     PrefixFollow follow;
+    long firstEventNanos = Long.MAX_VALUE;
     boolean isOpened;
+    boolean isFromTail;
     boolean isClosed;
     @Nullable String violation;
 
     Follower(Position start) {
       isFromEarliest = start.equals(Position.earliest());
+      if (start.equals(Position.tail())) {
+        minStartOffsets.putAll(acknowledgedOffsets);
+        isFromTail = true;
+      }
       follow = client.followPrefix(PREFIX, FollowOptions.from(start), this);
       var _ = follow.whenOpened().thenRun(() -> isOpened = true);
+    }
+
+    boolean isStartFixed() {
+      return isOpened
+          || (isFromTail
+              && cluster.getScheduler().getNanos() - START_DELAY_NANOS > firstEventNanos);
     }
 
     void resumeFollow() {
@@ -173,12 +227,21 @@ public final class PrefixWorkload {
         counts.merge("workload.prefix_resumed", 1L, Long::sum);
         follow.close();
         FollowOptions options = FollowOptions.from(Position.earliest());
-        follow = client.followPrefix(PREFIX, options, follow.getPositions(), this);
+        Map<String, Position> positions = follow.getPositions();
+        // The other streams now start at whatever their first offsets are.
+        maxStartOffsets = new TreeMap<>(maxStartOffsets);
+        maxStartOffsets.keySet().retainAll(startOffsets.keySet());
+        minStartOffsets.clear();
+        isFromTail = false;
+        isOpened = false;
+        follow = client.followPrefix(PREFIX, options, positions, this);
+        var _ = follow.whenOpened().thenRun(() -> isOpened = true);
       }
     }
 
     @Override
     public void onOpened(String stream, long offset) {
+      firstEventNanos = Math.min(firstEventNanos, cluster.getScheduler().getNanos());
       startOffsets.putIfAbsent(stream, offset);
       if (!stream.startsWith(PREFIX)) {
         violation = "it has opened " + stream;
@@ -202,6 +265,11 @@ public final class PrefixWorkload {
     @Override
     public void onTrimmed(String stream, long firstOffset, TandemException error) {
       nextOffsets.remove(stream);
+      trimmedStreams.add(stream);
+      if (firstOffset <= minStartOffsets.getOrDefault(stream, -1L)
+          && !cluster.hasNewHistory(stream)) {
+        violation = "it has missed no record, but reports " + error.getMessage();
+      }
     }
 
     @Override
@@ -230,12 +298,20 @@ public final class PrefixWorkload {
           .orElse(null);
     }
 
-    void checkStarts(List<StreamSummary> streams) {
+    void checkStarts(List<StreamSummary> streams, Map<String, StreamState> states) {
       for (StreamSummary stream : streams) {
         String name = stream.name();
-        long maxOffset = isFromEarliest ? 0 : maxStartOffsets.getOrDefault(name, Long.MAX_VALUE);
-        if (startOffsets.getOrDefault(name, 0L) > Math.max(maxOffset, stream.firstOffset())
-            && !cluster.hasNewHistory(name)) {
+        long maxOffset = isFromEarliest ? stream.firstOffset() : Long.MAX_VALUE;
+        // The follow need not report the records of a stream that expires before it is found.
+        long lowestOffset =
+            trimmedStreams.contains(name)
+                ? stream.firstOffset()
+                : requireNonNull(states.get(name)).startOffset();
+        maxOffset =
+            Math.min(
+                maxOffset,
+                Math.max(lowestOffset, maxStartOffsets.getOrDefault(name, Long.MAX_VALUE)));
+        if (startOffsets.getOrDefault(name, 0L) > maxOffset && !cluster.hasNewHistory(name)) {
           throw new AssertionError(
               "a prefix follow has started %s at offset %d, expected at most %d"
                   .formatted(stream, startOffsets.get(name), maxOffset));

@@ -225,8 +225,7 @@ public final class RecordingClient {
           }
           boolean isComplete = page.streams().size() < listing.pageSize;
           if (isComplete || states.size() == listing.pageSize * listing.pageCount) {
-            listing.request.finishListing(
-                page.snapshot().timestamp(), listing.pageSize, isComplete, states);
+            listing.request.finishListing(page.snapshot().timestamp(), isComplete, states);
           } else {
             scheduler.schedule(
                 listing.pauseNanos,
@@ -355,9 +354,16 @@ public final class RecordingClient {
     counts.merge("client.error." + error.getCode(), 1L, Long::sum);
     if (!error.isRetryable()
         && !EXPECTED_ERRORS.contains(error.getCode())
+        && !isExpiredLaterPage(call, error)
         && !isAllowedHistoryChange(call, error)) {
       failRun(new IllegalStateException("unexpected error for " + call + ": " + error, error));
     }
+  }
+
+  private static boolean isExpiredLaterPage(Object call, TandemException error) {
+    return error.getCode() == ErrorCode.SNAPSHOT_EXPIRED
+        && call instanceof PageCall page
+        && !page.snapshot.equals(ListingSnapshot.NEW);
   }
 
   private Map<Integer, Integer> getServedEpochs(Content content) {

@@ -43,6 +43,8 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StreamMessages.ConfirmSnapshot.TYPE,
           StreamMessages.Trim.TYPE,
           StreamMessages.Delete.TYPE,
+          StreamMessages.DeleteListed.TYPE,
+          ListMessages.ListRange.STARTS_TYPE,
           ListMessages.READ_CLOCK,
           ListMessages.ListRange.TYPE,
           NamePoll.TYPE,

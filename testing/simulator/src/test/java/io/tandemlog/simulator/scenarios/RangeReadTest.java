@@ -102,7 +102,7 @@ class RangeReadTest {
     assertThat(cluster.waitFor(read)).isEqualTo(streamCount);
     assertThat(streams).hasSize(streamCount).isSorted().doesNotHaveDuplicates();
     assertThat(cluster.waitFor(client.listLags("p/", "c", 2)))
-        .containsExactly(new StreamLag("p/10000", 1, -10_000), new StreamLag("p/09500", 1, -9500));
+        .containsExactly(new StreamLag("p/00000", 2, 0, 0), new StreamLag("p/10499", 2, 0, 0));
     assertThat(cluster.waitFor(client.deletePrefix("p/"))).isEqualTo(streamCount + 1);
     assertThat(cluster.waitFor(client.deletePrefix("p/"))).isZero();
     assertThat(cluster.waitFor(client.listStreams("", "", 10)))

@@ -49,6 +49,15 @@ final class Scenario {
     return new Scenario(cluster);
   }
 
+  /** Starts three nodes with three partitions, in a cluster at {@code formatLevel}. */
+  static Scenario startAtFormatLevel(int formatLevel) {
+    var cluster = new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(3, 3));
+    cluster.setMaxFormatLevel(formatLevel);
+    cluster.initialize();
+    cluster.waitUntilReplicated();
+    return new Scenario(cluster);
+  }
+
   static Scenario startCluster(int nodeCount, int partitionCount) {
     return new Scenario(1, ClusterSettings.createDefault(nodeCount, partitionCount));
   }
@@ -171,6 +180,15 @@ final class Scenario {
 
   CommitResult commit(TandemClient client, Transaction.Builder builder) {
     return cluster.waitFor(client.commit(builder.build()));
+  }
+
+  /** Returns once every stream with {@code prefix} has expired, and no later one will. */
+  void expireStreams(TandemClient client, String prefix) {
+    String arguments = "{\"prefix\":\"" + prefix + "\",\"max_idle_s\":%d}";
+    cluster.waitFor(client.admin("retention", arguments.formatted(1)));
+    cluster.waitUntilNoProblem(
+        () -> cluster.waitFor(client.listStreams(prefix, "", 1)).isEmpty() ? null : "the expiry");
+    cluster.waitFor(client.admin("retention", arguments.formatted(3600)));
   }
 
   TandemException awaitError(CompletableFuture<?> future) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.StreamPage;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ListingSnapshot;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -69,26 +70,66 @@ class StateSnapshotTest {
   }
 
   @Test
-  void laterPageOmitsADeletedStreamWhoseIndexIsGone() {
+  void laterPageFailsIfTheIndexOfAStreamThatWasDeletedSinceIsGone() {
     scenario.commit(writer, appendToAll("old", first, second));
     ListingSnapshot snapshot = listPage("", 1, ListingSnapshot.NEW).snapshot();
     scenario.commit(writer, appendToAll("new", first, second));
     cluster.waitFor(writer.delete(second));
     scenario.runFor(25 * SECOND);
 
-    assertThat(listPage(first, 1, snapshot).streams()).isEmpty();
+    assertExpired(first, snapshot);
   }
 
   @Test
-  void laterPageOfANewLeaderHasLaterTrimsButNoLaterRecord() {
+  void laterPageOfANewLeaderFailsAfterALaterTrim() {
     scenario.commit(writer, appendToAll("old", first, second, second));
     ListingSnapshot snapshot = listPage("", 1, ListingSnapshot.NEW).snapshot();
     scenario.commit(writer, appendToAll("new", first, second));
     cluster.waitFor(writer.trim(second, 1));
     cluster.getNodes().forEach(scenario::restartNode);
 
+    assertExpired(first, snapshot);
+  }
+
+  @Test
+  void laterPageOfANewLeaderIsExactWithoutALaterTrim() {
+    scenario.commit(writer, appendToAll("old", first, second, second));
+    cluster.waitFor(writer.trim(second, 1));
+    scenario.runFor(SECOND);
+    scenario.commit(writer, appendToAll("old", first));
+    ListingSnapshot snapshot = listPage("", 1, ListingSnapshot.NEW).snapshot();
+    scenario.commit(writer, appendToAll("new", first, second));
+    cluster.getNodes().forEach(scenario::restartNode);
+
     assertThat(listPage(first, 2, snapshot).streams())
         .containsExactly(new StreamSummary(second, 1, 2));
+  }
+
+  @Test
+  void discardedTrimFailsOnlyThePagesThatCoverItsStream() {
+    String[] streams = {"a{key}", "b{key}", "c{key}"};
+    scenario.commit(writer, appendToAll("old", streams));
+    StreamPage page = cluster.waitFor(reader.listPage("", null, 1));
+    scenario.commit(writer, appendToAll("new", streams));
+    cluster.waitFor(writer.trim("b{key}", 2));
+    scenario.runFor(35 * SECOND);
+
+    assertThat(scenario.awaitError(reader.listPage("", page.nextPageToken(), 9)).getCode())
+        .isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+    assertThat(listPage("b{key}", 9, page.snapshot()).streams())
+        .containsExactly(new StreamSummary("c{key}", 0, 1));
+  }
+
+  @Test
+  void pageTokenAloneContinuesTheSnapshot() {
+    scenario.commit(writer, appendToAll("old", first, second));
+    StreamPage page = cluster.waitFor(reader.listPage("", null, 1));
+    scenario.commit(writer, appendToAll("new", first, second, "created"));
+
+    page = cluster.waitFor(reader.listPage("", page.nextPageToken(), 2));
+
+    assertThat(page.streams()).containsExactly(new StreamSummary(second, 0, 1));
+    assertThat(page.nextPageToken()).isNull();
   }
 
   @Test
@@ -139,6 +180,11 @@ class StateSnapshotTest {
             restartsLeader
                 ? List.of("0: 0 {}", "0: 1 {}", "10000: 1 {c=7}")
                 : List.of("0: 0 {}", "10000: 0 {}"));
+  }
+
+  private void assertExpired(String after, ListingSnapshot snapshot) {
+    assertThat(scenario.awaitError(reader.listPage("", after, 2, snapshot)).getCode())
+        .isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
   }
 
   private StreamPage listPage(String after, int limit, ListingSnapshot snapshot) {

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 /** The {@code lag} command. */
 @Command(
     name = "lag",
-    description = "Print each stream's next offset minus a cursor, largest first.")
+    description = "Print how many records each stream has from a cursor on, largest first.")
 public final class LagCommand implements Callable<Integer> {
   private final Console console;
 
@@ -60,8 +60,11 @@ public final class LagCommand implements Callable<Integer> {
       if (isJson) {
         lags.forEach(lag -> writer.writeJsonLine(json -> StreamFormat.writeLag(json, lag)));
       } else {
-        Table table = new Table("STREAM", "NEXT", "CURSOR", "LAG");
-        lags.forEach(lag -> table.addRow(lag.stream(), lag.nextOffset(), lag.cursor(), lag.lag()));
+        Table table = new Table("STREAM", "NEXT", "CURSOR", "LAG", "FIRST");
+        lags.forEach(
+            lag ->
+                table.addRow(
+                    lag.stream(), lag.nextOffset(), lag.cursor(), lag.lag(), lag.firstOffset()));
         table.writeTo(writer);
       }
     }

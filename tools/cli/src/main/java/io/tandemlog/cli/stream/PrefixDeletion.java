@@ -26,7 +26,7 @@ record PrefixDeletion(Console console, TandemClient client, String prefix) {
   /** Returns the exit code. */
   int run(boolean isConfirmed, StateOptions stateOptions) throws IOException {
     List<StreamSummary> streams = new ArrayList<>();
-    StreamsCommand.listPages(client, prefix, "", Long.MAX_VALUE, streams::addAll);
+    client.listAll(prefix, "", Long.MAX_VALUE, streams::addAll).join();
     if (streams.isEmpty()) {
       console.printNotice("no stream has the prefix \"" + prefix + "\"");
       return ExitCode.OK;
@@ -39,7 +39,7 @@ record PrefixDeletion(Console console, TandemClient client, String prefix) {
     List<String> names = streams.stream().map(StreamSummary::name).toList();
     List<StreamState> states = new ArrayList<>();
     try {
-      deleteStreams(names, states);
+      deleteStreams(streams, states);
     } finally {
       stateOptions.printStates(console, names.subList(0, states.size()), states);
     }
@@ -71,25 +71,25 @@ record PrefixDeletion(Console console, TandemClient client, String prefix) {
   }
 
   /** Adds each stream's new state to {@code states}, in order. */
-  private void deleteStreams(List<String> names, List<StreamState> states) {
+  private void deleteStreams(List<StreamSummary> streams, List<StreamState> states) {
     ArrayDeque<CompletableFuture<StreamState>> pending = new ArrayDeque<>();
-    while (states.size() < names.size()) {
+    while (states.size() < streams.size()) {
       int nextIndex = states.size() + pending.size();
-      if (nextIndex < names.size() && pending.size() < MAX_PENDING_COUNT) {
-        pending.add(deleteUnlessExpired(names.get(nextIndex)));
+      if (nextIndex < streams.size() && pending.size() < MAX_PENDING_COUNT) {
+        pending.add(deleteUnlessExpired(streams.get(nextIndex)));
       } else {
         states.add(pending.remove().join());
       }
     }
   }
 
-  private CompletableFuture<StreamState> deleteUnlessExpired(String name) {
+  private CompletableFuture<StreamState> deleteUnlessExpired(StreamSummary stream) {
     return client
-        .delete(name)
+        .deleteListed(stream)
         .exceptionallyCompose(
             error ->
                 TandemException.unwrap(error).getCode() == ErrorCode.STREAM_NOT_FOUND
-                    ? client.stat(name)
+                    ? client.stat(stream.name())
                     : CompletableFuture.failedFuture(error));
   }
 }

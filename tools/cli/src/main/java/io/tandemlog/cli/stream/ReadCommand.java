@@ -80,7 +80,7 @@ public final class ReadCommand implements Callable<Integer> {
           CompletableFuture<?> read =
               namePrefix == null
                   ? client
-                      .read(streams, start, end, limit, printer::printRecord)
+                      .readRecords(streams, start, end, limit, printer::printRecord)
                       .thenAccept(snapshot -> explainEmptyRead(snapshot, start))
                   : client
                       .readPrefix(namePrefix, start, end, limit, printer::printRecord)

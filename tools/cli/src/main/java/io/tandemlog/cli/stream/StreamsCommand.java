@@ -5,15 +5,10 @@ import io.tandemlog.cli.io.ClientOptions;
 import io.tandemlog.cli.io.Console;
 import io.tandemlog.cli.io.ResultWriter;
 import io.tandemlog.cli.io.StreamNameLines;
-import io.tandemlog.client.StreamPage;
 import io.tandemlog.client.StreamSummary;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.json.StreamFormat;
-import io.tandemlog.protocol.Limits;
-import io.tandemlog.protocol.ListingSnapshot;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -50,39 +45,18 @@ public final class StreamsCommand implements Callable<Integer> {
     }
     try (TandemClient client = clientOptions.connect();
         ResultWriter writer = ResultWriter.createInterruptible(console)) {
-      listPages(
-          client,
-          prefix,
-          after,
-          limit,
-          page -> {
-            page.forEach(summary -> writeSummary(writer, summary));
-            writer.flush();
-          });
+      client
+          .listAll(
+              prefix,
+              after,
+              limit,
+              page -> {
+                page.forEach(summary -> writeSummary(writer, summary));
+                writer.flush();
+              })
+          .join();
     }
     return ExitCode.OK;
-  }
-
-  /** Passes {@code consumer} the pages of one listing, with up to {@code limit} streams in all. */
-  static void listPages(
-      TandemClient client,
-      String prefix,
-      String after,
-      long limit,
-      Consumer<List<StreamSummary>> consumer) {
-    String lastName = after;
-    ListingSnapshot snapshot = ListingSnapshot.NEW;
-    for (long remainingCount = limit; remainingCount > 0; ) {
-      int pageSize = (int) Math.min(remainingCount, Limits.MAX_LIST_PAGE_STREAMS);
-      StreamPage page = client.listPage(prefix, lastName, pageSize, snapshot).join();
-      consumer.accept(page.streams());
-      if (page.streams().size() < pageSize) {
-        break;
-      }
-      lastName = page.streams().getLast().name();
-      snapshot = page.snapshot();
-      remainingCount -= pageSize;
-    }
   }
 
   private void writeSummary(ResultWriter writer, StreamSummary summary) {

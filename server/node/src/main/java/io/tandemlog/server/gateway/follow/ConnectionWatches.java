@@ -4,6 +4,7 @@ import static io.tandemlog.server.gateway.output.InvalidRequestException.checkLi
 import static io.tandemlog.server.gateway.output.InvalidRequestException.throwIfPresent;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.MalformedFrameException;
@@ -57,8 +58,12 @@ public final class ConnectionWatches {
       throw new MalformedFrameException("watch_id " + watchId + " is in use");
     }
     try {
-      InvalidRequestException.readTaggedFields(body, Set.of());
-      NameWatch watch = new NameWatch(this, watchId, admitWatch(prefix));
+      ByteBuf field =
+          InvalidRequestException.readTaggedFields(body, Set.of(FieldTag.WATCH_OPEN_STATE))
+              .findValue(FieldTag.WATCH_OPEN_STATE);
+      boolean needsStartOffsets = field != null && Wire.readBoolean(field);
+      WatchState state = field == null ? null : WatchState.read(field);
+      NameWatch watch = new NameWatch(this, watchId, admitWatch(prefix), needsStartOffsets, state);
       watches.put(watchId, watch);
       watch.addPartitions();
     } catch (InvalidRequestException e) {

@@ -1,13 +1,16 @@
 package io.tandemlog.server.gateway.follow;
 
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.messages.ListMessages;
+import io.tandemlog.server.messages.ListMessages.ListEntry;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.WatchMessages;
 import io.tandemlog.server.messages.WatchMessages.NamePoll;
 import io.tandemlog.server.messages.WatchMessages.NamePollResult;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +35,11 @@ final class PartitionWatch {
   private @Nullable Page page;
 
   private boolean isPageSent;
+  private boolean hasInitialNames;
   private boolean hasListed;
+
+  /** The leader announces the streams that are created above this timestamp. */
+  private long registeredTimestamp;
 
   PartitionWatch(NameWatch watch, int partitionId, byte[] prefix) {
     this.watch = watch;
@@ -69,15 +76,25 @@ final class PartitionWatch {
     }
   }
 
-  private void queuePage(byte[] startName, long timestamp) {
-    page =
-        new Page(new ListRange(startName, ListMessages.getEndName(prefix), PAGE_LIMIT, timestamp));
+  private void startListing() {
+    long initialTimestamp = watch.selectInitialTimestamp(registeredTimestamp, hasInitialNames);
+    boolean isInitial = initialTimestamp >= 0;
+    queuePage(prefix, isInitial ? initialTimestamp : registeredTimestamp, isInitial);
+  }
+
+  private void queuePage(byte[] startName, long timestamp, boolean isInitial) {
+    var range = new ListRange(startName, ListMessages.getEndName(prefix), PAGE_LIMIT, timestamp);
+    boolean listsStarts =
+        !isInitial
+            && watch.needsStartOffsets
+            && owner.context.cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1;
+    page = new Page(range, isInitial, listsStarts);
     owner.queuePage(this);
   }
 
   private void dropPage() {
     if (page != null && isPageSent) {
-      owner.upstream.cancel(page);
+      page.cancel();
       owner.onPageEnded();
     }
     page = null;
@@ -102,9 +119,10 @@ final class PartitionWatch {
           owner.context.counters().increment("watch.listed_again");
         }
         dropPage();
-        queuePage(prefix, result.timestamp());
+        registeredTimestamp = result.timestamp();
+        startListing();
       } else {
-        watch.sendNames(result.entries(), /* isListed= */ false);
+        watch.sendNames(result.entries(), /* isInitial= */ false);
       }
       cursor = result.cursor();
       owner.queuePoll(PartitionWatch.this);
@@ -120,9 +138,22 @@ final class PartitionWatch {
   private final class Page extends UpstreamRequest<ListRange, ListResult> {
     private final ListRange range;
 
-    Page(ListRange range) {
-      super(PartitionWatch.this.partitionId, ListRange.TYPE);
+    private final boolean isInitial;
+    private final boolean listsStarts;
+    private @Nullable StartOffsetLookup lookup;
+
+    Page(ListRange range, boolean isInitial, boolean listsStarts) {
+      super(PartitionWatch.this.partitionId, listsStarts ? ListRange.STARTS_TYPE : ListRange.TYPE);
       this.range = range;
+      this.isInitial = isInitial;
+      this.listsStarts = listsStarts;
+    }
+
+    void cancel() {
+      owner.upstream.cancel(this);
+      if (lookup != null) {
+        lookup.cancel();
+      }
     }
 
     @Override
@@ -132,10 +163,29 @@ final class PartitionWatch {
 
     @Override
     protected void onResult(ListResult result) {
+      watch.recordBranch(getPartitionId(), result.branch());
+      if (isInitial || listsStarts || !watch.needsStartOffsets) {
+        finishPage(result.entries(), result.resumeName());
+      } else {
+        lookup =
+            new StartOffsetLookup(
+                owner.upstream,
+                getPartitionId(),
+                result.entries(),
+                entries -> finishPage(entries, result.resumeName()),
+                this::onPartitionRetired);
+        lookup.sendRequests();
+      }
+    }
+
+    private void finishPage(List<ListEntry> entries, byte[] resumeName) {
       dropPage();
-      watch.sendNames(result.entries(), /* isListed= */ true);
-      if (result.resumeName().length > 0) {
-        queuePage(result.resumeName(), range.timestamp());
+      watch.sendNames(entries, isInitial);
+      hasInitialNames |= resumeName.length == 0;
+      if (resumeName.length > 0) {
+        queuePage(resumeName, range.timestamp(), isInitial);
+      } else if (range.timestamp() < registeredTimestamp) {
+        startListing();
       } else if (!hasListed) {
         hasListed = true;
         watch.onPartitionListed();

@@ -17,11 +17,13 @@ import io.tandemlog.server.gateway.output.ClientOutput;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.StreamMessages;
 import io.tandemlog.server.messages.StreamMessages.Delete;
+import io.tandemlog.server.messages.StreamMessages.DeleteListed;
 import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one connection: the frames that a RESPONSE answers. */
@@ -248,8 +251,14 @@ public final class ConnectionRequests {
       case FrameType.DELETE -> {
         StreamName name = services.readStreamName(body, access, Right.MANAGE);
         long seenTimestamp = Wire.readLong(body);
-        readTaggedFields(body, Set.of());
-        deleteStream(request, name, seenTimestamp);
+        ByteBuf listedOffset =
+            readTaggedFields(body, Set.of(FieldTag.DELETE_LISTED_OFFSET))
+                .findValue(FieldTag.DELETE_LISTED_OFFSET);
+        deleteStream(
+            request,
+            name,
+            seenTimestamp,
+            listedOffset == null ? Long.MAX_VALUE : Wire.readVarint(listedOffset));
       }
       case FrameType.TRIM -> {
         StreamName name = services.readStreamName(body, access, Right.MANAGE);
@@ -270,17 +279,12 @@ public final class ConnectionRequests {
     }
   }
 
-  /** Reads the tagged fields of LIST_STREAMS, and returns the snapshot's. */
-  static @Nullable ByteBuf readSnapshotField(ByteBuf body) throws InvalidRequestException {
-    return InvalidRequestException.readTaggedFields(body, Set.of(FieldTag.SNAPSHOT_TIMESTAMP))
-        .findValue(FieldTag.SNAPSHOT_TIMESTAMP);
-  }
-
   /**
    * The gateway checks that the stream exists. If the leader checked, a delayed copy of a refused
    * DELETE could delete a stream that was created after the refusal.
    */
-  private void deleteStream(ClientRequest request, StreamName name, long seenTimestamp)
+  private void deleteStream(
+      ClientRequest request, StreamName name, long seenTimestamp, long listedOffset)
       throws InvalidRequestException {
     InvalidRequestException.throwIfRefusingWrites(getServices().context().cluster());
     int partitionId = getServices().getPartition(name);
@@ -289,14 +293,21 @@ public final class ConnectionRequests {
         StreamMessages.STAT,
         () -> name,
         stat -> {
-          if (stat.state().isUnused()) {
+          if (stat.state().isUnused() || stat.state().startOffset() >= listedOffset) {
             request.fail(ErrorDetail.ofNotFound(name.toString()));
-          } else {
+            return;
+          }
+          Supplier<Delete> delete = () -> new Delete(name, access.getTokenVersion(), seenTimestamp);
+          Consumer<StreamState> handler = result -> relayState(request, name, result);
+          if (listedOffset < Long.MAX_VALUE
+              && getServices().context().cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1) {
             request.sendPartitionRequest(
                 partitionId,
-                Delete.TYPE,
-                () -> new Delete(name, access.getTokenVersion(), seenTimestamp),
-                result -> relayState(request, name, result));
+                DeleteListed.TYPE,
+                () -> new DeleteListed(delete.get(), listedOffset),
+                handler);
+          } else {
+            request.sendPartitionRequest(partitionId, Delete.TYPE, delete, handler);
           }
         });
   }

@@ -1,13 +1,16 @@
 package io.tandemlog.server.gateway.request;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.ListingSnapshot;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
-import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
@@ -18,7 +21,8 @@ import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.ListMessages.ListEntry;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.tandemlog.server.messages.StreamMessages.StatAt;
+import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -27,12 +31,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Merges one page of streams from all partitions, as of one timestamp. The first page of a listing
  * takes the highest of the leaders' clocks, and the later pages name that timestamp. They also name
  * a digest of the partitions' branches, because a restore or a recovery changes what a timestamp
- * stands for.
+ * stands for. The page of a read also has its streams' states at that timestamp.
  */
 final class ListRequest {
   /** Bounds the sum of the limits of the unanswered ranges. */
@@ -55,6 +61,7 @@ final class ListRequest {
   private final Map<Integer, HistoryBranch> branches = new HashMap<>();
 
   private final ListingSnapshot requested;
+  private final StateQuery stateQuery;
 
   private TermConfirmation confirmation = new TermConfirmation();
   private long timestamp;
@@ -79,7 +86,10 @@ final class ListRequest {
     byte[] prefix = Wire.readBytes(body);
     after = Wire.readBytes(body);
     limit = Wire.readVarintAsInt(body);
-    ByteBuf snapshotField = ConnectionRequests.readSnapshotField(body);
+    TaggedFields fields = InvalidRequestException.readTaggedFields(body, StateQuery.KNOWN_TAGS);
+    boolean isRead = fields.findValue(FieldTag.STAT_CURSOR_NAMES) != null;
+    stateQuery = StateQuery.parseFields(fields, isRead);
+    ByteBuf snapshotField = fields.findValue(FieldTag.SNAPSHOT_TIMESTAMP);
     requested = snapshotField == null ? ListingSnapshot.NEW : ListingSnapshot.read(snapshotField);
     InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
     int nameBytes = Math.max(prefix.length, after.length);
@@ -202,41 +212,90 @@ final class ListRequest {
     sendScans();
   }
 
-  /** A later page cannot change its timestamp, and so may show later trims and deletes. */
   private void finishPage() {
-    ListingSnapshot snapshot = new ListingSnapshot(timestamp, computeHistoryDigest());
-    boolean isLaterPage = requested.timestamp() != 0;
-    if (isLaterPage && (hasBranchChanged || !snapshot.equals(requested))) {
+    ListingSnapshot snapshot =
+        new ListingSnapshot(
+            timestamp,
+            HistoryBranch.computeClusterDigest(
+                services.context().cluster().getCluster().clusterId(), partitions, branches));
+    if (isLaterPage() && (hasBranchChanged || !snapshot.equals(requested))) {
       services.context().counters().increment("gateway.listing_history_changed");
       request.fail(
           ErrorDetail.of(
               ErrorCode.HISTORY_CHANGED,
               "a partition may have lost records since the first page of snapshot %s, in a restore, a recovery or a reboot of most of its nodes; start the listing again"
                   .formatted(requested)));
-    } else if (isLaterPage || (isExact && !hasBranchChanged)) {
-      confirmation.confirmTerms(
-          request,
-          timestamp,
-          () -> request.succeed(output -> writePage(output, snapshot)),
-          this::start);
+    } else if (!isExact || hasBranchChanged) {
+      onSnapshotExpired();
+    } else if (stateQuery.isRead()) {
+      collectStates(snapshot);
+    } else {
+      sendPage(output -> writePage(output, snapshot), this::start);
+    }
+  }
+
+  private void collectStates(ListingSnapshot snapshot) {
+    List<StreamName> names = page.keySet().stream().map(StreamName::new).toList();
+    var states = new StateCollector(request, services, stateQuery, names.size(), names::get);
+    Runnable restart =
+        () -> {
+          states.releaseBytes();
+          start();
+        };
+    Consumer<ByteBuf> writer =
+        output -> {
+          writePage(output, snapshot);
+          states.writeResult(output, timestamp);
+        };
+    states.collectStates(
+        timestamp,
+        partitionId -> {
+          HistoryBranch branch = branches.get(partitionId);
+          return branch == null ? StatAt.ANY_TIMELINE : branch.timelineId();
+        },
+        confirmation,
+        () -> {
+          if (IntStream.range(0, names.size())
+              .allMatch(index -> isListedBranch(names.get(index), states.getBranch(index)))) {
+            sendPage(writer, restart);
+          } else {
+            restart.run();
+          }
+        },
+        () -> {
+          states.releaseBytes();
+          onSnapshotExpired();
+        });
+  }
+
+  /** Returns whether {@code branch} is the one in which the stream was listed. */
+  private boolean isListedBranch(StreamName name, HistoryBranch branch) {
+    HistoryBranch listed = requireNonNull(branches.get(name.getPartition(partitions)));
+    return branch.recoveryNumber() == listed.recoveryNumber()
+        && branch.timelineId() == listed.timelineId();
+  }
+
+  private void sendPage(Consumer<ByteBuf> writer, Runnable onTermEnded) {
+    confirmation.confirmTerms(request, timestamp, () -> request.succeed(writer), onTermEnded);
+  }
+
+  /** Only the first page can take another timestamp. */
+  private void onSnapshotExpired() {
+    if (isLaterPage()) {
+      services.context().counters().increment("gateway.listing_expired");
+      request.fail(
+          ErrorDetail.of(
+              ErrorCode.SNAPSHOT_EXPIRED,
+              "a leader has changed, or has discarded its earlier states, since the first page of snapshot %s; start again"
+                  .formatted(requested)));
     } else {
       services.context().counters().increment("gateway.listing_restarted");
       start();
     }
   }
 
-  /** Weights each branch by its count of hashes, so that the division into ranges has no effect. */
-  private long computeHistoryDigest() {
-    long digest = services.context().cluster().getCluster().clusterId();
-    for (Map.Entry<Integer, HistoryBranch> entry : branches.entrySet()) {
-      HashRange range = partitions.getRange(entry.getKey());
-      HistoryBranch branch = entry.getValue();
-      long branchHash =
-          HashCommon.murmurHash3(
-              HashCommon.murmurHash3(branch.timelineId()) + branch.recoveryNumber());
-      digest += (range.end() - range.start()) * branchHash;
-    }
-    return digest;
+  private boolean isLaterPage() {
+    return requested.timestamp() != 0;
   }
 
   private void writePage(ByteBuf output, ListingSnapshot snapshot) {

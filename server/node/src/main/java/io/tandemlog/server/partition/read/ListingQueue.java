@@ -34,7 +34,8 @@ public final class ListingQueue {
   private int unansweredCount;
   private boolean isClosed;
 
-  private record Request(ListRange range, RequestResponder<ListResult> responder) {}
+  private record Request(
+      ListRange range, boolean listsStarts, RequestResponder<ListResult> responder) {}
 
   /** {@code pages} limits the heap of the running listings of all leaders on the loop. */
   public ListingQueue(
@@ -52,25 +53,36 @@ public final class ListingQueue {
     this.history = history;
   }
 
+  /** Serves the start of a listing, which a read of its streams may follow. */
   public void onReadClock(RequestResponder<Long> responder) {
+    history.recordRead();
+    history.expectSnapshot();
     replica.confirmLeadership(
         () -> responder.sendResult(Lane.DELIVERY, commits.getDurableTimestamp()));
   }
 
   public void onList(RequestResponder<ListResult> responder, ListRange range) {
+    addRequest(new Request(range, /* listsStarts= */ false, responder));
+  }
+
+  public void onListStarts(RequestResponder<ListResult> responder, ListRange range) {
+    addRequest(new Request(range, /* listsStarts= */ true, responder));
+  }
+
+  private void addRequest(Request request) {
     if (unansweredCount >= MAX_UNANSWERED_COUNT) {
-      responder.sendError(
+      request.responder.sendError(
           ErrorCode.OVERLOADED, "the partition has " + unansweredCount + " unanswered listings");
       return;
     }
     unansweredCount++;
     Runnable start =
         () -> {
-          confirmedRequests.add(new Request(range, responder));
+          confirmedRequests.add(request);
           startListings();
         };
     // A stream whose first record is only in the overlay is neither stored nor listed as changed.
-    commits.closeTimestamp(range.timestamp(), () -> commits.whenPublicationsApplied(start));
+    commits.closeTimestamp(request.range.timestamp(), () -> commits.whenPublicationsApplied(start));
   }
 
   /** Drops the unanswered listings. Their gateways send them to the next leader. */
@@ -141,7 +153,7 @@ public final class ListingQueue {
       unansweredCount--;
       if (!isClosed) {
         long unconfirmedTerm = commits.getUnconfirmedTerm(request.range.timestamp());
-        sendPage(request.responder, listing.createResult(unconfirmedTerm));
+        sendPage(request.responder, listing.createResult(unconfirmedTerm, request.listsStarts));
         startListings();
       }
       release.run();

@@ -8,6 +8,7 @@ import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.state.Stream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * at the read's timestamp. See {@code journal/decisions/snapshot-reads.md}.
  */
 public final class StreamHistory {
-  /** A gateway ends a request after this long without progress. */
-  private static final long RECORDING_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** The pause between two pages of a listing that the history of its cursors outlasts. */
+  private static final long RECORDING_NANOS = UndoQueue.MAX_AGE_NANOS;
 
   /** After this long without a request, a partition has no short read. */
   private static final long READ_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -48,17 +49,22 @@ public final class StreamHistory {
   /** {@code value} is null for a cursor that did not exist. */
   private record CursorValue(String name, @Nullable Long value) {}
 
-  /** What a transaction has replaced. */
+  /** What a transaction or an expiry has replaced. */
   private record Values(List<CursorValue> cursors, boolean isClosed, StreamMetadata metadata) {}
 
   /** A delete or an expiry, and the stream's start offset before it. */
   private record Removal(boolean isDelete, long startOffset) {}
 
-  public StreamHistory(NodeLoop loop, UndoQueue queue, long startTimestamp) {
+  /**
+   * No change so far is above {@code startTimestamp}, and no trim, delete or expiry is above {@code
+   * removalTimestamp}.
+   */
+  public StreamHistory(NodeLoop loop, UndoQueue queue, long startTimestamp, long removalTimestamp) {
+    long removalHorizon = Math.min(startTimestamp, removalTimestamp);
     this.loop = loop;
     recentTrims = queue.recentTrims;
-    firstOffsets = new UndoLog<>(queue, startTimestamp, recentTrims::expireOffset);
-    removals = new UndoLog<>(queue, startTimestamp);
+    firstOffsets = new UndoLog<>(queue, removalHorizon, recentTrims::expireOffset);
+    removals = new UndoLog<>(queue, removalHorizon);
     values = new UndoLog<>(queue, startTimestamp);
     recordingEndNanos = loop.getNanos();
     readEndNanos = recordingEndNanos;
@@ -114,6 +120,11 @@ public final class StreamHistory {
   public void recordExpiry(Stream stream, long timestamp) {
     recordTimestamp(timestamp);
     removals.addChange(stream, timestamp, new Removal(false, stream.getStartOffset()), VALUE_BYTES);
+    if (isRecordingValues() && !stream.hasOmittedCursors()) {
+      addValues(stream, timestamp, stream.getCursors().keySet(), /* replacesMetadata= */ true);
+    } else {
+      values.omitChange(timestamp);
+    }
   }
 
   /** Called before a write with {@code conditions} is published in {@code stream}. */
@@ -122,36 +133,46 @@ public final class StreamHistory {
       recordTrim(
           stream, Math.min(conditions.changes().trimOffset(), stream.getNextOffset()), timestamp);
     }
-    if (loop.getNanos() - recordingEndNanos >= 0) {
+    if (!isRecordingValues()) {
       values.omitChange(timestamp);
-      return;
-    }
-    List<CursorChange> changes = conditions.cursors();
-    Map<String, Long> current = stream.getLoadedCursors();
-    List<CursorValue> previousValues = new ArrayList<>(changes.size());
-    int bytes =
-        VALUE_BYTES
-            + (conditions.changes().metadata() == null
-                ? 0
-                : stream.getMetadata().getEncoded().length);
-    for (CursorChange change : changes) {
-      if (change.isSet()) {
-        previousValues.add(new CursorValue(change.name(), current.get(change.name())));
-        bytes += CURSOR_VALUE_BYTES + 2 * change.name().length();
+    } else if (conditions.changesState()) {
+      List<String> cursorNames = new ArrayList<>(conditions.cursors().size());
+      for (CursorChange change : conditions.cursors()) {
+        if (change.isSet()) {
+          cursorNames.add(change.name());
+        }
       }
-    }
-    if (conditions.changesState()) {
-      values.addChange(
-          stream,
-          timestamp,
-          new Values(previousValues, stream.isClosed(), stream.getMetadata()),
-          bytes);
+      addValues(stream, timestamp, cursorNames, conditions.changes().metadata() != null);
     }
   }
 
-  /** Returns whether this history has every trim, delete and expiry above {@code timestamp}. */
-  boolean hasAllRemovalsAfter(long timestamp) {
-    return firstOffsets.hasAllChangesAfter(timestamp) && removals.hasAllChangesAfter(timestamp);
+  private boolean isRecordingValues() {
+    return loop.getNanos() - recordingEndNanos < 0;
+  }
+
+  private void addValues(
+      Stream stream, long timestamp, Collection<String> cursorNames, boolean replacesMetadata) {
+    Map<String, Long> current = stream.getLoadedCursors();
+    List<CursorValue> previousValues = new ArrayList<>(cursorNames.size());
+    int bytes = VALUE_BYTES + (replacesMetadata ? stream.getMetadata().getEncoded().length : 0);
+    for (String name : cursorNames) {
+      previousValues.add(new CursorValue(name, current.get(name)));
+      bytes += CURSOR_VALUE_BYTES + 2 * name.length();
+    }
+    values.addChange(
+        stream,
+        timestamp,
+        new Values(previousValues, stream.isClosed(), stream.getMetadata()),
+        bytes);
+  }
+
+  /**
+   * Returns whether this history has every trim, delete and expiry above {@code timestamp} of the
+   * streams from {@code firstName} to {@code lastName}, inclusive.
+   */
+  boolean hasAllRemovalsAfter(byte[] firstName, byte[] lastName, long timestamp) {
+    return firstOffsets.hasAllChangesAfter(firstName, lastName, timestamp)
+        && removals.hasAllChangesAfter(firstName, lastName, timestamp);
   }
 
   /** Returns the streams that were deleted or have expired above {@code timestamp}. */
@@ -196,13 +217,12 @@ public final class StreamHistory {
 
   /**
    * Returns the state of {@code stream} as of {@code timestamp}, but with its current next offset,
-   * or null if this history does not reach back that far. It never does past an expiry, whose
-   * cursors need not be in memory.
+   * or null if this history does not reach back that far.
    */
   @Nullable StreamState undoChangesAfter(Stream stream, long timestamp) {
-    if (!hasAllRemovalsAfter(timestamp)
-        || !values.hasAllChangesAfter(timestamp)
-        || findExpiryAfter(stream, timestamp) != null) {
+    byte[] name = stream.getBytes();
+    if (!hasAllRemovalsAfter(name, name, timestamp)
+        || !values.hasAllChangesAfter(name, name, timestamp)) {
       return null;
     }
     StreamState current = stream.getState();
@@ -224,7 +244,7 @@ public final class StreamHistory {
         cursors,
         isClosed,
         metadata,
-        current.startOffset());
+        undoExpiriesAfter(stream, current.startOffset(), timestamp));
   }
 
   /** Returns whether the trim that passed {@code trimmedOffset} is in this history. */

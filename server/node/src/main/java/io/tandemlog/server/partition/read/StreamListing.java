@@ -149,9 +149,10 @@ final class StreamListing {
     return searchCount;
   }
 
-  ListResult createResult(long unconfirmedTerm) {
+  /** With {@code listsStarts}, the entries have start offsets in place of first offsets. */
+  ListResult createResult(long unconfirmedTerm, boolean listsStarts) {
     List<ListEntry> entries = new ArrayList<>();
-    boolean isExact = history.hasAllRemovalsAfter(timestamp);
+    boolean isExact = history.hasAllRemovalsAfter(range.startName(), endName, timestamp);
     for (Candidate candidate : candidates.values()) {
       if (entries.size() == range.limit()) {
         endName = candidate.name.getBytes();
@@ -161,18 +162,19 @@ final class StreamListing {
       }
       long firstOffset = history.undoTrimsAfter(candidate.name, candidate.firstOffset, timestamp);
       long nextOffset = candidate.search.getEndOffset();
+      long startOffset =
+          history.undoExpiriesAfter(candidate.name, candidate.startOffset, timestamp);
+      boolean isListed = nextOffset > startOffset;
       if (!candidate.search.isExact(firstOffset)) {
-        nextOffset = candidate.search.getTrimmedEndOffset();
         // Without the index entries that it removed, the later trim or delete cannot be undone.
         isExact = false;
-        if (!candidate.isDeleted && nextOffset > candidate.startOffset) {
-          entries.add(new ListEntry(candidate.name.getBytes(), nextOffset, nextOffset));
-        }
-      } else if (nextOffset
-          > history.undoExpiriesAfter(candidate.name, candidate.startOffset, timestamp)) {
-        entries.add(
-            new ListEntry(
-                candidate.name.getBytes(), Math.min(firstOffset, nextOffset), nextOffset));
+        nextOffset = candidate.search.getTrimmedEndOffset();
+        firstOffset = nextOffset;
+        isListed = !candidate.isDeleted && nextOffset > candidate.startOffset;
+      }
+      if (isListed) {
+        long lowOffset = listsStarts ? startOffset : Math.min(firstOffset, nextOffset);
+        entries.add(new ListEntry(candidate.name.getBytes(), lowOffset, nextOffset));
       }
     }
     byte[] resumeName = Arrays.equals(endName, range.endName()) ? new byte[0] : endName;

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.read;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.ClusterTime;
@@ -9,6 +10,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
+import io.tandemlog.server.messages.StreamMessages.DeleteListed;
 import io.tandemlog.server.messages.StreamMessages.PastState;
 import io.tandemlog.server.messages.StreamMessages.SnapshotStart;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
@@ -169,9 +171,13 @@ public final class StreamRequests {
     }
   }
 
-  /** Logs the delete after the stream's last publication, so a deleted stream never changes. */
   public void onDelete(RequestResponder<StreamState> responder, Delete request) {
-    StreamName name = request.name();
+    onDeleteListed(responder, new DeleteListed(request, Long.MAX_VALUE));
+  }
+
+  /** Logs the delete after the stream's last publication, so a deleted stream never changes. */
+  public void onDeleteListed(RequestResponder<StreamState> responder, DeleteListed request) {
+    StreamName name = request.delete().name();
     commits.startDeletion(name);
     barriers.awaitPending(
         name,
@@ -187,8 +193,17 @@ public final class StreamRequests {
   }
 
   private void logDelete(
-      RequestResponder<StreamState> responder, Delete request, Stream stream, RecordStamp stamp) {
+      RequestResponder<StreamState> responder,
+      DeleteListed listed,
+      Stream stream,
+      RecordStamp stamp) {
+    Delete request = listed.delete();
     StreamName name = request.name();
+    if (stream.getStartOffset() >= listed.listedOffset()) {
+      commits.finishDeletion(name);
+      responder.sendError(ErrorDetail.ofNotFound(name.toString()));
+      return;
+    }
     if (refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
       commits.finishDeletion(name);
       return;

@@ -20,7 +20,9 @@ final class UndoLog<V> {
   private final DiscardListener<V> discardListener;
   private final Map<StreamName, Change> newestChanges = new Object2ObjectOpenHashMap<>();
 
-  /** Every change with a higher timestamp is in this log. */
+  private final NameHorizons discarded = new NameHorizons();
+
+  /** Every change with a higher timestamp is in this log, or counts in {@code discarded}. */
   private long horizonTimestamp;
 
   private long newestTimestamp;
@@ -45,7 +47,7 @@ final class UndoLog<V> {
 
     /** Removes this change, which is the oldest of its stream. */
     void discard() {
-      omitChange(timestamp);
+      discarded.addTimestamp(name.getBytes(), timestamp);
       discardListener.onDiscarded(name, previousValue, newer == null ? null : newer.previousValue);
       if (newer == null) {
         newestChanges.remove(name);
@@ -75,7 +77,7 @@ final class UndoLog<V> {
     if (newest == null || newest.timestamp <= timestamp) {
       return timestamp;
     }
-    omitChange(newest.timestamp);
+    discarded.addTimestamp(stream.getBytes(), newest.timestamp);
     return newest.timestamp;
   }
 
@@ -98,8 +100,10 @@ final class UndoLog<V> {
     horizonTimestamp = Math.max(horizonTimestamp, timestamp);
   }
 
-  boolean hasAllChangesAfter(long timestamp) {
-    return timestamp >= horizonTimestamp;
+  /** Covers the streams from {@code firstName} to {@code lastName}, inclusive. */
+  boolean hasAllChangesAfter(byte[] firstName, byte[] lastName, long timestamp) {
+    return timestamp >= horizonTimestamp
+        && !discarded.mayHaveTimestampAbove(firstName, lastName, timestamp);
   }
 
   /** Returns the streams with a change above {@code timestamp}. */

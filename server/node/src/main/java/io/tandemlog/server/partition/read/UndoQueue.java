@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * Bounds all the {@link UndoLog}s of one loop: it discards their oldest changes by size and age.
  */
 public final class UndoQueue {
-  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final RecentTrims recentTrims;

@@ -67,6 +67,9 @@ public final class PartitionState {
   /** No change in the store or in the running checkpoint has a higher timestamp. Not stored. */
   long storedClock = Long.MAX_VALUE;
 
+  /** No applied trim, delete or expiry has a higher timestamp. Not stored. */
+  private long removalTimestamp;
+
   final UnappliedPublications publications = new UnappliedPublications();
 
   private PartitionObserver observer = PartitionObserver.NONE;
@@ -117,6 +120,16 @@ public final class PartitionState {
   /** Returns whether the store may have a record, a trim or a delete above {@code timestamp}. */
   public boolean mayStoreChangesAfter(long timestamp) {
     return storedClock > timestamp;
+  }
+
+  /** Returns an upper bound on the timestamps of the applied trims, deletes and expiries. */
+  public long getRemovalTimestamp() {
+    return removalTimestamp;
+  }
+
+  /** Called for a trim, a delete or an expiry, and for a loaded state, which may have any. */
+  void raiseRemovalTimestamp() {
+    removalTimestamp = Math.max(clock, ceiling);
   }
 
   public int getRecoveryNumber() {
@@ -308,6 +321,7 @@ public final class PartitionState {
     if (firstOffset > stream.firstOffset) {
       retentionIndex.recordTrim(stream, stream.firstOffset, firstOffset);
       hasUnstoredTrims = true;
+      raiseRemovalTimestamp();
       streams.trimStream(stream, firstOffset, createTrimBoundary(stamp));
     }
   }
@@ -315,6 +329,7 @@ public final class PartitionState {
   void deleteStream(Stream stream, RecordStamp lastStamp) {
     if (!stream.hasDeleteRow()) {
       observer.beforeDelete(stream);
+      raiseRemovalTimestamp();
     }
     streams.setAttributes(stream, stream.attributes.toDeleted());
     trimStream(stream, stream.nextOffset, lastStamp);
@@ -328,6 +343,7 @@ public final class PartitionState {
       streams.setAttributes(stream, stream.attributes.withChanges(StreamChanges.NONE, clock));
     } else if (lastActivity <= cutoff) {
       observer.beforeExpiry(stream);
+      raiseRemovalTimestamp();
       trimStream(
           stream,
           stream.nextOffset,

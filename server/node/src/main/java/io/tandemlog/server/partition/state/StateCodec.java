@@ -77,6 +77,7 @@ public final class StateCodec {
     }
     state.clock = input.readLong();
     state.ceiling = input.readLong();
+    state.raiseRemovalTimestamp();
     state.recoveryNumber = input.readInt();
     state.historyHash = input.readLong();
     for (int remaining = Wire.readLength(input); remaining > 0; remaining--) {

@@ -102,6 +102,9 @@ public final class StateEditor {
     state.clock = clock;
     state.ceiling = clock;
     state.conversionCeiling = clock;
+    state.raiseRemovalTimestamp();
+    // A checkpoint of the unconverted state has stored changes up to this clock.
+    state.storedClock = Math.max(state.storedClock, clock);
     state.historyHash = 0;
     state.clients.advanceHorizon(horizonMicros);
     state.legacyRetentionRules.addAll(rules);

@@ -174,7 +174,7 @@ public final class Stream extends StreamName {
     return isLoaded && !(needsCursors && hasOmittedCursors());
   }
 
-  boolean hasOmittedCursors() {
+  public boolean hasOmittedCursors() {
     return cursors != null && cursors.isPartial();
   }
 

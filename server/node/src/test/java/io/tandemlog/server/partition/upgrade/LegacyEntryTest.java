@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.server.messages.Deltas;
 import io.tandemlog.server.messages.operation.TransactionId;
 import io.tandemlog.server.partition.index.BlockPool;
+import io.tandemlog.server.partition.state.PartitionObserver;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateEditor;
 import io.tandemlog.server.partition.state.StreamCaches;
@@ -36,5 +37,17 @@ class LegacyEntryTest {
 
     assertThat(requireNonNull(executor.table.findTransaction(id)).proposal)
         .isEqualTo(CLOCK_MICROS + 2001);
+  }
+
+  @Test
+  void searchByTimeUsesTheStoreAfterAConversion() {
+    PartitionState state =
+        new PartitionState(0, StreamCaches.createCache(1 << 20), new BlockPool());
+    // Like a checkpoint, this takes the clock of the unconverted state, which is 0.
+    state.setObserver(PartitionObserver.NONE);
+
+    new StateEditor(state).startConversion(CLOCK_MICROS, 0, List.of());
+
+    assertThat(state.mayStoreChangesAfter(CLOCK_MICROS - 1)).isTrue();
   }
 }

@@ -1,0 +1,160 @@
+package io.tandemlog.simulator.scenarios;
+
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
+import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
+import io.tandemlog.client.PrefixFollow;
+import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
+import io.tandemlog.server.kernel.FormatLevel;
+import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A prefix follow reports every gap in a stream, and no false one. */
+class PrefixFollowGapTest {
+  private final List<String> events = new ArrayList<>();
+  private final FollowHandler handler =
+      new FollowHandler() {
+        @Override
+        public void onRecord(StreamRecord record) {
+          events.add(record.getStream() + "@" + record.getOffset());
+        }
+
+        @Override
+        public void onError(String stream, TandemException error) {
+          events.add(stream + " " + error.getCode());
+        }
+      };
+
+  private Scenario scenario = Scenario.startUnreplicated(3, 3);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamThatIsCreatedLongAfterAStartInAnOutageIsNotSkipped(boolean isInStoppedPartition) {
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedNode stopped = cluster.getNode(2);
+    String old = scenario.findStream(stopped, "job/old");
+    String later = scenario.findStream(cluster.getNode(isInStoppedPartition ? 2 : 1), "job/later");
+    TandemClient writer = scenario.connectClient(cluster.getNode(1));
+    TandemClient reader = scenario.connectClient(cluster.getNode(0));
+    scenario.commit(writer, appendToAll("", old));
+    stopped.kill();
+    PrefixFollow follow = reader.followPrefix("job/", FollowOptions.from(Position.tail()), handler);
+    scenario.runFor(2 * SECOND);
+    assertThat(follow.whenOpened()).isNotDone();
+
+    reader.setReading(false);
+    if (isInStoppedPartition) {
+      stopped.start();
+    }
+    scenario.commit(writer, appendToAll("", later, later));
+    reconnect(reader);
+    scenario.runFor(2 * SECOND);
+    if (!isInStoppedPartition) {
+      stopped.start();
+    }
+    cluster.waitFor(follow.whenOpened());
+
+    assertEvents(later + "@0", later + "@1");
+  }
+
+  @Test
+  void followFromATimeReportsATrimOfANewStream() {
+    TandemClient reader = openFollow(Position.time(0));
+    TandemClient writer = scenario.connectClient();
+
+    reader.setReading(false);
+    scenario.commit(writer, appendToAll("draft", "job/a"));
+    scenario.commit(writer, appendToAll("summary", "job/a").trim("job/a", 1));
+    reader.setReading(true);
+
+    assertEvents("job/a OFFSET_TRIMMED", "job/a@1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.RELEASE_0_3_0, FormatLevel.RELEASE_0_3_1})
+  void nameThatIsUsedAgainDuringAReconnectStartsAfterItsExpiry(int formatLevel) {
+    scenario = Scenario.startAtFormatLevel(formatLevel);
+    TandemClient writer = scenario.connectClient();
+    scenario.commit(writer, appendToAll("old", "job/intact", "job/trimmed"));
+    scenario.expireStreams(writer, "job/");
+    TandemClient reader = openFollow(Position.earliest());
+
+    reader.setReading(false);
+    scenario.commit(writer, appendToAll("new", "job/intact", "job/trimmed", "job/trimmed"));
+    scenario.cluster.waitFor(writer.trim("job/trimmed", 2));
+    reconnect(reader);
+
+    assertEvents("job/intact@1", "job/trimmed OFFSET_TRIMMED", "job/trimmed@2");
+  }
+
+  @Test
+  void restoreIsReportedForExactlyTheEndedStreamsThatHaveLostRecords() {
+    scenario = Scenario.startCluster(3, 3);
+    TandemClient writer = scenario.connectClient();
+    TandemClient reader = openFollow(Position.earliest());
+    scenario.commit(
+        writer,
+        appendToAll("kept", "job/intact", "job/shorter", "job/reopened").close("job/intact"));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    scenario.runFor(SECOND);
+    List<MemoryStorage> copies =
+        nodes.stream().map(node -> node.getDisk().getStorage().copy()).toList();
+    scenario.commit(
+        writer,
+        appendToAll("lost", "job/shorter", "job/missing", "job/deleted")
+            .close("job/shorter")
+            .close("job/missing")
+            .close("job/reopened"));
+    scenario.runFor(SECOND);
+    scenario.cluster.waitFor(writer.delete("job/deleted"));
+    scenario.runFor(SECOND);
+    reader.reconnect();
+    scenario.runFor(SECOND);
+    assertThat(events).filteredOn(event -> event.contains(" STREAM_")).hasSize(5);
+    events.clear();
+
+    nodes.forEach(SimulatedNode::powerOff);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getDisk().getStorage().restore(copies.get(index));
+      nodes.get(index).start();
+    }
+    scenario.commit(scenario.connectClient(), appendToAll("new", "job/reopened"));
+    scenario.runFor(10 * SECOND);
+
+    assertEvents(
+        "job/shorter HISTORY_CHANGED",
+        "job/missing HISTORY_CHANGED",
+        "job/deleted HISTORY_CHANGED",
+        "job/reopened@1");
+  }
+
+  private TandemClient openFollow(Position start) {
+    TandemClient reader = scenario.connectClient();
+    scenario.cluster.waitFor(
+        reader.followPrefix("job/", FollowOptions.from(start), handler).whenOpened());
+    return reader;
+  }
+
+  /** Drops the announcements that {@code reader} has not read. */
+  private static void reconnect(TandemClient reader) {
+    reader.reconnect();
+    reader.setReading(true);
+  }
+
+  private void assertEvents(String... expected) {
+    scenario.runFor(2 * SECOND);
+    assertThat(events).containsExactlyInAnyOrder(expected);
+  }
+}
