@@ -17,6 +17,8 @@ const MAX_WEBSOCKET_DELAY_MS = 5000;
 const FIRST_WEBSOCKET_DELAY_MS = 100;
 /** After a connection of this age, the earlier failures of other nodes no longer count. */
 const STABLE_MS = 5000;
+/** A WebSocket reports only whole messages, so a slow link can look silent. */
+const MAX_WEBSOCKET_TIMEOUT_DOUBLINGS = 4;
 const MAX_IDLE_MS = 1000;
 /** Silence is counted in checks, so that a pause of this process does not end the connection. */
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
@@ -87,6 +89,8 @@ export class GatewayConnection {
   #failureCount = 0;
   #welcomeMs = 0;
   #silentCheckCount = 0;
+  /** The established WebSockets that have timed out since the last prompt PONG. */
+  #timeoutDoublingCount = 0;
   /** The send times of the unanswered HELLO and PINGs. */
   #requestTimes: ClockReading[] = [];
   #lastRequestTime = new ClockReading();
@@ -281,6 +285,11 @@ export class GatewayConnection {
     } else {
       if (type === FrameType.PONG) {
         this.#failureCount = 0;
+        const roundTripMs = new ClockReading().getMillisSince(
+          this.#requestTimes[0] ?? this.#lastRequestTime,
+        );
+        if (roundTripMs < this.#settings.silenceTimeoutMs / CHECKS_PER_SILENCE_TIMEOUT)
+          this.#timeoutDoublingCount = 0;
         this.#recordReport(reader.readTimestamp());
       } else if (type === FrameType.TIMESTAMP) {
         this.raiseSeenTimestamp(reader.readTimestamp());
@@ -348,9 +357,18 @@ export class GatewayConnection {
   #checkSilence(): void {
     if (!this.#transport) return;
     this.#silentCheckCount++;
-    if (this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT) {
+    const factor = this.isReady ? 1 << this.#timeoutDoublingCount : 1;
+    if (this.#silentCheckCount > factor * CHECKS_PER_SILENCE_TIMEOUT) {
+      if (this.isReady && isWebSocketAddress(this.address))
+        this.#timeoutDoublingCount = Math.min(
+          this.#timeoutDoublingCount + 1,
+          MAX_WEBSOCKET_TIMEOUT_DOUBLINGS,
+        );
       this.leaveGateway(
-        new TandemError("UNAVAILABLE", `no answer in ${this.#settings.silenceTimeoutMs} ms`),
+        new TandemError(
+          "UNAVAILABLE",
+          `no answer in ${factor * this.#settings.silenceTimeoutMs} ms`,
+        ),
       );
     } else if (
       this.isReady &&

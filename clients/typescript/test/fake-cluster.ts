@@ -18,14 +18,19 @@ export class FakeCluster {
   refusalCode: ErrorCode = "UNAVAILABLE";
   handler: TransportHandler | undefined;
   clusterId = 77;
+  answersPings = true;
   readonly deadAddresses = new Set([UNREACHABLE_ADDRESS]);
   /** Answers each FOLLOW_OPEN with FOLLOW_ENDED and the returned code, if there is one. */
   findFollowError: (address: string) => ErrorCode | undefined = () => undefined;
 
   constructor(readonly leaderAddress = "first:1") {}
 
-  async connectClient(context: TestContext, settings: ClientSettings): Promise<Client> {
-    const client = await Client.connect("first:1", settings, this.#openTransport, false);
+  async connectClient(
+    context: TestContext,
+    settings: ClientSettings,
+    address = "first:1",
+  ): Promise<Client> {
+    const client = await Client.connect(address, settings, this.#openTransport, false);
     context.after(() => client.close());
     return client;
   }
@@ -66,7 +71,7 @@ export class FakeCluster {
         .writeInt64(5)
         .writeInt64(0);
       this.sendFrame(FrameType.WELCOME, welcome);
-    } else if (type === FrameType.PING) {
+    } else if (type === FrameType.PING && this.answersPings) {
       this.sendFrame(FrameType.PONG, new Writer().writeInt64(clusterMicros));
     } else if (type === FrameType.FOLLOW_OPEN) {
       const code = this.findFollowError(this.dialedAddresses.at(-1) ?? "");

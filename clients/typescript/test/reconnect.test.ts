@@ -58,3 +58,18 @@ test("lets the browser delay a WebSocket by 5 s after many failures", (context) 
   const [previousMs = 0, lastMs = 0] = openTimes.slice(-2);
   assert.ok(lastMs - previousMs > 5000, `the attempts began at ${openTimes} ms`);
 });
+
+test("doubles the silence timeout of a WebSocket that keeps timing out", async (context) => {
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, {}, "ws://node:1");
+  cluster.answersPings = false;
+  const checkCounts = [];
+  while (checkCounts.length < 3) {
+    await waitUntil(() => client.gatewayAddress !== undefined);
+    let checkCount = 0;
+    for (; client.gatewayAddress !== undefined; checkCount++) context.mock.timers.tick(500);
+    checkCounts.push(checkCount);
+  }
+  assert.deepEqual(checkCounts, [5, 9, 17]);
+});

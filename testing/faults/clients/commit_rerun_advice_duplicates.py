@@ -12,7 +12,6 @@ import subprocess
 import sys
 import time
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, "testing/faults/rigs")
 from servers import IS_CONTROL, TANDEM, Servers, run_scenario, wait_until
 

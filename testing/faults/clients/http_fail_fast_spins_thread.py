@@ -12,7 +12,6 @@ import threading
 import time
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, "testing/faults/rigs")
 from servers import BASE_PORT, IS_CONTROL, Servers, log_step, run_scenario
 

@@ -4,7 +4,6 @@ import os
 import secrets
 import sys
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, "testing/faults/rigs")
 from servers import IS_CONTROL, TANDEM, Servers, log_step, run_scenario, wait_until  # noqa: F401
 

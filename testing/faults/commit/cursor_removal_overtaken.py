@@ -36,7 +36,8 @@ async def replace_cursor(client, stream):
     try:
         await addition_future
     except TandemError as error:
-        assert error.code == tandemlog.ErrorCode.LIMIT_EXCEEDED, error
+        if error.code != tandemlog.ErrorCode.LIMIT_EXCEEDED:
+            raise
         log_step(error, "- stat has", len((await client.stat(stream)).cursors))
         return error
     return None

@@ -12,8 +12,9 @@ import os
 from tools_rig import DefaultCluster, loopback
 
 # isort: split
-import tandemlog
 from rigs.common import log_step
+
+import tandemlog
 from tandemlog import TandemError, Transaction
 
 QUOTA_BYTES = 1_000_000
@@ -49,7 +50,8 @@ async def run_case():
             try:
                 await client.commit(Transaction().append(stream, os.urandom(RECORD_BYTES)))
             except TandemError as error:
-                assert error.code.name == "QUOTA_EXCEEDED", error
+                if error.code.name != "QUOTA_EXCEEDED":
+                    raise
                 log_step(await client.stat(stream), await client.run_admin_command("quota", {}))
                 return True, f"record {index} waited 30 s with nothing stored: {error}"
             await client.trim(stream, index + 1)

@@ -5,7 +5,6 @@ import os
 import subprocess
 import sys
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, "testing/faults")
 from rigs import loopback
 from rigs.common import wait_until
