@@ -11,7 +11,17 @@ import pytest
 import agent_host
 from assertions import assert_error
 from fake_gateway import wait_until
-from tandemlog import ErrorCode, TandemError, Transaction, _assignment, _membership, connect
+from tandemlog import (
+    ErrorCode,
+    TandemError,
+    Transaction,
+    _assignment,
+    _attempt,
+    _attempt_scheduler,
+    _inbox,
+    _membership,
+    connect,
+)
 from tandemlog._group import GroupContext
 
 VECTORS_FILE = Path(__file__).parents[3] / "api/protocol/test-vectors/groups.json"
@@ -65,6 +75,9 @@ class Group:
 
     async def take_replies(self, count):
         return [record.text for record in await self.take_records(self.caller, count)]
+
+    async def read_cursors(self, inbox):
+        return (await self.client.stat(self.prefix + inbox)).cursors
 
     async def set_cursors(self, inbox, **values):
         transaction = Transaction()
@@ -161,20 +174,148 @@ async def test_waiting_inputs_share_a_transaction_unless_one_of_them_fails(group
     assert [letter.data for letter in await group.take_records(group.dead_letters, 1)] == [b"\xff"]
 
 
-async def test_last_takeovers_run_one_at_a_time_and_the_next_is_a_dead_letter(group):
+async def test_suspect_runs_alone_and_two_such_deaths_make_a_dead_letter(group, monkeypatch):
+    monkeypatch.setattr(_attempt_scheduler, "_MIN_PERIOD_SECONDS", 60)
     gate = group.add_gate("suspect")
     await group.send_input("suspect", "a", "b")
     await group.send_input("killer", "c")
-    for inbox, takeovers in ("a", 2), ("b", 2), ("c", 3):
-        await group.set_cursors(inbox, owner=7, takeovers=takeovers)
-    async with group.join():
+    for inbox, count in ("a", 1), ("b", 1), ("c", 2):
+        counts = {"suspect-attempts": 3, "isolated-attempts": count, "counted": 1}
+        await group.set_cursors(inbox, owner=7, **counts)
+    async with group.join() as member:
         [letter] = await group.take_records(group.dead_letters, 1)
         await wait_until(lambda: group.calls)
+        await group.send_input("other", "d")
+        await wait_until(lambda: member._context.attempts._blocked_slots)
         states = await group.client.stat_many(group.prefix + inbox for inbox in "ab")
-        assert sorted(state.cursors["hosts/takeovers"] for state in states.values()) == [2, 3]
+        counts = [state.cursors["hosts/isolated-attempts"] for state in states.values()]
+        assert (sorted(counts), group.calls) == ([1, 2], {"suspect": 1})
         gate.set_result(None)
-        assert await group.take_replies(2) == ["suspect"] * 2
-    assert (letter.text, group.calls) == ("killer", {"suspect": 2})
+        assert await group.take_replies(3) == ["suspect", "other", "suspect"]
+    assert letter.text == "killer"
+
+
+async def test_isolation_ends_after_its_period_without_a_count(group, monkeypatch):
+    monkeypatch.setattr(_attempt_scheduler, "_MIN_PERIOD_SECONDS", 0.2)
+    group.add_gate("suspect")
+    await group.send_input("suspect", "a")
+    await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 2})
+    task = asyncio.create_task(group.join())
+    await wait_until(lambda: group.calls)
+    await group.send_input("other", "b")
+    assert await group.take_replies(1) == ["other"]
+    assert "hosts/isolated-attempts" not in await group.read_cursors("a")
+    task.cancel()
+    await asyncio.wait([task])
+
+
+async def test_counts_of_another_offset_or_an_earlier_release_are_ignored(group):
+    for text in "skipped", "next":
+        await group.send_input(text, "a")
+    counts = {"failures": 3, "takeovers": 4, "suspect-attempts": 4, "isolated-attempts": 2}
+    await group.set_cursors("a", position=1, owner=7, counted=1, **counts)
+    async with group.join():
+        assert await group.take_replies(1) == ["next"]
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+async def test_outage_in_the_handler_is_no_failure(group, is_wrapped):
+    async def fail_once(record, reply):
+        await group.echo_input(record, reply)
+        if group.calls[record.text] == 1:
+            error = TandemError(ErrorCode.TIMEOUT, "the partition has no leader")
+            raise ExceptionGroup("tools", [error]) if is_wrapped else error
+
+    await group.send_input("input", "a")
+    async with group.join(handler=fail_once, max_attempts=1):
+        assert await group.take_replies(1) == ["input"]
+
+
+async def test_handler_that_cancels_its_own_task_fails_one_attempt(group):
+    async def cancel_once(record, reply):
+        await group.echo_input(record, reply)
+        if group.calls[record.text] == 1:
+            asyncio.current_task().cancel()
+            await asyncio.sleep(0)
+
+    await group.send_input("input", "a")
+    async with group.join(handler=cancel_once):
+        assert await group.take_replies(1) == ["input"]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_reply_after_a_reconnect_needs_its_input(group, monkeypatch, is_lost):
+    resolve_position, checked_offsets = _attempt.resolve_position, []
+
+    async def check_position(context, stream, position, timeout):
+        checked_offsets.append(position.value)
+        if is_lost:
+            raise TandemError(ErrorCode.HISTORY_CHANGED, "the record is lost")
+        return await resolve_position(context, stream, position, timeout)
+
+    monkeypatch.setattr(_attempt, "resolve_position", check_position)
+    gate, inbox = group.add_gate("input"), group.prefix + "a"
+    await group.client.commit(Transaction(sender=group.caller).append(inbox, "input").close(inbox))
+    async with group.join():
+        await wait_until(lambda: group.calls)
+        group.client._core.gateway._fail_attempt(ErrorCode.UNAVAILABLE, "a test")
+        await wait_until(lambda: group.client._core.commits.connection_number == 1)
+        gate.set_result(None)
+        assert await group.take_replies(1) == ["input"]
+    assert (checked_offsets, group.calls) == ([1], {"input": 2 if is_lost else 1})
+
+
+async def test_reply_is_not_sent_again_on_the_next_connection(cluster, client):
+    commits = client._core.commits
+    reply = Transaction(ordered=False).append("a", "reply")
+    future = commits.submit_for_host(reply, 60, commits.connection_number)
+    await wait_until(commits.has_unresolved_commits)
+    client._core.gateway._fail_attempt(ErrorCode.UNAVAILABLE, "a test")
+    await assert_error(future, ErrorCode.EXPIRED, False)
+    await assert_error(commits.submit_for_host(reply, 60, 0), ErrorCode.EXPIRED, False)
+
+
+async def test_positions_are_read_again_after_a_change_of_the_history(group):
+    await group.send_input("input", "a")
+    async with group.join() as member:
+        await group.take_replies(1)
+        await group.set_cursors("a", position=0)
+        member.on_history_changed()
+        assert await group.take_replies(2) == ["input"] * 2
+
+
+async def test_position_is_moved_to_the_inputs_that_exist(group, caplog):
+    await group.send_input("input", "past", "trimmed")
+    await group.set_cursors("past", position=5)
+    await group.client.trim(group.prefix + "trimmed", 1)
+    async with group.join():
+        await wait_until(lambda: "moves back to 1" in caplog.text and "0 to 0 of" in caplog.text)
+        await group.send_input("later", "past", "trimmed")
+        assert await group.take_replies(2) == ["later"] * 2
+
+
+async def test_large_inputs_wait_for_memory_and_delay_no_small_one(group, real_node):
+    large_text = "x" * 400_000
+    gate = group.add_gate(large_text)
+    for index in range(10):
+        await group.send_input(large_text, index)
+    async with (
+        connect(real_node.addresses[0], delivery_budget_bytes=1 << 20) as client,
+        group.join(client) as member,
+    ):
+        await wait_until(lambda: len(member._context.input_memory._budgets[1].waiters) == 7)
+        await group.send_input("small", "small")
+        assert await group.take_replies(1) == ["small"]
+        assert group.calls[large_text] == 3
+        gate.set_result(None)
+        await group.take_replies(11)
+
+
+async def test_group_consumes_the_dead_letters_of_another(group):
+    stream = f"consumer-groups/{group.name}/dead-letters"
+    await group.client.commit(Transaction(sender=group.caller).append(stream, "letter"))
+    async with group.client.consume(stream, group="retry", handler=group.echo_input):
+        assert await group.take_replies(1) == ["letter"]
 
 
 @pytest.mark.parametrize("code", [ErrorCode.EXPIRED, ErrorCode.HISTORY_CHANGED])
@@ -183,10 +324,10 @@ async def test_unknown_outcomes_give_one_reply(group, monkeypatch, code, has_com
     commit = GroupContext.commit
     results = iter(["claim", "reply", "next"])
 
-    async def lose_results(self, transaction):
-        is_lost = transaction.sender.startswith(group.prefix) and next(results, None)
+    async def lose_results(self, transaction, *arguments, **options):
+        is_lost = transaction.sender == group.prefix + "a" and next(results, None)
         if has_committed or not is_lost:
-            await commit(self, transaction)
+            await commit(self, transaction, *arguments, **options)
         if is_lost:
             raise TandemError(code, "lost", is_outcome_known=False)
 
@@ -204,7 +345,7 @@ async def test_input_from_before_an_expiry_is_skipped(group, monkeypatch, read_c
 
     async def report_expiry(self, stream):
         state = await stat_stream(self, stream)
-        if stream.startswith(group.prefix) and not next(earlier_reads, False):
+        if stream == group.prefix + "a" and not next(earlier_reads, False):
             state = state._replace(first_offset=1)
             state.start_offset = 1
         return state
@@ -216,11 +357,13 @@ async def test_input_from_before_an_expiry_is_skipped(group, monkeypatch, read_c
         assert await group.take_replies(1) == ["later"]
 
 
-async def test_input_stays_if_its_dead_letter_is_refused(group, caplog):
+async def test_input_stays_if_its_dead_letter_is_refused(group, caplog, monkeypatch):
+    monkeypatch.setattr(_inbox, "_ERROR_DELAY_SECONDS", 0.01)
     await group.send_input("input", "a", "failed")
     await group.client.delete(group.dead_letters)
     async with group.join(handler=lambda record, reply: 1 / 0, max_attempts=1):
-        await wait_until(lambda: "cannot consume" in caplog.text)
+        await wait_until(lambda: caplog.text.count("cannot consume") >= 3)
+        assert caplog.text.count("attempt 1 at") == 1
     async with group.join():
         assert await group.take_replies(1) == ["input"]
 
@@ -246,6 +389,7 @@ async def test_cancelling_its_task_cancels_the_handlers_and_leaves_the_group(gro
     with pytest.raises(asyncio.CancelledError):
         await task
     assert (await group.client.stat(f"consumer-groups/hosts/members/{group.prefix}")).cursors == {}
+    assert (await group.read_cursors("a"))["hosts/owner"] == 0
 
 
 async def test_refuses_invalid_settings(group):

@@ -27,6 +27,8 @@ export class PendingCommit {
   submitMicros = 0;
   chargedBytes = 0;
   isRetransmitted = false;
+  /** Whether it ends as EXPIRED when the connection closes, and is not sent on the next one. */
+  isBoundToConnection = false;
   readonly callTime = new ClockReading();
   /** The start of the first submission that may have committed its key. */
   firstCallTime = this.callTime;

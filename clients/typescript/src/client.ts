@@ -306,7 +306,7 @@ export class Client {
   consume(prefix: string, options: GroupOptions): GroupMember {
     this.#checkOpen();
     checkPrefix(prefix);
-    const context = new GroupContext(this, this.#consumerContext.subscriptions, prefix, options);
+    const context = new GroupContext(this, this.#commits, this.#consumerContext, prefix, options);
     return new GroupMember(context, this.#watches, prefix);
   }
 

@@ -29,6 +29,8 @@ const submissions = new WeakMap<EncodedTransaction, PendingCommit>();
  */
 export class CommitPipeline implements ConnectionListener {
   readonly stoppedSenders = new StoppedSenders();
+  /** Identifies the current connection, or the next one while there is none. */
+  connectionNumber = 0;
   readonly #gateway: GatewayConnection;
   readonly #sequences: SequenceTable;
   readonly #chains = new Map<string | symbol, SenderChain>();
@@ -79,6 +81,31 @@ export class CommitPipeline implements ConnectionListener {
     });
   }
 
+  /**
+   * Commits a consumer group's unordered transaction, even if the buffer is full. With
+   * `connectionNumber`, it is sent only on that connection, and otherwise ends as EXPIRED. After any
+   * error it starts again, so its conditions must prevent a second copy.
+   */
+  async commitForHost(
+    content: EncodedTransaction,
+    timeoutMs: number,
+    connectionNumber: number | undefined,
+  ): Promise<CommitResult> {
+    if (submissions.get(content)?.outcome instanceof TandemError) submissions.delete(content);
+    if (connectionNumber !== undefined && connectionNumber !== this.connectionNumber)
+      throw createDisconnectionError();
+    const commit = this.#getSubmission(content, false);
+    commit.isBoundToConnection = connectionNumber !== undefined;
+    return this.commitTransaction(content, timeoutMs).catch((error: TandemError) => {
+      if (!commit.outcome && !commit.mayCommit()) this.#finishCommit(commit, error);
+      throw error;
+    });
+  }
+
+  getBufferLimitBytes(): number {
+    return this.#bufferLimitBytes;
+  }
+
   async waitWritable(): Promise<void> {
     while (this.#bufferBytes >= this.#bufferLimitBytes) {
       await this.#writable.waitForChange();
@@ -108,6 +135,10 @@ export class CommitPipeline implements ConnectionListener {
     this.#cutOffError = undefined;
     // A later timeout is due to the outage, and must not drop a transaction for an earlier quota.
     for (const chain of this.#chains.values()) chain.lastError = undefined;
+    this.connectionNumber++;
+    for (const { head } of this.#chains.values()) {
+      if (head?.isBoundToConnection) this.#finishCommit(head, createDisconnectionError());
+    }
     for (const commit of this.#sequences.unfinished.values()) {
       if (commit.state === "inFlight") {
         commit.chain.markUnresolved(commit);
@@ -137,7 +168,7 @@ export class CommitPipeline implements ConnectionListener {
   }
 
   /** Returns the earlier submission that this call retries, or else starts a new one. */
-  #getSubmission(content: EncodedTransaction): PendingCommit {
+  #getSubmission(content: EncodedTransaction, isBufferLimited = true): PendingCommit {
     const earlier = submissions.get(content);
     if (earlier && !canStartAgain(earlier)) {
       if (earlier.owner === this || (earlier.outcome && !content.isKeyed)) return earlier;
@@ -151,7 +182,7 @@ export class CommitPipeline implements ConnectionListener {
     }
     if (this.#gateway.closeReason) throw copyError(this.#gateway.closeReason, !content.isKeyed);
     this.stoppedSenders.checkTurn(content, earlier?.gapPosition);
-    if (this.#bufferBytes >= this.#bufferLimitBytes) {
+    if (isBufferLimited && this.#bufferBytes >= this.#bufferLimitBytes) {
       throw new TandemError(
         "OVERLOADED",
         `submissionBufferBytes (${this.#bufferLimitBytes}) are in use; call waitWritable`,
@@ -432,6 +463,11 @@ export class CommitPipeline implements ConnectionListener {
     this.#chargedBytes += commit.chargedBytes;
     return true;
   }
+}
+
+function createDisconnectionError(): TandemError {
+  const message = "the connection on which the transaction was valid has closed";
+  return new TandemError("EXPIRED", message, { isOutcomeKnown: false });
 }
 
 function notifyWaiters(commit: PendingCommit, outcome: CommitOutcome): void {

@@ -39,6 +39,8 @@ export interface SubscriptionOwner {
   getBusyByteWindow?(): number;
   /** Set for a follow that belongs to a read. It gets credit only up to the end of `history`. */
   readonly snapshot?: { readonly history: History; isPrefetch: boolean; isContinued: boolean };
+  /** Called at each FOLLOW_OPENED, which confirms that the stream has the received records. */
+  onPositionChecked?(): void;
   /** Returns false if it has no room for a record. It then opens `subscription` again later. */
   admitRecord(subscription: Subscription): boolean;
   /** Returns false if others wait for their turn. It then opens `subscription` again later. */
@@ -174,6 +176,7 @@ export class SubscriptionTable implements ConnectionListener {
     subscription.history = { ...history, endOffset: offset, stamp };
     const startHistory = isPastTail ? history : subscription.history;
     subscription.start = { kind: StartKind.OFFSET, value: offset, history: startHistory };
+    subscription.owner.onPositionChecked?.();
     if (!previous) {
       subscription.owner.addEvent({
         type: "opened",

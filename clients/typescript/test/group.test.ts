@@ -8,9 +8,11 @@ import {
   connect,
   type GroupOptions,
   type StreamRecord,
+  TandemError,
   Transaction,
 } from "../src/node.js";
 import { LocalCluster, PROJECT_DIRECTORY } from "./local-cluster.js";
+import { TcpProxy } from "./proxy.js";
 import { createRange, takeRecords, takeTexts } from "./records.js";
 
 let cluster: LocalCluster;
@@ -31,8 +33,9 @@ async function startHost(
   prefix: string,
   handler: GroupOptions["handler"],
   options: Partial<GroupOptions> = {},
+  connectHost = () => connect(cluster.addresses),
 ) {
-  const host = await connect(cluster.addresses);
+  const host = await connectHost();
   const member = host.consume(prefix, {
     group: prefix.slice(0, -1),
     handler,
@@ -166,6 +169,115 @@ test("commits no reply after another host has answered the input", async (contex
     echoInput(input, reply);
   });
   assert.deepEqual(await takeTexts(client.follow("fence-caller"), 1), ["1"]);
+});
+
+test("counts no outage as a failure, and leaves a handler's changes out of a dead letter", async (context) => {
+  await sendInputs("outage-caller", "outage/a", ["edit", "outage"]);
+  let outageCount = 0;
+  const handler = (input: StreamRecord, reply: Transaction) => {
+    if (input.text === "edit") {
+      input.data.fill(0);
+      input.headers.added = "";
+      throw new Error("no answer");
+    }
+    if (outageCount++ === 0) throw new Error("", { cause: new TandemError("TIMEOUT", "") });
+    echoInput(input, reply);
+  };
+  await startHost(context, "outage/", handler, { maxAttempts: 1, retryDelayMs: 1 });
+  assert.deepEqual(await takeTexts(client.follow("outage-caller"), 1), ["outage"]);
+  const [letter] = await takeRecords(client.follow("consumer-groups/outage/dead-letters"), 1);
+  assert.deepEqual([letter?.text, letter?.headers.added], ["edit", undefined]);
+});
+
+test("makes a dead letter only of an input that ran alone at two deaths", async (context) => {
+  for (const [name, counted, isolatedCount] of [
+    ["fatal", 1, 2],
+    ["suspect", 1, 1],
+    ["other", 9, 2],
+  ] as const) {
+    const inbox = `suspect/${name}`;
+    await client.commit(
+      new Transaction({ sender: "suspect-caller" })
+        .append(inbox, name)
+        .setCursor(inbox, "suspect/owner", 7)
+        .setCursor(inbox, "suspect/takeovers", 4)
+        .setCursor(inbox, "suspect/suspect-attempts", 3)
+        .setCursor(inbox, "suspect/isolated-attempts", isolatedCount)
+        .setCursor(inbox, "suspect/counted", counted),
+    );
+  }
+  await startHost(context, "suspect/", async (input, reply) => {
+    const { cursors } = await client.stat(input.stream);
+    reply.append(input.sender, `${input.text} ${cursors.get("suspect/isolated-attempts")}`);
+  });
+  const replies = await takeTexts(client.follow("suspect-caller"), 2);
+  assert.deepEqual(replies.sort(), ["other undefined", "suspect 2"]);
+  assert.deepEqual(await takeTexts(client.follow("consumer-groups/suspect/dead-letters"), 1), [
+    "fatal",
+  ]);
+});
+
+test("commits a reply after a reconnect only if the inbox still has its input", async (context) => {
+  const proxy = await TcpProxy.start(Number(cluster.addresses[0]?.split(":")[1]));
+  const inbox = "reconnect/a";
+  await client.commit(
+    new Transaction({ sender: "reconnect-caller" })
+      .append(inbox, "kept")
+      .append(inbox, "lost")
+      .close(inbox),
+  );
+  const calls: string[] = [];
+  const handler = (input: StreamRecord, reply: Transaction) => {
+    calls.push(input.text);
+    echoInput(input, reply);
+    if (calls.length > 2) return;
+    // With another stamp, the node takes the input for a record that a restore has replaced.
+    if (input.text === "lost") input.getHistory().stamp.ordinal++;
+    else proxy.resetConnections();
+  };
+  const { member } = await startHost(context, "reconnect/", handler, {}, () =>
+    connect(`127.0.0.1:${proxy.port}`),
+  );
+  assert.deepEqual(await takeTexts(client.follow("reconnect-caller"), 2), ["kept", "lost"]);
+  assert.deepEqual(calls, ["kept", "lost", "lost"]);
+  await member.close();
+  proxy.close();
+});
+
+test("reads its positions again, and moves them to the inputs that exist", async (context) => {
+  await sendInputs("reload-caller", "reload/a", ["input"]);
+  const warnings: string[] = [];
+  const logger = { warn: (message: string) => warnings.push(message) };
+  const { member } = await startHost(context, "reload/", echoInput, { logger });
+  await takeTexts(client.follow("reload-caller"), 1);
+  await client.commit(new Transaction().setCursor("reload/a", "reload", 0));
+  member.reloadPositions();
+  await takeTexts(client.follow("reload-caller"), 2);
+  await client.commit(new Transaction().setCursor("reload/a", "reload", 5));
+  member.reloadPositions();
+  await waitUntil(async () => (await client.stat("reload/a")).cursors.get("reload") === 1n);
+  assert.match(`${warnings}`, /moves back to 1/);
+});
+
+test("holds only the large inputs that fit its memory, and delays no small one", async (context) => {
+  for (const index of createRange(10))
+    await sendInputs("memory-caller", `memory/${index}`, ["x".repeat(400_000)]);
+  let [runningCount, maxRunningCount] = [0, 0];
+  const handler = async (input: StreamRecord, reply: Transaction) => {
+    if (input.text !== "small") {
+      maxRunningCount = Math.max(maxRunningCount, ++runningCount);
+      await takeTexts(client.follow("memory-caller"), 1);
+      runningCount--;
+    }
+    reply.append(input.sender, "");
+  };
+  await startHost(context, "memory/", handler, {}, () =>
+    connect(cluster.addresses, { followBufferBytes: 1 << 19 }),
+  );
+  await waitUntil(() => runningCount >= 3);
+  await sendInputs("memory-caller", "memory/small", ["small"]);
+  await takeTexts(client.follow("memory-caller"), 11);
+  assert.ok(maxRunningCount <= 4, `${maxRunningCount} handlers of large inputs ran at once`);
 });
 
 test("ends with the error of its closed client", async (context) => {

@@ -46,6 +46,7 @@ class PendingCommit:
         "first_call_time",
         "gap_position",
         "is_backlog",
+        "is_bound_to_connection",
         "is_cancelled",
         "is_denied",
         "is_error_unreported",
@@ -83,6 +84,8 @@ class PendingCommit:
         # names it, because a delayed copy of the series' next transaction may be chained to this.
         self.abandoned_predecessor = 0
         self.is_retransmitted = False
+        # Whether it ends as EXPIRED when the connection closes, and is not sent on the next one.
+        self.is_bound_to_connection = False
         # Whether its series stopped at an earlier transaction, so that it must not be sent again.
         self.is_cancelled = content.series is not None and content.series.is_stopped
         # Whether a missing right has ended it before any of its transmissions could commit.

@@ -35,6 +35,8 @@ class CommitPipeline:
         self, gateway: GatewayConnection, settings: Settings, compressor: Compressor | None
     ) -> None:
         self.window_bytes = 0
+        # Identifies the current connection, or the next one while there is none.
+        self.connection_number = 0
         # Set while the submission buffer is below its limit, so that any valid transaction fits.
         self.writable = asyncio.Event()
         self.writable.set()
@@ -68,9 +70,29 @@ class CommitPipeline:
         self._cut_off_reason: str | None = None
         self._close_reason: TandemError | None = None
 
-    def submit(self, transaction: Transaction, timeout: float) -> asyncio.Future[CommitResult]:
+    def submit_for_host(
+        self, transaction: Transaction, timeout: float, connection_number: int | None
+    ) -> asyncio.Future[CommitResult]:
+        """Submits a consumer group's unordered transaction, even if the buffer is full.
+
+        With `connection_number`, it is sent only on that connection, and otherwise ends as EXPIRED.
+        After any error it starts again, so its conditions must prevent a second copy.
+        """
+        earlier = cast("PendingCommit | None", transaction._pending)
+        if earlier and isinstance(earlier.outcome, TandemError):
+            transaction._pending = None
+        if connection_number not in (None, self.connection_number):
+            return _create_refusal(_create_disconnection_error())
+        future = self.submit(transaction, timeout, is_buffer_limited=False)
+        if commit := cast("PendingCommit | None", transaction._pending):
+            commit.is_bound_to_connection = connection_number is not None
+        return future
+
+    def submit(
+        self, transaction: Transaction, timeout: float, *, is_buffer_limited: bool = True
+    ) -> asyncio.Future[CommitResult]:
         try:
-            commit = self._get_submission(transaction)
+            commit = self._get_submission(transaction, is_buffer_limited)
             if self._close_reason and commit.outcome is None:
                 raise copy_error(self._close_reason, is_outcome_known=False)
         except TandemError as error:
@@ -90,7 +112,7 @@ class CommitPipeline:
             _notify_waiters([waiter], commit.outcome)
         return waiter.future
 
-    def _get_submission(self, transaction: Transaction) -> PendingCommit:
+    def _get_submission(self, transaction: Transaction, is_buffer_limited: bool) -> PendingCommit:
         """Returns the earlier submission that this call retries, or else starts a new one."""
         content = transaction._encode_content(self._compressor)
         earlier = cast("PendingCommit | None", transaction._pending)
@@ -121,7 +143,7 @@ class CommitPipeline:
         position = earlier.gap_position if earlier else None
         try:
             self.stopped_senders.check_turn(content, position)
-            self._reserve_buffer(content)
+            self._reserve_buffer(content, is_buffer_limited)
         except TandemError:
             if content.series:
                 content.series._is_stopped = True
@@ -143,8 +165,8 @@ class CommitPipeline:
         self._queue_to_send(chain)
         return commit
 
-    def _reserve_buffer(self, content: EncodedTransaction) -> None:
-        if not self.writable.is_set():
+    def _reserve_buffer(self, content: EncodedTransaction, is_buffer_limited: bool) -> None:
+        if is_buffer_limited and not self.writable.is_set():
             self._has_other_demand = True
             message = f"submission_buffer_bytes ({self._buffer_limit_bytes}) are in use"
             raise TandemError(ErrorCode.OVERLOADED, message, is_outcome_known=not content.is_keyed)
@@ -164,6 +186,10 @@ class CommitPipeline:
     def on_disconnected(self) -> None:
         self._charged_bytes = self._backlog_bytes = 0
         self._cut_off_reason = None
+        self.connection_number += 1
+        for commit in self._list_commits():
+            if commit.is_bound_to_connection:
+                self._finish_commit(commit, _create_disconnection_error())
         for commit in self._sequences.unfinished.values():
             if commit.state == IN_FLIGHT:
                 commit.chain.mark_unresolved(commit)
@@ -522,6 +548,11 @@ class CommitPipeline:
             message += "; it may still take effect"
             error = TandemError(ErrorCode.TIMEOUT, message, is_outcome_known=False)
             self._finish_waiters(expired, error)
+
+
+def _create_disconnection_error() -> TandemError:
+    message = "the connection on which the transaction was valid has closed"
+    return TandemError(ErrorCode.EXPIRED, message, is_outcome_known=False)
 
 
 def _create_refusal(error: BaseException | None) -> RefusedFuture:

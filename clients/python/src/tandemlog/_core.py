@@ -17,6 +17,7 @@ from .settings import Settings
 
 class ClientCore:
     def __init__(self, servers: str | Iterable[str], settings: Settings) -> None:
+        self.settings = settings
         self.gateway = GatewayConnection(servers, settings, self)
         compressor = Compressor() if settings.compression == "zstd" else None
         self.commits = CommitPipeline(self.gateway, settings, compressor)

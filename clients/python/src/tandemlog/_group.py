@@ -1,17 +1,21 @@
 """What the parts of a consumer group's host share."""
 
+import asyncio
 import logging
 import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from ._attempt_scheduler import AttemptScheduler
 from ._core import ClientCore
+from ._inbox_cursors import list_cursor_names
+from ._input_memory import InputMemory
 from ._limits import check_prefix, check_range, check_timeout, encode_name, encode_stream_name
 from ._permits import ExpiringPermits
 from ._stat import stat_streams
 from .errors import ErrorCode, TandemError
 from .transaction import Transaction
-from .values import Record, StreamState
+from .values import Position, Record, StreamState
 
 InputHandler = Callable[[Record, Transaction], Awaitable[object]]
 
@@ -19,7 +23,7 @@ GROUP_STREAM_PREFIX = "consumer-groups/"
 # The client has given up such a commit without learning its outcome.
 _UNRESOLVED_CODES = (ErrorCode.EXPIRED, ErrorCode.HISTORY_CHANGED)
 # It does not follow the client's setting, with which a commit might never get its result.
-_COMMIT_TIMEOUT_SECONDS = 60
+COMMIT_TIMEOUT_SECONDS = 60
 
 logger = logging.getLogger("tandemlog")
 
@@ -53,6 +57,12 @@ class GroupSettings:
     def get_members_stream(self) -> str:
         return f"{GROUP_STREAM_PREFIX}{self.group}/members/{self.prefix}"
 
+    def is_inbox(self, stream: str) -> bool:
+        """Only a prefix within `consumer-groups/` selects the streams of other groups."""
+        is_reserved_prefix = self.prefix.startswith(GROUP_STREAM_PREFIX)
+        excluded_prefix = GROUP_STREAM_PREFIX + (f"{self.group}/" if is_reserved_prefix else "")
+        return not stream.startswith(excluded_prefix) and stream != self.dead_letter_stream
+
 
 class GroupContext:
     def __init__(self, core: ClientCore, settings: GroupSettings) -> None:
@@ -62,22 +72,60 @@ class GroupContext:
         # By host id, the heartbeat count in the latest round.
         self.members: dict[int, int] = {}
         self.round_count = 0
-        # Held for the attempt that decides whether an input kills its hosts.
-        self.last_takeover_permits = ExpiringPermits(1, 10)
+        self.is_ended = False
+        self.position_start = Position.cursor(settings.group)
+        self.cursor_names = list_cursor_names(settings.group)
+        self.attempts = AttemptScheduler(core.gateway.loop)
+        # The latest isolated attempt waits for it, to take its counts back if this host is removed.
+        self.removal_event: asyncio.Event | None = None
+        self.input_memory = InputMemory(core.settings.delivery_budget_bytes)
+        # What the replies that wait for an outage or a quota may still take.
+        self.free_stalled_bytes = core.settings.submission_buffer_bytes // 2
         # Without these, a heartbeat would wait behind an operation of every inbox.
         self.claim_permits = ExpiringPermits(512, 0.25)
         self.commit_permits = ExpiringPermits(1024, 0.25)
 
+    def get_connection_number(self) -> int:
+        return self.core.commits.connection_number
+
     async def stat_stream(self, stream: str) -> StreamState:
         return (await stat_streams(self.core.requests, [stream]))[stream]
 
-    async def commit(self, transaction: Transaction) -> None:
-        commits = self.core.commits
-        while not commits.writable.is_set():
-            await commits.writable.wait()
-        await commits.submit(transaction, _COMMIT_TIMEOUT_SECONDS)
+    async def commit(
+        self,
+        transaction: Transaction,
+        connection_number: int | None = None,
+        timeout: float = COMMIT_TIMEOUT_SECONDS,
+    ) -> None:
+        """With `connection_number`, the transaction is sent on no other connection."""
+        await self.core.commits.submit_for_host(transaction, timeout, connection_number)
+
+    async def commit_on_inbox(
+        self,
+        transaction: Transaction,
+        connection_number: int | None = None,
+        timeout: float = COMMIT_TIMEOUT_SECONDS,
+    ) -> None:
+        with await self.commit_permits.acquire():
+            await self.commit(transaction, connection_number, timeout)
 
 
 def is_transient(error: TandemError) -> bool:
     """Returns whether `error` says nothing about the operation that got it."""
     return error.is_retryable or error.code in _UNRESOLVED_CODES
+
+
+def has_transient_cause(error: BaseException) -> bool:
+    """Returns whether a handler's `error` is a transient error of a client, or results from one."""
+    pending_errors, visited_ids = [error], set()
+    while pending_errors:
+        error = pending_errors.pop()
+        if isinstance(error, TandemError) and is_transient(error):
+            return True
+        if id(error) not in visited_ids:
+            visited_ids.add(id(error))
+            if isinstance(error, BaseExceptionGroup):
+                pending_errors += error.exceptions
+            if cause := error.__cause__ if error.__suppress_context__ else error.__context__:
+                pending_errors.append(cause)
+    return False

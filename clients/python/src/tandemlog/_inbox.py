@@ -1,305 +1,231 @@
-"""Consumes one stream of a consumer group, as docs/internals/consumer-groups.md defines."""
+"""Follows one stream of a consumer group, as docs/internals/consumer-groups.md defines."""
 
 import asyncio
 import contextlib
-import traceback
-from typing import NamedTuple
+from typing import Protocol
 
-from ._group import GroupContext, is_transient, logger
-from ._permits import Permit
-from .errors import ErrorCode, TandemError
-from .follow import Follow
-from .transaction import Transaction
-from .values import EARLIEST, Position, Record
+from ._attempt import Attempt
+from ._group import COMMIT_TIMEOUT_SECONDS, GroupContext, is_transient, logger
+from ._inbox_cursors import InboxCursors, create_release
+from ._inbox_state import MIN_WAIT_SECONDS, InboxState, StaleFollowError
+from ._input_follow import InputFollow, resolve_position
+from ._input_memory import Reservation, get_input_bytes
+from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError
+from .values import EARLIEST, Ended, Opened, Position, Record
 
-_HANDOVER_ROUNDS = 60
-_MAX_TAKEOVERS = 3
-_MIN_WAIT_SECONDS = 0.1
-_MAX_WAIT_SECONDS = 1
 _ERROR_DELAY_SECONDS = 5
-_MAX_RETRY_DELAY_SECONDS = 60
-_MAX_ERROR_CHARACTERS = 1000
-_MAX_COPIED_HEADER_BYTES = 60_000
+# How long a granted reservation waits for its input to arrive again.
+_RESERVATION_SECONDS = 5
+# An inbox waits behind the others for memory at its first input, and then once in this many.
+_INPUTS_PER_TURN = 64
 
 
-class _Cursors(NamedTuple):
-    position: int
-    owner: int
-    failures: int
-    takeovers: int
+class InboxListener(Protocol):
+    def on_inbox_ended(self, stream: str, end_offset: int | None) -> None:
+        """Gets the end offset of a stream that has ended, or None after a stop."""
+
+    def fail_host(self, error: BaseException) -> None: ...
 
 
-class _StaleFollowError(Exception):
-    """The follow is past the position, or its stream is deleted."""
+class Inbox(InboxState):
+    """Holds an input only during an attempt. After any other outcome it follows its stream again.
 
+    It has a task only while it has work, because a host can have many idle inboxes.
+    """
 
-class Inbox:
-    __slots__ = (
-        "_context",
-        "_cursors",
-        "_follow",
-        "_later_inputs",
-        "_may_be_owner",
-        "_skipped_end_offset",
-        "_sleep",
-        "_takeover_permit",
-        "_unbatched_end_offset",
-        "is_stopped",
-        "stream",
-    )
+    __slots__ = ("_follow", "_is_check_due", "_is_ended", "_listener", "_reservation", "task")
 
-    def __init__(self, context: GroupContext, stream: str) -> None:
-        self.stream = stream
-        self.is_stopped = False
-        self._context = context
-        self._follow: Follow | None = None
-        # As of this host's latest commit as the owner. None if they must be read.
-        self._cursors: _Cursors | None = None
-        self._may_be_owner = False
-        self._skipped_end_offset = 0
-        # The inputs below this offset join no batch, because one of them may have failed.
-        self._unbatched_end_offset = 0
-        # The inputs after the current one that were taken from the follow for a batch.
-        self._later_inputs: list[Record] = []
-        self._sleep: asyncio.Future[None] | None = None
-        self._takeover_permit: Permit | None = None
+    def __init__(
+        self, context: GroupContext, stream: str, listener: InboxListener, is_initial: bool
+    ) -> None:
+        super().__init__(context, stream, is_initial)
+        self.task: asyncio.Task[None] | None = None
+        self._listener = listener
+        self._follow: InputFollow | None = None
+        self._is_ended = False
+        # Whether the position must be checked before the next follow.
+        self._is_check_due = False
+        # Set from the wait for memory until the input has arrived again.
+        self._reservation: Reservation | None = None
 
-    def stop(self) -> None:
-        """Makes `run` return after the running attempt."""
-        self.is_stopped = True
+    def wake(self) -> None:
+        """Starts the inbox, or makes it act on `is_stopped`, `is_stale` or its follow's events."""
+        if self.task is None and not (self._is_ended or self.context.is_ended):
+            self.task = asyncio.create_task(self._run_steps())
+        elif self.is_stopped:
+            self.end_sleep()
+
+    def cancel(self) -> None:
+        """Ends the inbox at once, as its host ends."""
+        self.is_stopped = self._is_ended = True
+        self._close_follow()
+        if self.task:
+            self.task.cancel()
+
+    async def release_ownership(self) -> None:
+        """If this fails, the next host claims the inbox after the handover's timeout."""
+        context = self.context
+        if self.may_be_owner:
+            with contextlib.suppress(TandemError):
+                release = create_release(context.cursor_names, self.stream, context.host_id)
+                await context.commit_on_inbox(release)
+
+    async def _run_steps(self) -> None:
+        try:
+            while not (self.is_stopped or self._is_ended):
+                if not await self._try_step():
+                    return
+            if not self._is_ended:
+                self._close_follow()
+                await self.release_ownership()
+                self._end_inbox(None)
+        except (Exception, asyncio.CancelledError) as error:
+            if not self.context.is_ended:
+                self._listener.fail_host(error)
+        finally:
+            self.task = None
+
+    async def _try_step(self) -> bool:
+        """Returns False if the inbox must wait for its follow."""
+        try:
+            if self.is_stale:
+                self.is_stale = False
+                self._is_check_due |= self.last_submitted is not None
+                self._close_follow()
+            if self._follow:
+                return await self._take_event(self._follow)
+            await self._open_follow()
+        except StaleFollowError:
+            self._close_follow(MIN_WAIT_SECONDS)
+        except TandemError as error:
+            self._close_follow(self._report_error(error))
+        return True
+
+    async def _open_follow(self) -> None:
+        delay_seconds, self.retry_delay_seconds = self.retry_delay_seconds, 0
+        if delay_seconds:
+            await self.sleep(delay_seconds)
+        start = self.context.position_start
+        if self._is_check_due and not self.is_stopped:
+            start = await self._check_position()
+            self._is_check_due = False
+        if reservation := self._reservation:
+            while not (reservation.is_granted or reservation.is_released or self.is_stopped):
+                await self.sleep(None)
+            asyncio.get_running_loop().call_later(_RESERVATION_SECONDS, reservation.release)
+        if not self.is_stopped:
+            self._follow = InputFollow(self.context, self.stream, start, self.wake)
+
+    def _close_follow(self, min_delay_seconds: float = 0) -> None:
         if self._follow:
             self._follow.close()
-        self._end_sleep()
+        if self._reservation:
+            self._reservation.release()
+        self._follow = self._reservation = self.cursors = None
+        self.skipped_end_offset = 0
+        self.retry_delay_seconds = max(self.retry_delay_seconds, min_delay_seconds)
 
-    async def run(self) -> int | None:
-        """Returns the end offset of a stream that has ended, or None after `stop`."""
-        start = cursor_start = Position.cursor(self._context.settings.group)
-        while not self.is_stopped:
-            self._cursors, self._skipped_end_offset, self._later_inputs = None, 0, []
-            try:
-                with Follow(self._context.core.follows, self.stream, start, False) as self._follow:
-                    self._follow._consumer.ends_at_expiry = True
-                    start = cursor_start
-                    async for record in self._follow:
-                        await self._consume_input(record)
-                        while self._later_inputs:
-                            await self._consume_input(self._later_inputs.pop(0))
-                    if not self.is_stopped:
-                        end_offset = self._follow.next_offset
-                        return -1 if end_offset is None else end_offset
-            except _StaleFollowError:
-                await self._wait(_MIN_WAIT_SECONDS)
-            except TandemError as error:
-                if error.code == ErrorCode.OFFSET_TRIMMED:
-                    start = EARLIEST
-                else:
-                    await self._report_error(error)
-        if self._may_be_owner:
-            await self._release_inbox()
+    async def _take_event(self, follow: InputFollow) -> bool:
+        event = follow.take_event()
+        if type(event) is Record:
+            attempt = self._create_attempt(follow, event)
+            # The attempt drops the input as soon as it needs it no longer.
+            del event
+            if attempt and not await attempt.consume_input():
+                self._close_follow()
+        elif type(event) is Ended:
+            await self._on_follow_ended(event.error, follow.subscription.next_offset)
+        elif type(event) is Opened:
+            await self._on_follow_opened(follow, event.offset)
+        elif event is None:
+            return False
+        return True
+
+    def _create_attempt(self, follow: InputFollow, record: Record) -> Attempt | None:
+        if record.offset < self.skipped_end_offset:
+            return None
+        if self.unanswered_offset is None:
+            self.unanswered_offset = record.offset
+        memory, byte_count = self.context.input_memory, get_input_bytes(record)
+        awaited, self._reservation = self._reservation, None
+        has_priority = awaited is not None or follow.taken_input_count % _INPUTS_PER_TURN != 0
+        follow.taken_input_count += 1
+        if awaited:
+            awaited.release()
+        if reservation := memory.try_reserve(byte_count, has_priority):
+            return Attempt(self, follow, record, reservation)
+        self._close_follow()
+        self._reservation = memory.request_reservation(byte_count, self.end_sleep)
         return None
 
-    async def _consume_input(self, record: Record) -> None:
-        """Returns once the position is past `record`, or the inbox is stopped."""
-        wait_seconds, first_round = _MIN_WAIT_SECONDS, self._context.round_count
-        while not self.is_stopped and record.offset >= self._skipped_end_offset:
-            cursors, self._cursors = self._cursors, None
-            try:
-                if cursors is None or cursors.position != record.offset:
-                    is_overdue = self._context.round_count - first_round >= _HANDOVER_ROUNDS
-                    with await self._context.claim_permits.acquire():
-                        cursors = await self._claim_inbox(record, is_overdue)
-                if cursors and not self.is_stopped:
-                    self._cursors = await self._run_attempt(record, cursors)
-                    self._skipped_end_offset = (self._cursors or cursors).position
-                    first_round = self._context.round_count
-            except TandemError as error:
-                await self._report_error(error)
-            finally:
-                if self._takeover_permit:
-                    self._takeover_permit.release()
-                    self._takeover_permit = None
-            if record.offset < self._skipped_end_offset:
-                return
-            if self._cursors:
-                delay = self._context.settings.retry_delay
-                max_delay = max(delay, _MAX_RETRY_DELAY_SECONDS)
-                await self._wait(min(delay * 2 ** min(self._cursors.failures - 1, 30), max_delay))
-            else:
-                await self._wait(wait_seconds)
-                wait_seconds = min(2 * wait_seconds, _MAX_WAIT_SECONDS)
+    async def _on_follow_opened(self, follow: InputFollow, offset: int) -> None:
+        if follow.is_past_tail():
+            self._is_check_due = True
+            raise StaleFollowError
+        if self.unanswered_offset is not None and self.unanswered_offset < offset:
+            # Another host has answered that input, or it has expired.
+            await self.read_state()
+            self.unanswered_offset = None
 
-    async def _claim_inbox(self, record: Record, is_overdue: bool) -> _Cursors | None:
-        """Returns None if `record` has been consumed, or another host must release the inbox."""
-        if self.is_stopped:
-            return None
-        context = self._context
-        state = await context.stat_stream(self.stream)
-        names = self._get_cursor_names()
-        stored = _Cursors(*(state.cursors.get(name, 0) for name in names))
-        self._may_be_owner |= stored.owner == context.host_id
-        if state.is_deleted or record.offset > max(stored.position, state.first_offset):
-            raise _StaleFollowError
-        # An expiry has removed the position that was past the earlier inputs.
-        self._skipped_end_offset = max(stored.position, state.start_offset)
-        if record.offset < self._skipped_end_offset:
-            return None
-        has_other_owner = stored.owner not in (0, context.host_id)
-        is_takeover = has_other_owner and stored.owner not in context.members
-        if is_takeover or stored.failures:
-            self._unbatched_end_offset = record.offset + context.settings.max_batch_size
-        if has_other_owner and not (is_takeover or is_overdue):
-            return None
-        claimed = stored._replace(owner=context.host_id, takeovers=stored.takeovers + is_takeover)
-        if record.offset > stored.position:
-            claimed = _Cursors(record.offset, context.host_id, 0, 0)
-        if claimed == stored:
-            return stored
-        claim = self._create_transaction(stored, claimed)
-        claim.expect_cursor(self.stream, names[2], stored.failures)
-        if is_takeover:
-            claim.expect_cursor(context.settings.get_members_stream(), str(stored.owner), 0)
-            if claimed.takeovers == _MAX_TAKEOVERS:
-                self._takeover_permit = await context.last_takeover_permits.acquire()
-        if self.is_stopped:
-            return None
-        self._may_be_owner = True
-        await self._commit(claim)
-        if 0 < stored.position < record.offset:
-            message = "offsets %d to %d of %r were trimmed before they were consumed"
-            logger.warning(message, stored.position, record.offset - 1, self.stream)
-        # An expiry also leaves these cursors at 0, so only another read shows if one came first.
-        if stored.position == stored.owner == 0:
-            return await self._claim_inbox(record, is_overdue)
-        return claimed
-
-    async def _run_attempt(self, record: Record, cursors: _Cursors) -> _Cursors | None:
-        """Returns the cursors after a reply, a failure or a dead letter; None if a batch fails."""
-        settings = self._context.settings
-        advanced = _Cursors(record.offset + 1, cursors.owner, 0, 0)
-        failure = None
-        if cursors.takeovers > _MAX_TAKEOVERS:
-            reason = f"its host died or timed out during {_MAX_TAKEOVERS} attempts"
-        elif cursors.failures >= settings.max_attempts:
-            reason = f"{cursors.failures} attempts have failed"
+    async def _on_follow_ended(self, error: TandemError, next_offset: int) -> None:
+        if error.code in END_OF_STREAM_CODES:
+            self._close_follow()
+            if self.unanswered_offset is not None:
+                await self.read_state()
+            self._end_inbox(next_offset)
+        elif error.code == ErrorCode.OFFSET_TRIMMED:
+            if self.unanswered_offset is None and next_offset >= 0:
+                self.unanswered_offset = next_offset
+            self._is_check_due = True
+            self._close_follow()
         else:
-            batch = await self._create_batch(record)
-            answered = advanced._replace(position=record.offset + len(batch))
-            failure = await self._try_reply(batch, self._create_transaction(cursors, answered))
-            if failure is None:
-                return answered
-            self._unbatched_end_offset = max(self._unbatched_end_offset, answered.position)
-            if len(batch) > 1:
-                return None
-            reason = "".join(traceback.format_exception_only(failure)).strip()
-        subject = f"offset {record.offset} of {self.stream!r}"
-        if failure is not None and cursors.failures + 1 < settings.max_attempts:
-            failed = cursors._replace(failures=cursors.failures + 1, takeovers=0)
-            await self._commit(self._create_transaction(cursors, failed))
-            logger.warning("attempt %d at %s failed", failed.failures, subject, exc_info=failure)
-            return failed
-        letter = self._create_transaction(cursors, advanced)
-        headers = _create_dead_letter_headers(record, reason)
-        await self._commit(letter.append(settings.dead_letter_stream, record.data, headers=headers))
-        message = "moved %s to %r: %r"
-        logger.error(message, subject, settings.dead_letter_stream, reason, exc_info=failure)
-        return advanced
+            raise error
 
-    async def _create_batch(self, record: Record) -> list[Record]:
-        """Returns `record`, and the received inputs that may share its transaction."""
-        is_unbatched = record.offset < self._unbatched_end_offset
-        later_count = 0 if is_unbatched else self._context.settings.max_batch_size - 1
-        follow = self._follow
-        while len(self._later_inputs) < later_count and follow and follow._subscription.records:
-            self._later_inputs.append(await anext(follow))
-        return [record, *self._later_inputs[:later_count]]
+    def _end_inbox(self, end_offset: int | None) -> None:
+        self._is_ended = True
+        self._listener.on_inbox_ended(self.stream, end_offset)
 
-    async def _try_reply(self, batch: list[Record], reply: Transaction) -> BaseException | None:
-        """Returns why the attempt has failed. Raises an error that is not the inputs' fault."""
-        try:
-            for record in batch:
-                await self._context.settings.handler(record, reply)
-        except Exception as error:
-            return error
-        except asyncio.CancelledError as error:
-            # The handler may only have awaited something that was cancelled.
-            if (task := asyncio.current_task()) and task.cancelling():
-                raise
-            return error
-        try:
-            await self._commit(reply)
-        except TandemError as error:
-            if is_transient(error) or error.code == ErrorCode.CLIENT_CLOSED:
-                raise
-            return error
-        return None
+    async def _check_position(self) -> Position:
+        """Moves the position to the first input that needs a reply. Returns the follow's start."""
+        context = self.context
+        connection_number = context.get_connection_number()
+        state = await self.read_state()
+        if state.is_deleted:
+            return EARLIEST
+        stored = InboxCursors.read_state(context.cursor_names, state)
+        position = state.cursors.get(context.cursor_names.position, state.start_offset)
+        corrected = min(max(position, state.first_offset), state.next_offset)
+        last = self.last_submitted
+        if last and stored.owner == context.host_id and corrected == position <= last.end_offset:
+            # The records that have replaced lost inputs are newer than those inputs.
+            start = Position.time(last.timestamp + 1)
+            offset = await resolve_position(context, self.stream, start, COMMIT_TIMEOUT_SECONDS)
+            corrected = corrected if offset is None else min(corrected, offset)
+        if corrected != position:
+            changed = InboxCursors(corrected, stored.owner)
+            change = stored.create_change(context.cursor_names, self.stream, changed)
+            # The warning comes first, because a commit with an unknown outcome is not repeated.
+            if corrected > position:
+                message = "offsets %d to %d of %r were trimmed before they were consumed"
+                logger.warning(message, position, corrected - 1, self.stream)
+            else:
+                message = "position %d of %r is past the answered inputs, and moves back to %d"
+                logger.warning(message, position, self.stream, corrected)
+            await context.commit_on_inbox(change, connection_number)
+        self.last_submitted = self.unanswered_offset = None
+        return context.position_start
 
-    async def _release_inbox(self) -> None:
-        """If this fails, the next host claims the inbox after the handover's timeout."""
-        name = self._get_cursor_names()[1]
-        release = Transaction(sender=self.stream, ordered=False)
-        release.expect_cursor(self.stream, name, self._context.host_id)
-        with contextlib.suppress(TandemError):
-            await self._commit(release.set_cursor(self.stream, name, 0))
-
-    def _get_cursor_names(self) -> tuple[str, str, str, str]:
-        """Returns them in the order of the fields of `_Cursors`."""
-        group = self._context.settings.group
-        return group, f"{group}/owner", f"{group}/failures", f"{group}/takeovers"
-
-    def _create_transaction(self, expected: _Cursors, changed: _Cursors) -> Transaction:
-        names = self._get_cursor_names()
-        transaction = Transaction(sender=self.stream, ordered=False)
-        transaction.expect_cursor(self.stream, names[0], expected.position)
-        transaction.expect_cursor(self.stream, names[1], expected.owner)
-        for name, old_value, new_value in zip(names, expected, changed, strict=True):
-            if new_value != old_value:
-                transaction.set_cursor(self.stream, name, new_value)
-        return transaction
-
-    async def _commit(self, transaction: Transaction) -> None:
-        """Committing the same object again is a retry, never a second copy."""
-        while True:
-            try:
-                with await self._context.commit_permits.acquire():
-                    return await self._context.commit(transaction)
-            except TandemError as error:
-                if self.is_stopped or not error.is_retryable:
-                    raise
-            await self._wait(_MIN_WAIT_SECONDS)
-
-    async def _report_error(self, error: TandemError) -> None:
+    def _report_error(self, error: TandemError) -> float:
+        """Logs an error that needs attention, and returns the delay before the next try."""
         is_expected = error.code in (ErrorCode.CONDITION_FAILED, ErrorCode.CLIENT_CLOSED) or (
             error.code == ErrorCode.STREAM_DELETED and error.stream == self.stream
         )
-        if error.code == ErrorCode.HISTORY_CHANGED:
+        if error.code == ErrorCode.PERMISSION_DENIED and error.stream == self.stream:
+            self._listener.fail_host(error)
+        elif error.code == ErrorCode.HISTORY_CHANGED:
+            self._is_check_due, self.unanswered_offset = True, None
             logger.warning("replies of %r may be lost or repeated: %s", self.stream, error)
         elif not (is_expected or is_transient(error)):
             logger.error("cannot consume %r, and will try again: %s", self.stream, error)
-            await self._wait(_ERROR_DELAY_SECONDS)
-        await self._wait(_MIN_WAIT_SECONDS)
-
-    async def _wait(self, seconds: float) -> None:
-        """Sleeps, but no longer than until `stop`."""
-        if not self.is_stopped:
-            loop = asyncio.get_running_loop()
-            self._sleep = loop.create_future()
-            timer = loop.call_later(seconds, self._end_sleep)
-            try:
-                await self._sleep
-            finally:
-                timer.cancel()
-
-    def _end_sleep(self) -> None:
-        if self._sleep and not self._sleep.done():
-            self._sleep.set_result(None)
-
-
-def _create_dead_letter_headers(record: Record, reason: str) -> dict[str, str]:
-    header_bytes = sum(len((name + value).encode()) + 6 for name, value in record.headers.items())
-    return {
-        **(record.headers if header_bytes <= _MAX_COPIED_HEADER_BYTES else {}),
-        "dead-letter-stream": record.stream,
-        "dead-letter-offset": str(record.offset),
-        "dead-letter-sender": record.sender,
-        "dead-letter-error": reason[:_MAX_ERROR_CHARACTERS].encode(errors="replace").decode(),
-    }
+            return _ERROR_DELAY_SECONDS
+        return MIN_WAIT_SECONDS

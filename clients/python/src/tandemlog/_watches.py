@@ -108,7 +108,7 @@ class NameWatch:
                 self.listener.on_stream_found(stream, is_initial)
         self._state = reader.read_bytes()
         if flags & _HISTORY_CHANGED_FLAG:
-            self._on_history_changed()
+            self.on_history_changed()
         if flags & _CAUGHT_UP_FLAG:
             self._on_caught_up()
         elif len(self.entries) >= self._reopen_name_count:
@@ -124,7 +124,7 @@ class NameWatch:
             entry.is_ended = entry.needs_check = False
             self.listener.on_stream_found(summary, False)
 
-    def _on_history_changed(self) -> None:
+    def on_history_changed(self) -> None:
         self.listener.on_history_changed()
         for name, entry in list(self.entries.items()):
             entry.needs_check = True

@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Generator
-from functools import partial
 from typing import Any, NoReturn, Self
 
 from ._assignment import get_slot, list_assigned_slots
 from ._core import ClientCore
-from ._group import GROUP_STREAM_PREFIX, GroupContext, GroupSettings
+from ._group import GroupContext, GroupSettings, logger
 from ._inbox import Inbox
 from ._membership import Membership
 from ._watches import NameWatch
@@ -17,6 +17,9 @@ from .values import StreamSummary
 
 _DRAIN_TIMEOUT_SECONDS = 30
 _REMOVAL_TIMEOUT_SECONDS = 5
+# Inboxes start and stop in turns of this size, so that heartbeats pass between the turns.
+_WAKES_PER_TURN = 256
+_TURN_INTERVAL_SECONDS = 0.005
 
 
 class GroupMember:
@@ -28,9 +31,12 @@ class GroupMember:
 
     def __init__(self, core: ClientCore, settings: GroupSettings) -> None:
         self._context = GroupContext(core, settings)
-        self._membership = Membership(self._context, self._on_round)
         self._watch = NameWatch(settings.prefix, self)
-        self._inboxes: dict[str, tuple[Inbox, asyncio.Task[int | None]]] = {}
+        self._membership = Membership(self._context, self._on_round, self._watch.on_history_changed)
+        self._inboxes: dict[str, Inbox] = {}
+        self._wake_queue: deque[Inbox] = deque()
+        self._is_turn_scheduled = False
+        self._is_drained = asyncio.Event()
         self._active_ids: frozenset[int] = frozenset()
         self._slots: frozenset[int] = frozenset()
         self._is_joined_or_ended = asyncio.Event()
@@ -88,19 +94,34 @@ class GroupMember:
         raise error
 
     def on_stream_found(self, stream: StreamSummary, is_initial: bool) -> None:
-        self._start_if_assigned(stream.name)
+        self._start_if_assigned(stream.name, is_initial)
 
     def on_stream_forgotten(self, stream: str) -> None:
         """An inbox ends by its own follow."""
-
-    def on_history_changed(self) -> None:
-        """An ended inbox is found again."""
 
     def on_listed(self) -> None:
         if self._context.host_id in self._active_ids:
             self._is_joined_or_ended.set()
 
+    def on_history_changed(self) -> None:
+        """A restore can move a position back, and leave the inbox's follow valid."""
+        for inbox in self._inboxes.values():
+            inbox.is_stale = True
+            self._queue_wake(inbox)
+
     def on_watch_failed(self, error: TandemError) -> None:
+        self._request_end(error)
+
+    def on_inbox_ended(self, stream: str, end_offset: int | None) -> None:
+        del self._inboxes[stream]
+        if end_offset is None:
+            self._start_if_assigned(stream, True)
+        else:
+            self._watch.mark_ended(stream, end_offset)
+        if self._end.done() and not self._inboxes:
+            self._is_drained.set()
+
+    def fail_host(self, error: BaseException) -> None:
         self._request_end(error)
 
     def _request_end(self, error: BaseException | None) -> None:
@@ -108,27 +129,37 @@ class GroupMember:
             self._end.set_result(error)
 
     async def _run_host(self) -> None:
-        core = self._context.core
+        context = self._context
         rounds = asyncio.create_task(self._membership.run_rounds())
         rounds.add_done_callback(self._on_task_done)
-        core.watches.add_watch(self._watch)
+        context.core.watches.add_watch(self._watch)
         try:
             if error := await self._end:
                 raise error
             self._membership.start_leaving()
             self._assign_slots(frozenset())
-            if tasks := [task for _, task in self._inboxes.values()]:
-                await asyncio.wait(tasks, timeout=_DRAIN_TIMEOUT_SECONDS)
+            if self._inboxes:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._is_drained.wait(), _DRAIN_TIMEOUT_SECONDS)
         finally:
-            core.watches.remove_watch(self._watch)
+            context.is_ended = True
+            context.core.watches.remove_watch(self._watch)
             rounds.cancel()
-            self._assign_slots(frozenset())
-            for _, task in self._inboxes.values():
-                task.cancel()
+            await self._cancel_inboxes()
             # If this fails, the other hosts remove the cursor after their timeout.
-            removal = self._membership.create_removal(self._context.host_id)
+            removal = self._membership.create_removal(context.host_id)
             with contextlib.suppress(TandemError):
-                await core.commits.submit(removal, _REMOVAL_TIMEOUT_SECONDS)
+                await context.commit(removal, timeout=_REMOVAL_TIMEOUT_SECONDS)
+
+    async def _cancel_inboxes(self) -> None:
+        """Releases the busy inboxes, so that their next host does not suspect their inputs."""
+        releases = [inbox.release_ownership() for inbox in self._inboxes.values() if inbox.task]
+        for inbox in self._inboxes.values():
+            inbox.cancel()
+        self._inboxes.clear()
+        self._wake_queue.clear()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.gather(*releases), _REMOVAL_TIMEOUT_SECONDS)
 
     def _on_task_done(self, task: asyncio.Task[Any]) -> None:
         if not task.cancelled() and (error := task.exception()):
@@ -136,6 +167,11 @@ class GroupMember:
 
     def _on_round(self) -> None:
         context = self._context
+        if context.input_memory.check_blocked():
+            logger.warning(
+                "inputs have waited for a minute, because running handlers hold"
+                " delivery_budget_bytes"
+            )
         active_ids = frozenset(host_id for host_id, count in context.members.items() if count > 0)
         if active_ids != self._active_ids and not self._end.done():
             self._active_ids = active_ids
@@ -144,30 +180,32 @@ class GroupMember:
                 self.on_listed()
 
     def _assign_slots(self, slots: frozenset[int]) -> None:
-        added_slots, self._slots = slots - self._slots, slots
-        for stream, (inbox, _) in self._inboxes.items():
-            if get_slot(stream) not in slots:
-                inbox.stop()
+        added_slots, has_removed_slots = slots - self._slots, not self._slots <= slots
+        self._slots = slots
+        for stream, inbox in self._inboxes.items() if has_removed_slots else ():
+            if not inbox.is_stopped and get_slot(stream) not in slots:
+                inbox.is_stopped = True
+                self._queue_wake(inbox)
         for stream in self._watch.entries if added_slots else ():
             if get_slot(stream) in added_slots:
-                self._start_if_assigned(stream)
+                self._start_if_assigned(stream, True)
 
-    def _start_if_assigned(self, stream: str) -> None:
-        is_excluded = (
-            stream.startswith(GROUP_STREAM_PREFIX)
-            or stream == self._context.settings.dead_letter_stream
-        )
-        if get_slot(stream) in self._slots and stream not in self._inboxes and not is_excluded:
-            inbox = Inbox(self._context, stream)
-            task = asyncio.create_task(inbox.run())
-            task.add_done_callback(partial(self._on_inbox_done, stream))
-            self._inboxes[stream] = inbox, task
+    def _start_if_assigned(self, stream: str, is_initial: bool) -> None:
+        is_assigned = get_slot(stream) in self._slots and self._context.settings.is_inbox(stream)
+        if is_assigned and stream not in self._inboxes:
+            inbox = self._inboxes[stream] = Inbox(self._context, stream, self, is_initial)
+            self._queue_wake(inbox, has_priority=not is_initial)
 
-    def _on_inbox_done(self, stream: str, task: asyncio.Task[int | None]) -> None:
-        del self._inboxes[stream]
-        if task.cancelled() or task.exception():
-            self._on_task_done(task)
-        elif (end_offset := task.result()) is not None:
-            self._watch.mark_ended(stream, end_offset)
-        else:
-            self._start_if_assigned(stream)
+    def _queue_wake(self, inbox: Inbox, *, has_priority: bool = False) -> None:
+        """A new stream has priority over the inboxes that move, most of which are idle."""
+        (self._wake_queue.appendleft if has_priority else self._wake_queue.append)(inbox)
+        if not self._is_turn_scheduled:
+            self._is_turn_scheduled = True
+            self._context.core.gateway.loop.call_soon(self._wake_inboxes)
+
+    def _wake_inboxes(self) -> None:
+        for _ in range(min(len(self._wake_queue), _WAKES_PER_TURN)):
+            self._wake_queue.popleft().wake()
+        self._is_turn_scheduled = bool(self._wake_queue)
+        if self._is_turn_scheduled:
+            self._context.core.gateway.loop.call_later(_TURN_INTERVAL_SECONDS, self._wake_inboxes)

@@ -1,13 +1,18 @@
 import type { Client } from "../client.js";
+import type { CommitPipeline } from "../commits.js";
+import type { ConsumerContext } from "../consumer.js";
 import { TandemError } from "../errors.js";
 import { checkName, checkRange, checkStreamName, checkTimeout } from "../limits.js";
 import { checkOptions } from "../options.js";
 import type { StreamRecord } from "../record.js";
 import type { SubscriptionTable } from "../subscriptions.js";
 import type { Transaction } from "../transaction.js";
+import { AttemptScheduler } from "./attempt-scheduler.js";
+import { type CursorNames, listCursorNames } from "./cursors.js";
+import { InputMemory } from "./input-memory.js";
 import { ExpiringPermits } from "./permits.js";
 
-export const GROUP_STREAM_PREFIX = "consumer-groups/";
+const GROUP_STREAM_PREFIX = "consumer-groups/";
 /** It does not follow the client's setting, with which a call might never get its result. */
 export const CALL_OPTIONS = { timeoutMs: 60_000 };
 
@@ -39,16 +44,26 @@ export class GroupContext {
   members = new Map<number, bigint>();
   roundCount = 0;
   openQueueCount = 0;
-  /** Held for the attempt that decides whether an input kills its hosts. */
-  readonly lastTakeoverPermits = new ExpiringPermits(1, 10_000);
+  isEnded = false;
+  readonly cursorNames: CursorNames;
+  readonly subscriptions: SubscriptionTable;
+  readonly attempts = new AttemptScheduler();
+  /** Set by the isolated attempt, which takes its counts back if this host is removed. */
+  onRemoved: (() => void) | undefined;
+  readonly inputMemory: InputMemory;
+  /** What the inputs that wait behind another input of their inbox may still take. */
+  freeQueueBytes: number;
+  /** What the replies that wait for an outage or a quota may still take. */
+  freeStalledBytes: number;
   /** Without these, a heartbeat would wait behind an operation of every inbox. */
   readonly claimPermits = new ExpiringPermits(512, 500);
   readonly commitPermits = new ExpiringPermits(1024, 500);
 
   constructor(
     readonly client: Client,
-    readonly subscriptions: SubscriptionTable,
-    prefix: string,
+    readonly commits: CommitPipeline,
+    { subscriptions, bufferLimitBytes }: ConsumerContext,
+    readonly prefix: string,
     options: GroupOptions,
   ) {
     const { group, handler } = checkOptions(options, {
@@ -78,11 +93,37 @@ export class GroupContext {
       maxBatchSize: checkRange("maxBatchSize", options.maxBatchSize ?? 1, 1),
       logger: options.logger ?? console,
     };
+    this.cursorNames = listCursorNames(group);
+    this.subscriptions = subscriptions;
+    this.inputMemory = new InputMemory(2 * bufferLimitBytes);
+    this.freeQueueBytes = bufferLimitBytes;
+    this.freeStalledBytes = commits.getBufferLimitBytes() / 2;
   }
 
-  async commitTransaction(transaction: Transaction): Promise<void> {
-    await this.client.waitWritable();
-    await this.client.commit(transaction, CALL_OPTIONS);
+  /** Only a prefix within consumer-groups/ selects the streams of other groups. */
+  isInbox(stream: string): boolean {
+    const { group, deadLetterStream } = this.options;
+    const ownPart = this.prefix.startsWith(GROUP_STREAM_PREFIX) ? `${group}/` : "";
+    return !stream.startsWith(GROUP_STREAM_PREFIX + ownPart) && stream !== deadLetterStream;
+  }
+
+  /** With `connectionNumber`, the transaction is sent on no other connection. */
+  async commitTransaction(
+    transaction: Transaction,
+    connectionNumber?: number,
+    timeoutMs = CALL_OPTIONS.timeoutMs,
+  ): Promise<void> {
+    await this.commits.commitForHost(transaction.encodeContent(), timeoutMs, connectionNumber);
+  }
+
+  commitOnInbox(
+    transaction: Transaction,
+    connectionNumber?: number,
+    timeoutMs?: number,
+  ): Promise<void> {
+    return this.commitPermits.runWithPermit(() =>
+      this.commitTransaction(transaction, connectionNumber, timeoutMs),
+    );
   }
 }
 
@@ -97,6 +138,16 @@ export function isTransient(error: unknown): boolean {
     error instanceof TandemError &&
     (error.isRetryable || error.code === "EXPIRED" || error.code === "HISTORY_CHANGED")
   );
+}
+
+/** Returns whether a handler's `error` is a transient error of a client, or results from one. */
+export function hasTransientCause(error: unknown): boolean {
+  const errors = new Set([error]);
+  for (const each of errors) {
+    if (each instanceof Error) errors.add(each.cause);
+    if (each instanceof AggregateError) for (const part of each.errors) errors.add(part);
+  }
+  return [...errors].some(isTransient);
 }
 
 export function hasCode(error: unknown, code: TandemError["code"]): error is TandemError {

@@ -2,12 +2,15 @@ import { NameTracker } from "../name-tracker.js";
 import { ChangeSignal } from "../signal.js";
 import type { WatchTable } from "../watches.js";
 import { getSlot, listAssignedSlots } from "./assignment.js";
-import { GROUP_STREAM_PREFIX, type GroupContext } from "./context.js";
+import type { GroupContext } from "./context.js";
 import { Inbox } from "./inbox.js";
 import { Membership } from "./membership.js";
 
 const DRAIN_TIMEOUT_MS = 30_000;
 const REMOVAL_TIMEOUT_MS = 5000;
+/** Inboxes start and stop in turns of this size, so that heartbeats pass between the turns. */
+const WAKES_PER_TURN = 512;
+const TURN_INTERVAL_MS = 5;
 
 /** Runs the handler for this host's share of a group's inboxes, from the moment it is created. */
 export class GroupMember {
@@ -18,6 +21,9 @@ export class GroupMember {
   readonly #changed = new ChangeSignal();
   readonly #drained = new ChangeSignal();
   readonly #ended: Promise<void>;
+  /** The last inbox is woken first, so that a new stream does not wait for all that move. */
+  readonly #wakeStack: Inbox[] = [];
+  #isTurnScheduled = false;
   #activeIds: number[] = [];
   #slots = new Set<number>();
   #isEnding = false;
@@ -26,9 +32,11 @@ export class GroupMember {
   /** @internal */
   constructor(context: GroupContext, watches: WatchTable, prefix: string) {
     this.#context = context;
-    this.#membership = new Membership(context);
+    this.#membership = new Membership(context, () => this.#names.onHistoryChanged());
     this.#names = new NameTracker(watches, prefix, {
-      onStreamFound: (stream) => this.#startIfAssigned(stream),
+      onStreamFound: (stream, _firstOffset, _nextOffset, isInitial) =>
+        this.#startIfAssigned(stream, isInitial),
+      onHistoryChanged: () => this.reloadPositions(),
       onListed: () => this.#changed.notifyAll(),
       onWatchFailed: (error) => this.#failHost(error),
       isFollowing: (stream) => this.#inboxes.has(stream),
@@ -69,6 +77,14 @@ export class GroupMember {
     return this.#ended;
   }
 
+  /** @internal A restore can move a position back, and leave the inbox's follow valid. */
+  reloadPositions(): void {
+    for (const inbox of this.#inboxes.values()) {
+      inbox.state.isStale = true;
+      this.#queueWake(inbox);
+    }
+  }
+
   #failHost(cause: unknown): void {
     this.#failure ??= { cause };
     this.#isEnding = true;
@@ -86,19 +102,29 @@ export class GroupMember {
     this.#assignSlots([]);
     if (!this.#failure && this.#inboxes.size > 0)
       await this.#drained.waitForChange(DRAIN_TIMEOUT_MS);
+    this.#context.isEnded = true;
     this.#membership.stopRounds();
+    // The next host must not suspect the inputs of the busy inboxes.
+    const releases = [...this.#inboxes.values()]
+      .filter((inbox) => inbox.isBusy)
+      .map((inbox) => inbox.releaseOwnership(REMOVAL_TIMEOUT_MS));
     // A heartbeat that follows the removal would create the cursor again.
-    const roundsEnded = new ChangeSignal();
-    rounds.then(() => roundsEnded.notifyAll());
-    await roundsEnded.waitForChange(REMOVAL_TIMEOUT_MS);
+    const commitsEnded = new ChangeSignal();
+    Promise.all([rounds, ...releases]).then(() => commitsEnded.notifyAll());
+    await commitsEnded.waitForChange(REMOVAL_TIMEOUT_MS);
     // If this fails, the other hosts remove the cursor after their timeout.
     const removal = this.#membership.createRemoval(this.#context.hostId);
-    await this.#context.client.commit(removal, { timeoutMs: REMOVAL_TIMEOUT_MS }).catch(() => {});
+    await this.#context.commitTransaction(removal, undefined, REMOVAL_TIMEOUT_MS).catch(() => {});
     if (this.#failure) throw this.#failure.cause;
   }
 
   #onRound(): void {
-    const { members, hostId } = this.#context;
+    const { members, hostId, inputMemory, options } = this.#context;
+    if (inputMemory.checkBlocked()) {
+      options.logger.warn(
+        "inputs have waited for a minute, because running handlers hold twice followBufferBytes",
+      );
+    }
     const activeIds = [...members]
       .filter(([, count]) => count > 0n)
       .map(([id]) => id)
@@ -114,28 +140,45 @@ export class GroupMember {
     const addedSlots = new Set(slots.filter((slot) => !this.#slots.has(slot)));
     this.#slots = new Set(slots);
     for (const [stream, inbox] of this.#inboxes) {
-      if (!this.#slots.has(getSlot(stream))) inbox.stop();
+      if (!inbox.state.isStopped && !this.#slots.has(getSlot(stream))) {
+        inbox.state.isStopped = true;
+        this.#queueWake(inbox);
+      }
     }
     for (const stream of addedSlots.size > 0 ? this.#names.listNames() : []) {
-      if (addedSlots.has(getSlot(stream))) this.#startIfAssigned(stream);
+      if (addedSlots.has(getSlot(stream))) this.#startIfAssigned(stream, true);
     }
   }
 
-  #startIfAssigned(stream: string): void {
-    const isExcluded =
-      stream.startsWith(GROUP_STREAM_PREFIX) || stream === this.#context.options.deadLetterStream;
-    if (!isExcluded && !this.#inboxes.has(stream) && this.#slots.has(getSlot(stream))) {
-      this.#runInbox(stream).catch((error) => this.#failHost(error));
+  #startIfAssigned(stream: string, isInitial: boolean): void {
+    const isAssigned = this.#slots.has(getSlot(stream)) && this.#context.isInbox(stream);
+    if (isAssigned && !this.#inboxes.has(stream)) {
+      this.#runInbox(stream, isInitial).catch((error) => this.#failHost(error));
     }
   }
 
-  async #runInbox(stream: string): Promise<void> {
-    const inbox = new Inbox(this.#context, stream);
+  async #runInbox(stream: string, isInitial: boolean): Promise<void> {
+    const inbox = new Inbox(this.#context, stream, isInitial);
     this.#inboxes.set(stream, inbox);
+    this.#queueWake(inbox);
     const end = await inbox.consumeInputs();
     this.#inboxes.delete(stream);
     if (end) this.#names.markEnded(stream, end.endOffset);
-    else this.#startIfAssigned(stream);
+    else this.#startIfAssigned(stream, true);
     if (this.#inboxes.size === 0) this.#drained.notifyAll();
+  }
+
+  #queueWake(inbox: Inbox): void {
+    this.#wakeStack.push(inbox);
+    if (!this.#isTurnScheduled) {
+      this.#isTurnScheduled = true;
+      queueMicrotask(() => this.#wakeInboxes());
+    }
+  }
+
+  #wakeInboxes(): void {
+    for (const inbox of this.#wakeStack.splice(-WAKES_PER_TURN)) inbox.state.changed.notifyAll();
+    this.#isTurnScheduled = this.#wakeStack.length > 0;
+    if (this.#isTurnScheduled) setTimeout(() => this.#wakeInboxes(), TURN_INTERVAL_MS);
   }
 }

@@ -1,12 +1,12 @@
+import { FifoQueue } from "./fifo-queue.js";
+
 /**
  * A semaphore whose permits expire, so that an operation on an unavailable partition blocks no
  * other.
  */
 export class ExpiringPermits {
   readonly #expiryMs: number;
-  /** Two stacks form the queue. A Set takes linear time to find its first element after deletes. */
-  #newWaiters: (() => void)[] = [];
-  #oldWaiters: (() => void)[] = [];
+  readonly #waiters = new FifoQueue<() => void>();
   #freeCount: number;
 
   constructor(permitCount: number, expiryMs: number) {
@@ -17,15 +17,13 @@ export class ExpiringPermits {
   /** Returns the function that releases the permit. */
   async acquirePermit(): Promise<() => void> {
     if (this.#freeCount > 0) this.#freeCount--;
-    else await new Promise<void>((resolve) => this.#newWaiters.push(resolve));
+    else await new Promise<void>((resolve) => this.#waiters.addItem(resolve));
     let isHeld = true;
     const releasePermit = () => {
       if (!isHeld) return;
       isHeld = false;
       clearTimeout(timer);
-      if (this.#oldWaiters.length === 0)
-        [this.#oldWaiters, this.#newWaiters] = [this.#newWaiters.reverse(), this.#oldWaiters];
-      const waiter = this.#oldWaiters.pop();
+      const waiter = this.#waiters.takeItem();
       if (waiter) waiter();
       else this.#freeCount++;
     };

@@ -20,17 +20,22 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
  * Consumes one inbox stream, and replies to the sender of each input exactly once. Unlike the
  * consumer group of {@link AgentHost}, it does not wait for one reply before it computes the next.
  *
- * <p>Its state is two cursors on the inbox. {@code position} moves in the same transaction as the
+ * <p>Its state is in cursors on the inbox. {@code position} moves in the same transaction as the
  * reply, so a crash can neither lose nor repeat one. {@code epoch} is raised by each new owner and
  * checked by every reply, so a replaced owner cannot write, however long it was paused. Replies are
  * pipelined in one series, and each checks {@code position}, so none can move it past a reply that
  * has failed.
+ *
+ * <p>A restore can remove an input whose reply then commits, which moves {@code position} past a
+ * later input. A reply therefore also stores its input's timestamp, and each epoch starts no later
+ * than at the first newer record.
  */
 public final class Agent {
   public static final String POSITION_CURSOR = "position";
@@ -44,6 +49,10 @@ public final class Agent {
 
   /** Identifies the claim that set the epoch, for a host whose claim has an unknown outcome. */
   private static final String CLAIM_CURSOR = "claim";
+
+  // The timestamp of the latest answered input, and the position that its reply has set.
+  private static final String ANSWERED_TIMESTAMP_CURSOR = "answered-timestamp";
+  private static final String ANSWERED_POSITION_CURSOR = "answered-position";
 
   private static final System.Logger LOGGER = System.getLogger(Agent.class.getName());
   private static final long UNCHANGED_POSITION = -1;
@@ -106,7 +115,9 @@ public final class Agent {
               .createBuilder()
               .expectCursor(inbox, EPOCH_CURSOR, epoch)
               .expectCursor(inbox, POSITION_CURSOR, input.getOffset())
-              .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
+              .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1)
+              .setCursor(inbox, ANSWERED_POSITION_CURSOR, input.getOffset() + 1)
+              .setCursor(inbox, ANSWERED_TIMESTAMP_CURSOR, input.getTimestamp());
       // A reply gets no reply, or two agents would answer each other forever.
       if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER) && !deletedSenders.contains(sender)) {
         appendAnswer(reply, input);
@@ -155,6 +166,12 @@ public final class Agent {
       lastSubmission = lastSubmission.thenRun(() -> endEpoch(error, true, firstOffset));
     }
 
+    /** A restore can move the position back, and leave this follow valid. */
+    @Override
+    public void onHistoryUpdated(String stream) {
+      endEpoch(() -> renewEpoch(epoch, UNCHANGED_POSITION));
+    }
+
     @Override
     public void onError(String stream, TandemException error) {
       endEpoch(
@@ -164,19 +181,23 @@ public final class Agent {
     }
 
     private void endEpoch(TandemException error, boolean canRestart, long position) {
-      if (hasEnded.getAndSet(true)) {
-        return;
-      }
-      follow.join().close();
-      if (hasCode(error, ErrorCode.HISTORY_CHANGED)) {
+      if (!hasEnded.get() && hasCode(error, ErrorCode.HISTORY_CHANGED)) {
         LOGGER.log(
             System.Logger.Level.WARNING,
             "replies may be lost or repeated: {0}",
             error.getMessage());
       }
       // The new epoch fences the replies that are still pending. A replaced owner gets none.
-      CompletableFuture<Void> restart =
-          canRestart ? renewEpoch(epoch, position) : CompletableFuture.failedFuture(error);
+      endEpoch(
+          () -> canRestart ? renewEpoch(epoch, position) : CompletableFuture.failedFuture(error));
+    }
+
+    private void endEpoch(Supplier<CompletableFuture<Void>> nextStep) {
+      if (hasEnded.getAndSet(true)) {
+        return;
+      }
+      follow.join().close();
+      CompletableFuture<Void> restart = nextStep.get();
       var unused =
           restart.whenComplete(
               (result, cause) -> {
@@ -257,7 +278,60 @@ public final class Agent {
 
   /** Raises the epoch cursor from {@code epoch - 1} to {@code epoch}, and follows the inbox. */
   private CompletableFuture<Void> startEpoch(long epoch, long position) {
-    return raiseEpoch(epoch, position).thenRun(new InputHandler(epoch)::followInbox);
+    return raiseEpoch(epoch, position)
+        .thenCompose(unused -> findSkippedOffset())
+        .thenCompose(
+            skippedOffset -> {
+              if (skippedOffset != UNCHANGED_POSITION) {
+                return renewEpoch(epoch, skippedOffset);
+              }
+              new InputHandler(epoch).followInbox();
+              return CompletableFuture.completedFuture(null);
+            });
+  }
+
+  /** Returns the offset to which the position must move back, or {@link #UNCHANGED_POSITION}. */
+  private CompletableFuture<Long> findSkippedOffset() {
+    return client
+        .stat(inbox)
+        .thenCompose(
+            state -> {
+              Map<String, Long> cursors = state.cursors();
+              Long position = cursors.get(POSITION_CURSOR);
+              if (position == null || !position.equals(cursors.get(ANSWERED_POSITION_CURSOR))) {
+                return CompletableFuture.completedFuture(UNCHANGED_POSITION);
+              }
+              return resolveTime(cursors.getOrDefault(ANSWERED_TIMESTAMP_CURSOR, 0L) + 1)
+                  .thenApply(offset -> offset < position ? offset : UNCHANGED_POSITION);
+            })
+        .exceptionallyCompose(
+            error ->
+                TandemException.unwrap(error).isRetryable() || isUnresolved(error)
+                    ? findSkippedOffset()
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Returns the offset of the first record at or after {@code timestamp}, or else the tail. */
+  private CompletableFuture<Long> resolveTime(long timestamp) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    FollowHandler handler =
+        new FollowHandler() {
+          @Override
+          public void onRecord(StreamRecord record) {}
+
+          @Override
+          public void onOpened(String stream, long offset) {
+            result.complete(offset);
+          }
+
+          @Override
+          public void onError(String stream, TandemException error) {
+            result.completeExceptionally(error);
+          }
+        };
+    FollowOptions options = FollowOptions.from(Position.time(timestamp)).withManualDemand(0);
+    Follow follow = client.follow(inbox, options, handler);
+    return result.whenComplete((offset, error) -> follow.close());
   }
 
   private CompletableFuture<Void> raiseEpoch(long epoch, long position) {

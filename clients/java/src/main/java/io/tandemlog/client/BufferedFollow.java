@@ -121,6 +121,9 @@ abstract class BufferedFollow implements Follow {
   /** Called on the loop when a record, or a part of one, has arrived. */
   void onRecordBytes() {}
 
+  /** Called on the loop at each FOLLOW_OPENED, which confirms the received records. */
+  void onPositionChecked(long offset, HistoryToken history) {}
+
   /** Returns whether it belongs to a read that has not reached its stream yet. */
   boolean isPrefetch() {
     return false;
@@ -342,7 +345,8 @@ abstract class BufferedFollow implements Follow {
       takenChecksum = stamp.checksum();
     }
     openedHistory = history;
-    if (!isOpenedReported) {
+    onPositionChecked(offset, history);
+    if (!isOpenedReported || hasUnreportedHistory) {
       notifyConsumer();
     }
   }
@@ -388,6 +392,15 @@ abstract class BufferedFollow implements Follow {
 
   final synchronized boolean hasRecords() {
     return head != null;
+  }
+
+  final synchronized @Nullable StreamRecord peekRecord() {
+    return head;
+  }
+
+  /** Returns the error that follows its queued records, if it has ended. */
+  final synchronized @Nullable TandemException peekError() {
+    return error;
   }
 
   final synchronized int getStarvationCount() {

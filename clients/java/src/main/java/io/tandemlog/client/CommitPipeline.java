@@ -54,6 +54,7 @@ final class CommitPipeline {
   private @Nullable String cutOffReason;
 
   private @Nullable Runnable onCallsEnded;
+  private long connectionNumber;
   private long waiterCount;
   private long submissionCount;
   private long windowBytes;
@@ -139,6 +140,16 @@ final class CommitPipeline {
     }
   }
 
+  /** Identifies the current connection, or the next one while there is none. */
+  long getConnectionNumber() {
+    return connectionNumber;
+  }
+
+  static TandemException createDisconnectionError() {
+    return TandemException.ofUnknownOutcome(
+        ErrorCode.EXPIRED, "the connection on which the transaction was valid has closed");
+  }
+
   void onConnected(int commitWindowBytes) {
     sequences.scheduleReport();
     setWindow(commitWindowBytes);
@@ -161,6 +172,12 @@ final class CommitPipeline {
     chargedBytes = 0;
     backlogWindow.clearTransmissions();
     cutOffReason = null;
+    connectionNumber++;
+    for (PendingCommit commit : getAllCommits()) {
+      if (commit.isBoundToConnection) {
+        finishCommit(commit, createDisconnectionError());
+      }
+    }
     for (PendingCommit commit : sequences.getUnfinished()) {
       if (commit.state == State.IN_FLIGHT) {
         SenderChain chain = requireNonNull(commit.chain);

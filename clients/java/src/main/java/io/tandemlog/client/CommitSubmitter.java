@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The application threads' side of a commit: recognizes retries and reserves buffer space. */
 final class CommitSubmitter {
+  static final long ANY_CONNECTION = -1;
+
   private static final ErrorDetail SERIES_STOPPED =
       ErrorDetail.of(
           ErrorCode.INVALID_REQUEST,
@@ -89,6 +91,46 @@ final class CommitSubmitter {
     }
     buffer.releaseAfterClose(content.getBufferBytes());
     return refuse(transaction, context.getCloseReason());
+  }
+
+  /**
+   * Submits a consumer group's unordered transaction, even if the buffer is full. After any error
+   * it starts again, so its conditions must prevent a second copy. Runs on the loop.
+   *
+   * @param connectionNumber the only connection on which it may be sent, or {@link
+   *     #ANY_CONNECTION}. Once that has closed, the result is {@code EXPIRED}.
+   */
+  CompletableFuture<CommitResult> submitForHost(
+      Transaction transaction, long timeoutNanos, long connectionNumber) {
+    EncodedTransaction content = transaction.content;
+    boolean isBound = connectionNumber != ANY_CONNECTION;
+    if (content.error != null) {
+      return CompletableFuture.failedFuture(TandemException.ofFailure(content.error));
+    } else if (context.isClosed()) {
+      return CompletableFuture.failedFuture(context.createClosedError());
+    } else if (isBound && connectionNumber != pipeline.getConnectionNumber()) {
+      return CompletableFuture.failedFuture(CommitPipeline.createDisconnectionError());
+    }
+    Waiter waiter = new Waiter(timeoutNanos);
+    synchronized (content) {
+      PendingCommit earlier = transaction.submission;
+      if (earlier != null && earlier.error == null) {
+        pipeline.addWaiter(earlier, waiter);
+      } else {
+        content.selectCompression(compression);
+        buffer.reserve(content.getBufferBytes());
+        PendingCommit commit = new PendingCommit(clientId, content);
+        commit.isBoundToConnection = isBound;
+        transaction.submission = commit;
+        pipeline.submit(commit, waiter);
+      }
+    }
+    return waiter.future;
+  }
+
+  /** Returns how much of the submission buffer may wait for unavailable partitions. */
+  long getOutageShareBytes() {
+    return buffer.getOutageShareBytes();
   }
 
   /** Returns the future of a transaction that this call did not submit. */

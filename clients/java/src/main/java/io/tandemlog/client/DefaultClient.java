@@ -155,7 +155,7 @@ final class DefaultClient implements TandemClient {
   @Override
   public GroupMember consume(String prefix, GroupOptions options, InputHandler handler) {
     Objects.requireNonNull(handler, "handler");
-    GroupHost host = new GroupHost(new GroupContext(this, core, prefix, options, handler), prefix);
+    GroupHost host = new GroupHost(new GroupContext(this, core, commits, prefix, options, handler));
     host.start();
     return host;
   }

@@ -35,6 +35,10 @@ final class DeliveryBudget {
     this.limitBytes = limitBytes;
   }
 
+  int getLimitBytes() {
+    return limitBytes;
+  }
+
   /** Returns the most that one follow may hold or have in transit. */
   int getFollowWindowBytes() {
     return limitBytes / 8;

@@ -2,8 +2,10 @@ package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
-import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -18,20 +20,21 @@ final class GroupContext {
   static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
 
   /** It does not follow the client's setting, with which a commit might never get its result. */
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
+  static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private static final long PERMIT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long LAST_TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final TandemClient client;
   final ClientCore core;
   final ClientContext clientContext;
   final GroupOptions options;
   final InputHandler handler;
+  final String prefix;
   final String membersStream;
-  final String ownerCursor;
-  final String failuresCursor;
-  final String takeoversCursor;
+  final InboxCursors.Names cursorNames;
+  final AttemptScheduler attempts = new AttemptScheduler(this);
+  final InputMemory inputMemory;
+  private final CommitSubmitter commits;
 
   /** Chosen on the loop, when the host starts. */
   long hostId;
@@ -42,8 +45,11 @@ final class GroupContext {
   long roundCount;
   boolean isEnded;
 
-  /** Held for the attempt that decides whether an input kills its hosts. */
-  final ExpiringPermits lastTakeoverPermits = new ExpiringPermits(this, 1, LAST_TAKEOVER_NANOS);
+  /** Set by the isolated attempt, which takes its counts back if this host is removed. */
+  Runnable removalListener = () -> {};
+
+  /** What the replies that wait for an outage or a quota may still take. */
+  long freeStalledBytes;
 
   // Without these, a heartbeat would wait behind an operation of every inbox.
   final ExpiringPermits claimPermits = new ExpiringPermits(this, 512, PERMIT_PERIOD_NANOS);
@@ -52,18 +58,28 @@ final class GroupContext {
   GroupContext(
       TandemClient client,
       ClientCore core,
+      CommitSubmitter commits,
       String prefix,
       GroupOptions options,
       InputHandler handler) {
     this.client = client;
     this.core = core;
+    this.commits = commits;
+    this.prefix = prefix;
     this.options = options;
     this.handler = handler;
     clientContext = core.follows.context;
     membersStream = options.getMembersStream(prefix);
-    ownerCursor = options.group() + "/owner";
-    failuresCursor = options.group() + "/failures";
-    takeoversCursor = options.group() + "/takeovers";
+    cursorNames = new InboxCursors.Names(options.group());
+    inputMemory = new InputMemory(core.follows.budget.getLimitBytes());
+    freeStalledBytes = commits.getOutageShareBytes();
+  }
+
+  /** Only a prefix within {@code consumer-groups/} selects the streams of other groups. */
+  boolean isInbox(String stream) {
+    String ownPart = prefix.startsWith(GroupOptions.STREAM_PREFIX) ? options.group() + "/" : "";
+    return !stream.startsWith(GroupOptions.STREAM_PREFIX + ownPart)
+        && !stream.equals(options.deadLetterStream());
   }
 
   /** Returns whether {@code error} says nothing about the operation that got it. */
@@ -71,6 +87,17 @@ final class GroupContext {
     return error.isRetryable()
         || error.getCode() == ErrorCode.EXPIRED
         || error.getCode() == ErrorCode.HISTORY_CHANGED;
+  }
+
+  /** Returns whether a handler's failure is a transient error of a client, or results from one. */
+  static boolean hasTransientCause(Throwable failure) {
+    Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Throwable cause = failure; cause != null && visited.add(cause); cause = cause.getCause()) {
+      if (cause instanceof TandemException error && isTransient(error)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static Transaction.Builder createBuilder(String sender) {
@@ -90,16 +117,42 @@ final class GroupContext {
     whenDone(client.stat(stream), onResult, onError);
   }
 
-  void commit(
-      Transaction transaction, Consumer<CommitResult> onResult, Consumer<TandemException> onError) {
-    if (client.isWritable()) {
-      whenDone(client.commit(transaction, COMMIT_TIMEOUT), onResult, onError);
-    } else {
-      whenDone(client.whenWritable(), unused -> commit(transaction, onResult, onError), onError);
-    }
+  long getConnectionNumber() {
+    return core.commits.getConnectionNumber();
   }
 
-  private <T> void whenDone(
+  /** See {@link CommitSubmitter#submitForHost}. Its future also completes after the host's end. */
+  CompletableFuture<CommitResult> submit(Transaction transaction, long timeoutNanos) {
+    return commits.submitForHost(transaction, timeoutNanos, CommitSubmitter.ANY_CONNECTION);
+  }
+
+  void commit(
+      Transaction transaction, Consumer<CommitResult> onResult, Consumer<TandemException> onError) {
+    whenDone(submit(transaction, COMMIT_TIMEOUT_NANOS), onResult, onError);
+  }
+
+  /** Sends {@code transaction} on no other connection than {@code connectionNumber}. */
+  void commitOnInbox(
+      Transaction transaction,
+      long connectionNumber,
+      long timeoutNanos,
+      Consumer<CommitResult> onResult,
+      Consumer<TandemException> onError) {
+    commitPermits.acquire(
+        release ->
+            whenDone(
+                commits.submitForHost(transaction, timeoutNanos, connectionNumber),
+                result -> {
+                  release.run();
+                  onResult.accept(result);
+                },
+                error -> {
+                  release.run();
+                  onError.accept(error);
+                }));
+  }
+
+  <T> void whenDone(
       CompletableFuture<T> future, Consumer<T> onResult, Consumer<TandemException> onError) {
     var unused =
         future.whenComplete(

@@ -10,24 +10,41 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A host's heartbeats, and its view of the other hosts of its consumer group. */
 final class GroupMembership {
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long RIGHTS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Stands for the empty prefix. Only a grant on all names is likely to cover it. */
+  private static final String UNGRANTED_NAME = "~";
+
   private static final Pattern HOST_ID = Pattern.compile("[1-9][0-9]{0,15}");
 
   private final GroupContext context;
   private final String stream;
   private final Runnable roundListener;
+  private final Runnable revertListener;
   private final Consumer<TandemException> failureListener;
   private final long maxSilentRounds;
   private Map<Long, Long> silentRounds = Map.of();
   private long heartbeatCount;
+
+  // The latest known value of this host's cursor, and the connection that has shown it.
+  private long storedValue;
+  private long storedConnectionNumber;
+
+  private int uncheckedRightCount;
   private boolean isLeaving;
   private boolean isInRound;
 
   GroupMembership(
-      GroupContext context, Runnable roundListener, Consumer<TandemException> failureListener) {
+      GroupContext context,
+      Runnable roundListener,
+      Runnable revertListener,
+      Consumer<TandemException> failureListener) {
+    this.revertListener = revertListener;
     this.context = context;
     this.roundListener = roundListener;
     this.failureListener = failureListener;
@@ -35,23 +52,78 @@ final class GroupMembership {
     maxSilentRounds = (context.options.hostTimeout().toNanos() + ROUND_NANOS - 1) / ROUND_NANOS;
   }
 
-  void startRound() {
+  /**
+   * Starts the rounds, unless the host lacks a right on its inboxes. A grant covers all of them
+   * only if it covers the stream whose name is the prefix.
+   */
+  void start() {
+    String name = context.prefix.isEmpty() ? UNGRANTED_NAME : context.prefix;
+    Transaction probe =
+        GroupContext.createBuilder(name)
+            .expectCursor(name, context.cursorNames.owner(), -1)
+            .build();
+    isInRound = true;
+    uncheckedRightCount = 2;
+    context.stat(name, state -> onRightChecked(null), this::onRightChecked);
+    context.whenDone(
+        context.submit(probe, RIGHTS_TIMEOUT_NANOS),
+        result -> onRightChecked(null),
+        this::onRightChecked);
+    // The gateway refuses at once, but an unavailable partition delays any other result.
+    context.schedule(RIGHTS_TIMEOUT_NANOS, this::startFirstRound);
+  }
+
+  private void onRightChecked(@Nullable TandemException error) {
+    if (error != null && error.getCode() == ErrorCode.PERMISSION_DENIED) {
+      failureListener.accept(error);
+    } else if (--uncheckedRightCount == 0) {
+      startFirstRound();
+    }
+  }
+
+  private void startFirstRound() {
+    if (heartbeatCount == 0) {
+      startRound();
+    }
+  }
+
+  private void startRound() {
     isInRound = true;
     heartbeatCount++;
     long value = isLeaving ? -heartbeatCount : heartbeatCount;
     context.commit(
         GroupContext.createBuilder(stream)
+            .expectCursor(stream, Long.toString(context.hostId), storedValue)
             .setCursor(stream, Long.toString(context.hostId), value)
             .build(),
-        result -> readMembers(value),
+        result -> {
+          observeValue(value);
+          readMembers(value);
+        },
         error -> {
-          if (error.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+          if (error.getCode() == ErrorCode.CONDITION_FAILED) {
+            observeValue(error.getActualValue());
+            startRound();
+          } else if (error.getCode() == ErrorCode.LIMIT_EXCEEDED) {
             GroupContext.LOG.warn("{} has no room for this host: {}", stream, error.getMessage());
             readMembers(value);
           } else {
             onRoundFailed(error);
           }
         });
+  }
+
+  /** A revert of all machines with their memory starts no history, but lowers the value. */
+  private void observeValue(long value) {
+    long number = context.getConnectionNumber();
+    if (Math.abs(value) < Math.abs(storedValue) && number != storedConnectionNumber) {
+      revertListener.run();
+    }
+    if (value == 0) {
+      context.removalListener.run();
+    }
+    storedValue = value;
+    storedConnectionNumber = number;
   }
 
   void startLeaving() {

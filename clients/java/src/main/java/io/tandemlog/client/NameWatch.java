@@ -163,7 +163,7 @@ final class NameWatch {
     }
   }
 
-  private void onHistoryChanged() {
+  void onHistoryChanged() {
     listener.onHistoryChanged();
     new LinkedHashMap<>(entries)
         .forEach(

@@ -73,6 +73,9 @@ final class PendingCommit {
   /** Whether a missing right has ended it before any of its transmissions could commit. */
   boolean isDenied;
 
+  /** Whether it ends as EXPIRED when the connection closes, and is not sent on the next one. */
+  boolean isBoundToConnection;
+
   /** What the transmission in flight is charged against the commit window. */
   int chargedBytes;
 

@@ -117,6 +117,11 @@ public final class StreamRecord {
     return checksum;
   }
 
+  /** Returns the length of its headers and its uncompressed data. */
+  int getContentBytes() {
+    return headers.length + dataLength;
+  }
+
   int getOrdinal() {
     return ordinal;
   }

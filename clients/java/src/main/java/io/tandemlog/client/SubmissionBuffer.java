@@ -51,6 +51,11 @@ final class SubmissionBuffer {
     return false;
   }
 
+  /** Reserves {@code byteCount} even above the limit. */
+  void reserve(int byteCount) {
+    usedBytes.addAndGet(byteCount);
+  }
+
   void release(int byteCount) {
     if (usedBytes.addAndGet(-byteCount) < limitBytes && writable.get() != null) {
       CompletableFuture<Void> future = writable.getAndSet(null);

@@ -190,7 +190,7 @@ public final class GroupWorkload {
     counts.merge("workload.group_outcomes", (long) outcomes.size(), Long::sum);
   }
 
-  /** An ordinary input is a dead letter only if several hosts in a row have died during it. */
+  /** An ordinary input is a dead letter only if two hosts have died while it ran alone. */
   private static boolean isOutcome(StreamRecord input, StreamRecord outcome) {
     boolean isPoison = input.getText().equals(POISON);
     if (outcome.getStream().equals(REPLIES)) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.GroupMember;
 import io.tandemlog.client.GroupOptions;
-import io.tandemlog.client.InputHandler;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
@@ -19,6 +18,7 @@ import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,34 +197,6 @@ class ConsumerGroupTest {
   }
 
   @Test
-  void onlyTheInputThatKillsItsHostsBecomesADeadLetter() {
-    sendInput("slow", INBOXES);
-    sendInput("kills", "inbox/poison");
-    int hostCount = 0;
-    while (scenario.readTexts("inbox/failed").isEmpty()) {
-      assertThat(++hostCount).isLessThan(10);
-      SimulatedClient host = cluster.addClient();
-      InputHandler handler =
-          (input, reply) -> {
-            boolean kills = input.getText().equals("kills");
-            CompletableFuture<Void> result = new CompletableFuture<>();
-            host.process()
-                .schedule(
-                    (kills ? 50 : 100) * MILLISECOND,
-                    kills ? host.process()::crash : () -> result.complete(null));
-            reply.append(input.getSender(), input.getText());
-            return result;
-          };
-      host.client().consume("inbox/", OPTIONS, handler);
-      scenario.runFor(10 * SECOND);
-    }
-
-    assertThat(hostCount).isEqualTo(5);
-    assertThat(scenario.readTexts("inbox/failed")).containsExactly("kills");
-    assertRepliesOfEachInbox("slow");
-  }
-
-  @Test
   void continuesAfterATrimARewindAndADeletedInbox() {
     sendInput("trimmed", "inbox/a", "inbox/deleted");
     sendInput("first", "inbox/a");
@@ -304,6 +276,7 @@ class ConsumerGroupTest {
     GroupMember limited = consumeWithToken("limited");
     scenario.runFor(10 * SECOND);
     assertThat(cluster.waitFor(client.stat("inbox/a")).cursors()).doesNotContainKey("hosts");
+    assertThat(calls).hasSize(OPTIONS.maxAttempts());
     cluster.waitFor(limited.leave());
 
     startHost();
@@ -312,6 +285,76 @@ class ConsumerGroupTest {
     assertThat(scenario.readTexts("caller")).containsExactly("input");
     assertThat(scenario.awaitError(consumeWithToken("reader").whenEnded()).getCode())
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read:inbox/", "sender:inbox/", "read,sender:inbox/a"})
+  void hostWithoutTheRightsOnAllInboxesFailsBeforeItJoins(String inboxGrant) {
+    createToken("partial", inboxGrant + "\",\"read,sender:consumer-groups/hosts/");
+
+    assertThat(scenario.awaitError(consumeWithToken("partial").whenJoined()).getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void groupConsumesTheDeadLettersOfAnother() {
+    sendInput("letter", "consumer-groups/first/dead-letters");
+
+    client.consume("consumer-groups/", OPTIONS, this::handleInput);
+    scenario.runFor(SECOND);
+
+    assertThat(scenario.readTexts("caller")).containsExactly("letter");
+  }
+
+  @Test
+  void positionMovesToTheInputsThatExist() {
+    sendInput("earlier", "inbox/past", "inbox/trimmed");
+    scenario.commit(client, Transaction.builder().setCursor("inbox/past", "hosts", 5));
+    cluster.waitFor(client.trim("inbox/trimmed", 1));
+
+    startHost();
+    scenario.runFor(SECOND);
+
+    assertThat(cluster.waitFor(client.stat(List.of("inbox/past", "inbox/trimmed"))))
+        .allSatisfy(state -> assertThat(state.cursors()).containsEntry("hosts", 1L));
+  }
+
+  @Test
+  void deadLetterLacksTheChangesOfItsHandler() {
+    sendInput("input", "inbox/a");
+
+    client.consume(
+        "inbox/",
+        OPTIONS,
+        (input, _) -> {
+          input.getData()[0]++;
+          throw new IllegalStateException("changed");
+        });
+    scenario.runFor(3 * SECOND);
+
+    assertThat(scenario.readTexts("inbox/failed")).containsExactly("input");
+  }
+
+  @Test
+  void largeInputsWaitForMemoryAndDelayNoSmallOne() {
+    String largeText = "x".repeat(400_000);
+    gates.put(largeText, new CompletableFuture<>());
+    Arrays.stream(INBOXES, 0, 10).forEach(inbox -> sendInput(largeText, inbox));
+    cluster
+        .addClient(builder -> builder.deliveryBudgetBytes(1 << 20))
+        .client()
+        .consume("inbox/", OPTIONS, this::handleInput);
+    scenario.runFor(2 * SECOND);
+    sendInput("small", "inbox/small");
+    scenario.runFor(SECOND);
+    assertThat(scenario.readTexts("caller")).containsExactly("small");
+    assertThat(calls.size()).isEqualTo(3 + 1);
+
+    gates.get(largeText).complete(null);
+    scenario.runFor(2 * SECOND);
+
+    assertThat(scenario.readTexts("caller").size()).isEqualTo(10 + 1);
+    assertThat(calls.size()).isEqualTo(10 + 1);
   }
 
   @Test

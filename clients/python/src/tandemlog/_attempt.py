@@ -1,0 +1,321 @@
+"""The claim and the attempt for one input, as docs/internals/consumer-groups.md defines them."""
+
+import asyncio
+import contextlib
+import traceback
+
+from ._attempt_scheduler import AttemptSlot
+from ._group import COMMIT_TIMEOUT_SECONDS, has_transient_cause, is_transient, logger
+from ._inbox_cursors import InboxCursors
+from ._inbox_state import MIN_WAIT_SECONDS, InboxState, InputId, StaleFollowError
+from ._input_follow import NO_CONNECTION, InputFollow, resolve_position
+from ._input_memory import Reservation, get_input_bytes
+from .errors import ErrorCode, TandemError
+from .transaction import Transaction
+from .values import Record
+
+_HANDOVER_ROUNDS = 60
+_MAX_ISOLATED_ATTEMPTS = 2
+_MAX_WAIT_SECONDS = 1
+_MAX_RETRY_DELAY_SECONDS = 60
+# A transaction that takes longer waits for an outage or a quota, and so is stalled.
+_STALL_SECONDS = 5
+_DISCARDED_REPLY_DELAY_SECONDS = 30
+_MAX_ERROR_CHARACTERS = 1000
+_MAX_COPIED_HEADER_BYTES = 60_000
+
+
+class Attempt:
+    def __init__(
+        self, inbox: InboxState, follow: InputFollow, record: Record, reservation: Reservation
+    ) -> None:
+        self._inbox = inbox
+        self._context = inbox.context
+        self._follow = follow
+        self._offset = record.offset
+        self._input_id = InputId(record.offset + 1, record.timestamp)
+        # The position after the batch's last input.
+        self._end_position = record.next_position
+        self._batch = [record]
+        self._reservations = [reservation]
+        self._slot: AttemptSlot | None = None
+        self._isolation_timer: asyncio.Task[None] | None = None
+        self._has_isolation_ended = False
+
+    async def consume_input(self) -> bool:
+        """Returns whether the position is past the input, so that the follow can go on."""
+        inbox = self._inbox
+        cursors, inbox.cursors = inbox.cursors, None
+        try:
+            if cursors is None or cursors.position != self._offset:
+                cursors = await self._claim_inbox()
+            if cursors:
+                await self._run_as_owner(cursors)
+        finally:
+            self._drop_inputs()
+            await self._release_slot()
+        is_consumed = self._offset < inbox.skipped_end_offset
+        if is_consumed:
+            inbox.unanswered_offset = inbox.exhausted_input = None
+            inbox.postponement_count = 0
+        return is_consumed
+
+    async def _claim_inbox(self) -> InboxCursors | None:
+        """Returns None if the input has been consumed, or the inbox is stopped."""
+        inbox, context = self._inbox, self._context
+        wait_seconds, first_round = MIN_WAIT_SECONDS, context.round_count
+        while not inbox.is_stopped:
+            connection_number = context.get_connection_number()
+            state = await inbox.read_state()
+            stored = InboxCursors.read_state(context.cursor_names, state)
+            position = state.cursors.get(context.cursor_names.position, state.start_offset)
+            if state.is_deleted or self._offset > position:
+                raise StaleFollowError
+            # An expiry has removed the position that was past the earlier inputs.
+            inbox.skipped_end_offset = max(position, state.start_offset)
+            if self._offset < inbox.skipped_end_offset:
+                return None
+            has_live_owner = stored.owner != context.host_id and stored.owner in context.members
+            if has_live_owner and context.round_count - first_round < _HANDOVER_ROUNDS:
+                await inbox.sleep(wait_seconds)
+                wait_seconds = min(2 * wait_seconds, _MAX_WAIT_SECONDS)
+                continue
+            claimed = await self._commit_claim(stored, connection_number)
+            # An expiry also leaves these cursors at 0, so only another read can exclude one.
+            if not stored.position == stored.owner == 0:
+                return claimed
+        return None
+
+    async def _commit_claim(
+        self, stored: InboxCursors, connection_number: int
+    ) -> InboxCursors | None:
+        """Returns None if the inbox is stopped, or the input has become a dead letter."""
+        inbox, context, names = self._inbox, self._context, self._context.cursor_names
+        counts = stored.get_counts_at(self._offset)
+        is_takeover = (
+            stored.owner not in (0, context.host_id) and stored.owner not in context.members
+        )
+        if is_takeover and counts.isolated_attempts >= _MAX_ISOLATED_ATTEMPTS:
+            reason = f"its host died during {counts.isolated_attempts} attempts that ran alone"
+            await self._commit_dead_letter(stored, reason)
+            return None
+        if is_takeover or (counts.failures and stored.owner != context.host_id):
+            inbox.unbatched_end_offset = self._offset + context.settings.max_batch_size
+        claimed = InboxCursors(self._offset, context.host_id).with_counts(counts.failures)
+        if is_takeover:
+            slot = await self._acquire_slot(counts.suspect_attempts + 1)
+            isolated_attempts = counts.isolated_attempts + slot.is_isolated
+            claimed = claimed.with_counts(counts.failures, slot.level, isolated_attempts)
+        if inbox.is_stopped:
+            return None
+        if claimed != stored:
+            claim = stored.create_change(names, inbox.stream, claimed)
+            claim.expect_cursor(inbox.stream, names.failures, stored.failures)
+            if is_takeover:
+                claim.expect_cursor(inbox.stream, names.isolated_attempts, stored.isolated_attempts)
+                claim.expect_cursor(context.settings.get_members_stream(), str(stored.owner), 0)
+            inbox.may_be_owner = True
+            await context.commit_on_inbox(claim, connection_number)
+        if self._has_isolation_ended:
+            # The isolation has ended before the claim, so the next claim must remove its count.
+            raise StaleFollowError
+        return claimed
+
+    async def _acquire_slot(self, level: int) -> AttemptSlot:
+        """Returns once the slot is granted, or the inbox is stopped."""
+        inbox = self._inbox
+        slot = self._slot = self._context.attempts.request_slot(level, inbox.end_sleep)
+        while not (slot.is_granted or inbox.is_stopped):
+            await inbox.sleep(None)
+        if slot.is_granted and slot.is_isolated:
+            logger.warning("%s was in progress when several hosts died, and runs alone", self)
+            self._isolation_timer = asyncio.create_task(self._end_isolation_later(slot))
+        return slot
+
+    async def _end_isolation_later(self, slot: AttemptSlot) -> None:
+        removal_event = self._context.removal_event = asyncio.Event()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(slot.get_period_seconds()):
+                await removal_event.wait()
+        self._has_isolation_ended = True
+        await self._withdraw_counts(includes_level=removal_event.is_set())
+
+    async def _release_slot(self) -> None:
+        context = self._context
+        try:
+            if self._isolation_timer:
+                self._isolation_timer.cancel()
+                if self._inbox.cursors is None and not context.is_ended:
+                    await self._withdraw_counts(includes_level=True)
+        finally:
+            if self._slot:
+                context.attempts.release_slot(self._slot)
+
+    async def _withdraw_counts(self, *, includes_level: bool) -> None:
+        """Records that this host has survived the input, even if it is no longer the owner."""
+        stream, names = self._inbox.stream, self._context.cursor_names
+        withdrawal = Transaction(sender=stream, ordered=False)
+        withdrawal.expect_cursor(stream, names.position, self._offset)
+        withdrawal.remove_cursor(stream, names.isolated_attempts)
+        if includes_level:
+            withdrawal.remove_cursor(stream, names.suspect_attempts)
+        with contextlib.suppress(TandemError):
+            await self._context.commit(withdrawal)
+
+    async def _run_as_owner(self, cursors: InboxCursors) -> None:
+        inbox, settings = self._inbox, self._context.settings
+        if inbox.exhausted_input and inbox.exhausted_input[0] == self._input_id:
+            await self._commit_dead_letter(cursors, inbox.exhausted_input[1])
+            return
+        if cursors.failures >= settings.max_attempts:
+            await self._commit_dead_letter(cursors, f"{cursors.failures} attempts have failed")
+            return
+        if self._slot is None:
+            await self._acquire_slot(0)
+        if inbox.is_stopped:
+            return
+        last_id = self._extend_batch()
+        answered = InboxCursors(last_id.end_offset, cursors.owner)
+        reply = cursors.create_change(self._context.cursor_names, inbox.stream, answered)
+        failure = await self._call_handler(reply)
+        if failure is None:
+            try:
+                await self._commit_outcome(reply, answered, last_id)
+                return
+            except TandemError as error:
+                if is_transient(error) or error.code == ErrorCode.CLIENT_CLOSED:
+                    raise
+                failure = error
+        if has_transient_cause(failure):
+            inbox.postponement_count += 1
+            inbox.retry_delay_seconds = self._get_retry_delay(inbox.postponement_count)
+            logger.warning("%s waits for the cluster: %r", self, failure)
+            return
+        inbox.unbatched_end_offset = max(inbox.unbatched_end_offset, answered.position)
+        if answered.position == self._offset + 1:
+            await self._record_failure(cursors, failure)
+
+    def _extend_batch(self) -> InputId:
+        """Adds the received inputs that may share the transaction, and returns the last id."""
+        is_unbatched = self._offset < self._inbox.unbatched_end_offset
+        max_count = 1 if is_unbatched else self._context.settings.max_batch_size
+        while len(self._batch) < max_count and (record := self._follow.peek_input()):
+            reservation = self._context.input_memory.try_reserve(get_input_bytes(record), True)
+            if reservation is None:
+                break
+            while self._follow.take_event() is not record:
+                pass
+            self._batch.append(record)
+            self._reservations.append(reservation)
+        last = self._batch[-1]
+        if len(self._batch) > 1:
+            self._end_position = last.next_position
+        return InputId(last.offset + 1, last.timestamp)
+
+    async def _call_handler(self, reply: Transaction) -> BaseException | None:
+        """Returns why the handler has failed. It has a task of its own, which it may cancel."""
+        try:
+            await asyncio.create_task(self._handle_batch(reply))
+        except (Exception, asyncio.CancelledError) as error:
+            _raise_if_cancelling()
+            return error
+        _raise_if_cancelling()
+        return None
+
+    async def _handle_batch(self, reply: Transaction) -> None:
+        for record in self._batch:
+            await self._context.settings.handler(record, reply)
+
+    async def _record_failure(self, cursors: InboxCursors, failure: BaseException) -> None:
+        inbox = self._inbox
+        failure_count = cursors.failures + 1
+        is_last = failure_count >= self._context.settings.max_attempts
+        # The last failure is not stored, but this transaction shows that the host is the owner.
+        failed = cursors.with_counts(cursors.failures if is_last else failure_count)
+        await self._commit_for_input(
+            cursors.create_change(self._context.cursor_names, inbox.stream, failed)
+        )
+        logger.warning("attempt %d at %s failed", failure_count, self, exc_info=failure)
+        if is_last:
+            reason = "".join(traceback.format_exception_only(failure)).strip()
+            inbox.exhausted_input = self._input_id, reason[:_MAX_ERROR_CHARACTERS]
+        else:
+            inbox.retry_delay_seconds = self._get_retry_delay(failure_count)
+
+    def _get_retry_delay(self, attempt_count: int) -> float:
+        delay = self._context.settings.retry_delay
+        return min(delay * (1 << min(attempt_count - 1, 30)), max(delay, _MAX_RETRY_DELAY_SECONDS))
+
+    async def _commit_dead_letter(self, cursors: InboxCursors, reason: str) -> None:
+        context, stream = self._context, self._inbox.stream
+        advanced = InboxCursors(self._offset + 1, context.host_id)
+        letter = cursors.create_change(context.cursor_names, stream, advanced)
+        headers = _create_dead_letter_headers(self._batch[0], reason)
+        letter.append(context.settings.dead_letter_stream, self._batch[0].data, headers=headers)
+        self._inbox.may_be_owner = True
+        await self._commit_outcome(letter, advanced, self._input_id)
+        logger.error("moved %s to %r: %r", self, context.settings.dead_letter_stream, reason)
+
+    async def _commit_outcome(
+        self, transaction: Transaction, advanced: InboxCursors, last_id: InputId
+    ) -> None:
+        inbox = self._inbox
+        inbox.last_submitted = last_id
+        await self._commit_for_input(transaction)
+        inbox.cursors, inbox.skipped_end_offset = advanced, advanced.position
+
+    async def _commit_for_input(self, transaction: Transaction) -> None:
+        """Sends `transaction` only on connections on which the stream still has the inputs."""
+        inbox, context = self._inbox, self._context
+        checked_number = self._follow.get_checked_connection_number()
+        timeout, stalled_bytes = _STALL_SECONDS, 0
+        try:
+            while True:
+                connection_number = context.get_connection_number()
+                try:
+                    if checked_number != connection_number or inbox.is_stale:
+                        await resolve_position(context, inbox.stream, self._end_position, timeout)
+                    await context.commit_on_inbox(transaction, connection_number, timeout)
+                    return
+                except TandemError as error:
+                    if error.is_retryable and not stalled_bytes:
+                        self._drop_inputs()
+                        timeout = COMMIT_TIMEOUT_SECONDS
+                        stalled_bytes = transaction._encode_content().get_buffer_bytes()
+                        has_room = context.free_stalled_bytes > 0
+                        context.free_stalled_bytes -= stalled_bytes
+                        if not has_room:
+                            inbox.retry_delay_seconds = _DISCARDED_REPLY_DELAY_SECONDS
+                            raise
+                    elif error.code != ErrorCode.EXPIRED and (
+                        inbox.is_stopped or not error.is_retryable
+                    ):
+                        raise
+                checked_number = NO_CONNECTION
+                await inbox.sleep(MIN_WAIT_SECONDS)
+        finally:
+            context.free_stalled_bytes += stalled_bytes
+
+    def _drop_inputs(self) -> None:
+        self._batch = []
+        for reservation in self._reservations:
+            reservation.release()
+
+    def __str__(self) -> str:
+        return f"offset {self._offset} of {self._inbox.stream!r}"
+
+
+def _raise_if_cancelling() -> None:
+    if (task := asyncio.current_task()) and task.cancelling():
+        raise asyncio.CancelledError
+
+
+def _create_dead_letter_headers(record: Record, reason: str) -> dict[str, str]:
+    header_bytes = sum(len((name + value).encode()) + 6 for name, value in record.headers.items())
+    return {
+        **(record.headers if header_bytes <= _MAX_COPIED_HEADER_BYTES else {}),
+        "dead-letter-stream": record.stream,
+        "dead-letter-offset": str(record.offset),
+        "dead-letter-sender": record.sender,
+        "dead-letter-error": reason.encode(errors="replace").decode(),
+    }

@@ -1,0 +1,127 @@
+"""Decides when a host starts attempts, by "Suspects" in docs/internals/consumer-groups.md."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+_MIN_QUEUED_LEVEL = 2
+_MIN_ISOLATED_LEVEL = 3
+_SUSPECTS_PER_SLOT = 8
+_GATHER_SECONDS = 0.5
+_MIN_PERIOD_SECONDS = 10
+_MAX_PERIOD_DOUBLINGS = 10
+# An isolated attempt withdraws its count in this time, before other attempts start.
+_WITHDRAWAL_SECONDS = 2
+
+
+class _SuspectQueue:
+    """The suspects of one level. It exists while one of them waits or has an unexpired slot."""
+
+    def __init__(self) -> None:
+        self.waiters: deque[AttemptSlot] = deque()
+        self.request_count = 0
+        self.admitted_count = 0
+        self.is_gathering = True
+
+
+class AttemptSlot:
+    __slots__ = ("is_granted", "is_isolated", "is_released", "level", "on_granted", "queue")
+
+    def __init__(self, level: int, on_granted: Callable[[], None]) -> None:
+        self.level = level
+        self.on_granted = on_granted
+        self.is_granted = self.is_isolated = self.is_released = False
+        # Set while it counts as admitted in that queue.
+        self.queue: _SuspectQueue | None = None
+
+    def get_period_seconds(self) -> float:
+        """Returns for how long it may delay other attempts."""
+        doublings = min(max(self.level - _MIN_ISOLATED_LEVEL, 0), _MAX_PERIOD_DOUBLINGS)
+        return _MIN_PERIOD_SECONDS * (1 << doublings)
+
+
+class AttemptScheduler:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._queues: dict[int, _SuspectQueue] = {}
+        self._running_count = 0
+        # While this slot waits for the running attempts or runs, the others are blocked.
+        self._isolated_slot: AttemptSlot | None = None
+        self._blocked_slots: list[AttemptSlot] = []
+
+    def request_slot(self, level: int, on_granted: Callable[[], None]) -> AttemptSlot:
+        """`level` is the input's count of attempts as a suspect, with this one, or 0."""
+        slot = AttemptSlot(level, on_granted)
+        if level < _MIN_QUEUED_LEVEL:
+            self._admit_slot(slot)
+            return slot
+        queue = self._queues.get(level)
+        if queue is None:
+            queue = self._queues[level] = _SuspectQueue()
+            self._loop.call_later(_GATHER_SECONDS, self._end_gathering, level)
+        queue.waiters.append(slot)
+        queue.request_count += 1
+        self._admit_suspects(level)
+        return slot
+
+    def release_slot(self, slot: AttemptSlot) -> None:
+        """Ends the attempt, or the wait for it. Later calls do nothing."""
+        if not slot.is_released:
+            slot.is_released = True
+            self._running_count -= slot.is_granted
+            self._unblock_others(slot)
+            if self._isolated_slot and self._running_count == 0:
+                self._grant_slot(self._isolated_slot)
+
+    def _end_gathering(self, level: int) -> None:
+        self._queues[level].is_gathering = False
+        self._admit_suspects(level)
+
+    def _admit_suspects(self, level: int) -> None:
+        queue = self._queues[level]
+        if queue.is_gathering:
+            return
+        while queue.waiters and queue.admitted_count * _SUSPECTS_PER_SLOT < queue.request_count:
+            slot = queue.waiters.popleft()
+            if not slot.is_released:
+                queue.admitted_count += 1
+                slot.queue = queue
+                slot.is_isolated = (
+                    level >= _MIN_ISOLATED_LEVEL and queue.request_count <= _SUSPECTS_PER_SLOT
+                )
+                self._admit_slot(slot)
+        if queue.admitted_count == 0:
+            del self._queues[level]
+
+    def _admit_slot(self, slot: AttemptSlot) -> None:
+        if slot.is_released:
+            return
+        if self._isolated_slot:
+            self._blocked_slots.append(slot)
+            return
+        if slot.is_isolated:
+            self._isolated_slot = slot
+        if slot.is_isolated and self._running_count > 0:
+            self._loop.call_later(slot.get_period_seconds(), self._grant_slot, slot)
+        else:
+            self._grant_slot(slot)
+
+    def _grant_slot(self, slot: AttemptSlot) -> None:
+        if not (slot.is_granted or slot.is_released):
+            slot.is_granted = True
+            self._running_count += 1
+            if slot.queue:
+                expiry_seconds = slot.get_period_seconds() + _WITHDRAWAL_SECONDS
+                self._loop.call_later(expiry_seconds, self._unblock_others, slot)
+            slot.on_granted()
+
+    def _unblock_others(self, slot: AttemptSlot) -> None:
+        if self._isolated_slot is slot:
+            blocked_slots, self._blocked_slots, self._isolated_slot = self._blocked_slots, [], None
+            # The other attempts go first, so that consecutive isolations do not starve them.
+            for blocked_slot in sorted(blocked_slots, key=lambda each: each.is_isolated):
+                self._admit_slot(blocked_slot)
+        if queue := slot.queue:
+            slot.queue = None
+            queue.admitted_count -= 1
+            self._admit_suspects(slot.level)

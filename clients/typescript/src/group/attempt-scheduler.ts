@@ -1,0 +1,135 @@
+import { FifoQueue } from "./fifo-queue.js";
+
+const MIN_QUEUED_LEVEL = 2;
+const MIN_ISOLATED_LEVEL = 3;
+const SUSPECTS_PER_SLOT = 8;
+const GATHER_MS = 500;
+const MIN_PERIOD_MS = 10_000;
+const MAX_PERIOD_DOUBLINGS = 10;
+/** An isolated attempt withdraws its count in this time, before other attempts start. */
+const WITHDRAWAL_MS = 2000;
+
+/** The suspects of one level. It exists while one of them waits or has an unexpired slot. */
+class SuspectQueue {
+  readonly waiters = new FifoQueue<AttemptSlot>();
+  requestCount = 0;
+  admittedCount = 0;
+  isGathering = true;
+
+  constructor(readonly level: number) {}
+}
+
+export class AttemptSlot {
+  isGranted = false;
+  isIsolated = false;
+  isReleased = false;
+  /** Set while it counts as admitted in that queue. */
+  queue: SuspectQueue | undefined;
+  timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    readonly level: number,
+    readonly onGranted: () => void,
+  ) {}
+
+  /** Returns for how long it may delay other attempts. */
+  getPeriodMs(): number {
+    const doublings = Math.min(Math.max(this.level - MIN_ISOLATED_LEVEL, 0), MAX_PERIOD_DOUBLINGS);
+    return MIN_PERIOD_MS * 2 ** doublings;
+  }
+}
+
+/** Decides when a host starts attempts, by "Suspects" in docs/internals/consumer-groups.md. */
+export class AttemptScheduler {
+  readonly #queues = new Map<number, SuspectQueue>();
+  #runningCount = 0;
+  /** While this slot waits for the running attempts or runs, the others are blocked. */
+  #isolatedSlot: AttemptSlot | undefined;
+  readonly #blockedSlots: AttemptSlot[] = [];
+
+  /** `level` is the input's count of attempts as a suspect, with this one, or 0. */
+  requestSlot(level: number, onGranted: () => void): AttemptSlot {
+    const slot = new AttemptSlot(level, onGranted);
+    if (level < MIN_QUEUED_LEVEL) {
+      this.#admitSlot(slot);
+    } else {
+      const queue = this.#queues.get(level) ?? this.#addQueue(level);
+      queue.waiters.addItem(slot);
+      queue.requestCount++;
+      this.#admitSuspects(queue);
+    }
+    return slot;
+  }
+
+  /** Ends the attempt, or the wait for it. Later calls do nothing. */
+  releaseSlot(slot: AttemptSlot): void {
+    if (slot.isReleased) return;
+    slot.isReleased = true;
+    clearTimeout(slot.timer);
+    if (slot.isGranted) this.#runningCount--;
+    this.#unblockOthers(slot);
+    if (this.#isolatedSlot && this.#runningCount === 0) this.#grantSlot(this.#isolatedSlot);
+  }
+
+  #addQueue(level: number): SuspectQueue {
+    const queue = new SuspectQueue(level);
+    this.#queues.set(level, queue);
+    setTimeout(() => {
+      queue.isGathering = false;
+      this.#admitSuspects(queue);
+    }, GATHER_MS);
+    return queue;
+  }
+
+  #admitSuspects(queue: SuspectQueue): void {
+    if (queue.isGathering) return;
+    while (queue.admittedCount * SUSPECTS_PER_SLOT < queue.requestCount) {
+      const slot = queue.waiters.takeItem();
+      if (!slot) break;
+      if (slot.isReleased) continue;
+      queue.admittedCount++;
+      slot.queue = queue;
+      slot.isIsolated = slot.level >= MIN_ISOLATED_LEVEL && queue.requestCount <= SUSPECTS_PER_SLOT;
+      this.#admitSlot(slot);
+    }
+    if (queue.admittedCount === 0) this.#queues.delete(queue.level);
+  }
+
+  #admitSlot(slot: AttemptSlot): void {
+    if (slot.isReleased) return;
+    if (this.#isolatedSlot) {
+      this.#blockedSlots.push(slot);
+      return;
+    }
+    if (slot.isIsolated) this.#isolatedSlot = slot;
+    if (slot.isIsolated && this.#runningCount > 0)
+      slot.timer = setTimeout(() => this.#grantSlot(slot), slot.getPeriodMs());
+    else this.#grantSlot(slot);
+  }
+
+  #grantSlot(slot: AttemptSlot): void {
+    if (slot.isGranted) return;
+    slot.isGranted = true;
+    this.#runningCount++;
+    clearTimeout(slot.timer);
+    if (slot.queue)
+      slot.timer = setTimeout(() => this.#unblockOthers(slot), slot.getPeriodMs() + WITHDRAWAL_MS);
+    slot.onGranted();
+  }
+
+  #unblockOthers(slot: AttemptSlot): void {
+    if (this.#isolatedSlot === slot) {
+      this.#isolatedSlot = undefined;
+      // The other attempts go first, so that consecutive isolations do not starve them.
+      const blockedSlots = this.#blockedSlots.splice(0);
+      blockedSlots.sort((first, second) => Number(first.isIsolated) - Number(second.isIsolated));
+      for (const blockedSlot of blockedSlots) this.#admitSlot(blockedSlot);
+    }
+    const queue = slot.queue;
+    if (queue) {
+      slot.queue = undefined;
+      queue.admittedCount--;
+      this.#admitSuspects(queue);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+/** Two stacks form the queue. An array and a Set take linear time to remove their first element. */
+export class FifoQueue<T> {
+  #newItems: T[] = [];
+  #oldItems: T[] = [];
+
+  isEmpty(): boolean {
+    return this.#newItems.length + this.#oldItems.length === 0;
+  }
+
+  addItem(item: T): void {
+    this.#newItems.push(item);
+  }
+
+  takeItem(): T | undefined {
+    if (this.#oldItems.length === 0)
+      [this.#oldItems, this.#newItems] = [this.#newItems.reverse(), this.#oldItems];
+    return this.#oldItems.pop();
+  }
+}
