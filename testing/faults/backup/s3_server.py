@@ -7,6 +7,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 from xml.sax.saxutils import escape
 
+from common import has_records
+
 PAGE_KEY_COUNT = 1000
 
 
@@ -104,6 +106,12 @@ class S3Server(ThreadingHTTPServer):
 
     def handle_error(self, request, client_address):
         pass  # A killed node resets its connections.
+
+    def get_record_objects(self):
+        return {key: value for key, value in list(self.objects.items()) if has_records(key)}
+
+    def get_record_objects(self):
+        return {key: value for key, value in list(self.objects.items()) if has_records(key)}
 
     def get_archive_options(self):
         return ["--archive-url", "s3://bucket/archive", "--archive-s3-endpoint", self.endpoint]

@@ -30,7 +30,9 @@ async def check_sweeps():
 
     def count_archived_bytes():
         return sum(
-            len(value) for key, value in list(store.objects.items()) if key.startswith("archive/")
+            len(value)
+            for key, value in store.get_record_objects().items()
+            if key.startswith("archive/")
         )
 
     if IS_CONTROL:

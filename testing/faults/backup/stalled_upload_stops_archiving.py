@@ -10,6 +10,7 @@ import os
 import threading
 
 from backup_rig import IS_CONTROL, Cluster, log_step, run_scenario, wait_until
+from common import has_records
 from s3_server import S3Server
 
 import tandemlog
@@ -24,7 +25,7 @@ async def check_archiving():
     stalled_keys = []
 
     def stall_first_upload(method, key):
-        if method == "PUT" and not stalled_keys:
+        if method == "PUT" and has_records(key) and not stalled_keys:
             stalled_keys.append(key)
             threading.Event().wait()
 

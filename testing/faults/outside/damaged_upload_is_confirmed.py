@@ -13,7 +13,6 @@ import subprocess
 import sys
 import time
 
-import s3_server
 from outside_rig import (
     IS_CONTROL,
     ROOT,
@@ -25,6 +24,8 @@ from outside_rig import (
     run_tandem,
     wait_until,
 )
+
+import s3_server  # isort: skip
 
 RECORDS = [f"tool-result-{index}" for index in range(10)]
 DIGEST_HEADERS = ("content-md5", "x-amz-content-sha256", "x-amz-trailer", "x-amz-checksum-")

@@ -6,6 +6,7 @@ refuse the URL. --control uses one slash.
 """
 
 import os
+import re
 import subprocess
 import sys
 
@@ -17,6 +18,7 @@ from outside_rig import (  # noqa: E402
     IS_CONTROL,
     Cluster,
     create_appends,
+    has_records,
     log_step,
     run_scenario,
     wait_until,
@@ -43,7 +45,10 @@ def count_objects():
     listing = subprocess.check_output(
         [*command, f"{ENDPOINT}/{BUCKET}?list-type=2&prefix=tandem"], text=True
     )
-    return sum(not part.partition("<")[0].endswith("/") for part in listing.split("<Key>")[1:])
+    return sum(
+        not key.endswith("/") and has_records(key)
+        for key in re.findall("<Key>(.*?)</Key>", listing)
+    )
 
 
 def check_erasure():

@@ -31,7 +31,7 @@ async def check_isolation():
     cluster.commit_transactions(create_appends(["old-1", *STREAMS]))
     cluster.check_command("retention", "set", "--prefix", "old-", "--archive-after", "1s")
     wait_until_indexed(cluster, 1)
-    (hung_key,) = store.objects
+    (hung_key,) = store.get_record_objects()
     cluster.check_command("retention", "set", "--prefix", "agent-", "--archive-after", "1s")
     wait_until_indexed(cluster, 7)
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, "testing/faults/rigs")
 sys.path.insert(0, "clients/python/src")
-from common import log_step, run_and_exit, wait_until  # noqa: F401
+from common import has_records, log_step, run_and_exit, wait_until  # noqa: F401
 
 TANDEM = str(Path("bin/tandem").resolve())
 IS_CONTROL = "--control" in sys.argv
@@ -170,7 +170,9 @@ class RootDirectory:
 
 
 def list_objects(directory):
-    return sorted(path for path in Path(directory).rglob("*") if path.is_file())
+    return sorted(
+        path for path in Path(directory).rglob("*") if path.is_file() and has_records(path)
+    )
 
 
 def run_scenario(scenario):

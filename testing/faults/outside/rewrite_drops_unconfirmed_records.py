@@ -1,7 +1,7 @@
 """A node must keep its records until it has found their object itself.
 
 Node 0 has an `archive-url` that the other two nodes do not share, as with a missing mount or a
-typing error. They cannot find the object of the partition that it leads, and keep those records.
+typing error. If it uploads an object, they cannot find that, and keep its records.
 Other streams of that object are deleted, so node 0 rewrites it. The operator then stops node 0 and
 removes the wrong directory. The two correct nodes must serve every record. --control leaves out the
 deletes. `erase-deadline` is 16 s instead of 24 h, so that the rewrite starts during the case.
@@ -37,14 +37,15 @@ def check_records_survive():
     cluster.commit_transactions(create_appends((STREAMS + DELETED_STREAMS) * RECORD_COUNT))
     time.sleep(4)
     cluster.check_command("retention", "set", "--prefix", "agent-", "--archive-after", "1s")
-    assert wait_until(lambda: cluster.get_counter("archive.object_indexed", [0]), 60), (
-        "node 0 has archived nothing"
-    )
+    assert wait_until(lambda: cluster.get_counter("archive.object_indexed"), 60), "no upload"
     time.sleep(8)
     first_objects = set(list_objects(wrong_directory))
     if not IS_CONTROL:
         cluster.check_command("delete", "--prefix", "agent-gone-", "--yes")
-        wait_until(lambda: set(list_objects(wrong_directory)) - first_objects, 190)
+        # A node that refuses the wrong directory has no object to rewrite.
+        wait_until(
+            lambda: not first_objects or set(list_objects(wrong_directory)) - first_objects, 190
+        )
     log_step("objects in the wrong directory:", len(list_objects(wrong_directory)))
     time.sleep(25)  # The longest delay between two checks of an object is 16 s.
     log_step("status:", cluster.get_status()["summary"][:200])

@@ -50,7 +50,7 @@ def check_archiving():
     cluster = Cluster("cluster", 12000, size=1, options=store.get_archive_options()).form_cluster(1)
     cluster.commit_transactions(create_appends(["agent-1"]))
     cluster.check_command("retention", "set", "--prefix", "agent-", "--archive-after", "1s")
-    wait_until(lambda: store.objects, 50)
+    wait_until(lambda: store.get_record_objects(), 50)
     log_step(
         [
             line[line.find("WebIdentity") :][-900:]
@@ -59,8 +59,8 @@ def check_archiving():
         ][:1]
     )
     return (
-        not store.objects,
-        f"{len(store.objects)} objects were uploaded, after {len(TOKEN_REQUESTS)} token requests",
+        not store.get_record_objects(),
+        f"{len(store.get_record_objects())} objects were uploaded, after {len(TOKEN_REQUESTS)} token requests",
     )
 
 

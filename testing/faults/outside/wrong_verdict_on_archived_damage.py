@@ -8,8 +8,9 @@ deliver the intact records and then end with RECORD_DAMAGED. --control damages n
 import asyncio
 import sys
 
-import s3_server
 from outside_rig import IS_CONTROL, Cluster, create_appends, run_scenario, wait_until_indexed
+
+import s3_server  # isort: skip
 
 import tandemlog
 
@@ -34,7 +35,7 @@ async def check_verdict():
     await asyncio.sleep(4)
     cluster.check_command("retention", "set", "--prefix", "agent-", "--archive-after", "1s")
     wait_until_indexed(cluster, 1)
-    ((key, content),) = store.objects.items()
+    ((key, content),) = store.get_record_objects().items()
     if IS_TRUNCATED and not IS_CONTROL:
         store.objects[key] = content[: content.index(b"tool-result-5")]
     store.is_flip_pending = not IS_TRUNCATED and not IS_CONTROL

@@ -30,8 +30,10 @@ async def run_case():
     assert cluster.run_command(*rule).returncode == 0
     deadline = time.monotonic() + 180
     async with tandemlog.connect(cluster.get_addresses()) as client:
-        while len(store.objects) < OBJECT_COUNT:
-            assert time.monotonic() < deadline, f"only {len(store.objects)} objects were uploaded"
+        while len(store.get_record_objects()) < OBJECT_COUNT:
+            assert time.monotonic() < deadline, (
+                f"only {len(store.get_record_objects())} objects were uploaded"
+            )
             transaction = Transaction().append("history/1", os.urandom(100))
             await client.commit(transaction.append("history/2", os.urandom(100)))
             await asyncio.sleep(0.5)
@@ -43,7 +45,7 @@ async def run_case():
     print(results[-1].stderr[-200:])
     exit_codes = [result.returncode for result in results]
     return any(exit_codes), (
-        f"backup create and its repeat exit with {exit_codes}; {len(store.objects)} objects are "
+        f"backup create and its repeat exit with {exit_codes}; {len(store.get_record_objects())} objects are "
         f"archived, and each read takes {DELAY_MILLIS} ms"
     )
 

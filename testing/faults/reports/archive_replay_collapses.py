@@ -39,7 +39,7 @@ async def write_history(cluster, store):
     """Each round of appends waits for its upload, so that it gets an object of its own."""
     async with tandemlog.connect(cluster.get_addresses()) as client:
         for _ in range(RECORDS_PER_STREAM):
-            object_count = len(store.objects)
+            object_count = len(store.get_record_objects())
             streams = [*STREAMS, OTHER_STREAM]
             for start in range(0, len(streams), 1024):
                 transaction = Transaction()
@@ -47,7 +47,7 @@ async def write_history(cluster, store):
                     transaction.append(stream, os.urandom(100))
                 await client.commit(transaction)
             deadline = time.monotonic() + 30
-            while len(store.objects) < object_count + min(NODE_COUNT, STREAM_COUNT):
+            while len(store.get_record_objects()) < object_count + min(NODE_COUNT, STREAM_COUNT):
                 assert time.monotonic() < deadline, "no object was uploaded within 30 s"
                 await asyncio.sleep(0.1)
     await asyncio.sleep(8)

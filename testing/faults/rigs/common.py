@@ -9,6 +9,11 @@ import traceback
 START_TIME = time.monotonic()
 
 
+def has_records(name) -> bool:
+    """Returns False for the small objects that name an archive, or the owner of a directory in it."""
+    return "/identity/" not in str(name) and not str(name).endswith("/owner")
+
+
 def log_step(*parts):
     print(f"[{time.monotonic() - START_TIME:6.1f}]", *parts, flush=True)
 

@@ -22,6 +22,7 @@ from pathlib import Path
 from host_rig import TANDEM, Host, Servers, log_step, run_scenario, wait_until
 
 import servers as servers_rig  # isort: skip
+from common import has_records  # isort: skip
 
 NODES = [0, 1, 2]
 LANGUAGES = ["java", "python", "typescript"]
@@ -101,7 +102,11 @@ def run_case():
         return [Host(servers, language, addresses, servers.root / "gate") for language in LANGUAGES]
 
     def list_objects():
-        return {path for path in (servers.root / "archive").rglob("*") if path.is_file()}
+        return {
+            path
+            for path in (servers.root / "archive").rglob("*")
+            if path.is_file() and has_records(path)
+        }
 
     servers_rig.TANDEM = old_launcher
     servers.form_cluster(NODES, "--partitions", "6")
