@@ -110,8 +110,5 @@ class S3Server(ThreadingHTTPServer):
     def get_record_objects(self):
         return {key: value for key, value in list(self.objects.items()) if has_records(key)}
 
-    def get_record_objects(self):
-        return {key: value for key, value in list(self.objects.items()) if has_records(key)}
-
     def get_archive_options(self):
         return ["--archive-url", "s3://bucket/archive", "--archive-s3-endpoint", self.endpoint]

@@ -58,10 +58,8 @@ def check_archiving():
             if "sts" in line
         ][:1]
     )
-    return (
-        not store.get_record_objects(),
-        f"{len(store.get_record_objects())} objects were uploaded, after {len(TOKEN_REQUESTS)} token requests",
-    )
+    count = len(store.get_record_objects())
+    return not count, f"{count} objects were uploaded, after {len(TOKEN_REQUESTS)} token requests"
 
 
 run_scenario(check_archiving)

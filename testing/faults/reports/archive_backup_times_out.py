@@ -45,7 +45,7 @@ async def run_case():
     print(results[-1].stderr[-200:])
     exit_codes = [result.returncode for result in results]
     return any(exit_codes), (
-        f"backup create and its repeat exit with {exit_codes}; {len(store.get_record_objects())} objects are "
+        f"backup create and its repeat exit with {exit_codes}; {OBJECT_COUNT} objects are "
         f"archived, and each read takes {DELAY_MILLIS} ms"
     )
 

@@ -8,12 +8,15 @@ import io.tandemlog.archive.store.TruncatedObjectException;
 import io.tandemlog.archive.store.UrlClient;
 import io.tandemlog.archive.store.UrlSigner;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** An object store in memory, with seeded faults. It is also the client of its own URLs. */
@@ -21,10 +24,18 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   private static final String UPLOAD_SCHEME = "upload:";
   private static final String DOWNLOAD_SCHEME = "download:";
 
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Set<String> stalledNames = new HashSet<>();
   private final RandomGenerator random;
   private int failurePercent;
   private int damagedUploadPercent;
+  private int damagedResponsePercent;
+  private int stallPercent;
+  private long latencyNanos;
+  private long elapsedNanos;
+  private long readCount;
 
   public MemoryObjectStore(long seed) {
     random = new SplittableRandom(seed);
@@ -40,6 +51,40 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
     this.damagedUploadPercent = damagedUploadPercent;
   }
 
+  /** Flips one bit of that share of the results of reads. */
+  public void setDamagedResponsePercent(int damagedResponsePercent) {
+    this.damagedResponsePercent = damagedResponsePercent;
+  }
+
+  /** Makes that share of calls fail only at their deadline. */
+  public void setStallPercent(int stallPercent) {
+    this.stallPercent = stallPercent;
+  }
+
+  /** Makes every call for one object fail at its deadline, or ends that. */
+  public void setStalled(String name, boolean isStalled) {
+    if (isStalled) {
+      stalledNames.add(name);
+    } else {
+      stalledNames.remove(name);
+    }
+  }
+
+  public void setLatencyNanos(long latencyNanos) {
+    this.latencyNanos = latencyNanos;
+  }
+
+  /** Calls return at once. This returns the time that those since its last call stand for. */
+  public long takeElapsedNanos() {
+    long nanos = elapsedNanos;
+    elapsedNanos = 0;
+    return nanos;
+  }
+
+  public long getReadCount() {
+    return readCount;
+  }
+
   /** Returns the names of all objects, without a fault. */
   public SortedSet<String> listNames() {
     return new TreeSet<>(objects.keySet());
@@ -47,20 +92,20 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
 
   /** Flips one random bit of an object. */
   public void damageObject(String name) {
-    byte[] content = objects.get(name);
-    content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    flipBit(objects.get(name));
   }
 
   @Override
   public void putObject(String name, ByteString content) {
     applyChange(name, () -> objects.put(name, content.toByteArray()));
-    if (damagedUploadPercent > 0 && random.nextInt(100) < damagedUploadPercent) {
+    if (drawFault(damagedUploadPercent)) {
       damageObject(name);
     }
   }
 
   @Override
   public byte[] readRange(String name, long position, int length) {
+    readCount++;
     applyChange(name, () -> {});
     byte[] content = objects.get(name);
     if (content == null) {
@@ -69,7 +114,11 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
       throw new TruncatedObjectException(
           name, position, length, (int) Math.max(0, content.length - position));
     }
-    return Arrays.copyOfRange(content, (int) position, (int) position + length);
+    byte[] bytes = Arrays.copyOfRange(content, (int) position, (int) position + length);
+    if (drawFault(damagedResponsePercent)) {
+      flipBit(bytes);
+    }
+    return bytes;
   }
 
   @Override
@@ -124,8 +173,18 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
     return url.substring(scheme.length());
   }
 
+  private boolean drawFault(int percent) {
+    return percent > 0 && random.nextInt(100) < percent;
+  }
+
+  private void flipBit(byte[] content) {
+    content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+  }
+
   private void applyChange(String name, Runnable change) {
-    boolean isFailure = random.nextInt(100) < failurePercent;
+    boolean isStalled = stalledNames.contains(name) || drawFault(stallPercent);
+    elapsedNanos += isStalled ? TIMEOUT_NANOS : latencyNanos;
+    boolean isFailure = random.nextInt(100) < failurePercent || isStalled;
     if (!isFailure || random.nextBoolean()) {
       change.run();
     }

@@ -35,6 +35,8 @@ final class RecoveryCounters {
       Map.of(
           "replication.detached_entry_received",
           "ReplayDamageTest.entriesBehindDamageSurviveAfterThePeersHaveReleasedTheDamagedEntry",
+          "archive.damaged_record",
+          "ArchiveReadTest.statusNamesADamagedRecordUntilItIsTrimmed",
           "security.tls_failed",
           "TlsClusterTest.invalidAndUnfinishedHandshakesEndOnlyTheirConnections",
           "replication.state_machine_failed",

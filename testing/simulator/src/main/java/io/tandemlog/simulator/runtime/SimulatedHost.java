@@ -91,7 +91,7 @@ public final class SimulatedHost {
     inputNanosPerByte = nanosPerByte;
   }
 
-  /** Sets the {@code archive-url} of the host's processes, which must not be running. */
+  /** Sets the {@code archive-url} of the host's processes. For running ones it is a mount. */
   public void setArchive(@Nullable ObjectStore archive) {
     this.archive = archive;
   }

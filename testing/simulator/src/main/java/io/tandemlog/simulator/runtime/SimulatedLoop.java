@@ -172,12 +172,24 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   public <T> void runTransfer(Function<UrlClient, T> work, Consumer<T> completion) {
     SimulatedNetwork network = process.host.network;
     Runnable transfer =
-        () -> process.runComputation(this, () -> work.apply(network.getObjectStore()), completion);
+        () -> process.runComputation(this, () -> runRequests(work, completion), Runnable::run);
     if (network.transferDelayNanos == 0) {
       transfer.run();
     } else {
       process.schedule(network.transferDelayNanos, transfer);
     }
+  }
+
+  /**
+   * Returns the task that completes {@code work}, after the time of its requests to the archive.
+   */
+  private <T> Runnable runRequests(Function<UrlClient, T> work, Consumer<T> completion) {
+    SimulatedNetwork network = process.host.network;
+    network.getArchive().takeElapsedNanos();
+    T result = work.apply(network.getObjectStore());
+    long elapsedNanos = network.getArchive().takeElapsedNanos();
+    Runnable task = () -> completion.accept(result);
+    return elapsedNanos == 0 ? task : () -> schedule(elapsedNanos, task);
   }
 
   @Override

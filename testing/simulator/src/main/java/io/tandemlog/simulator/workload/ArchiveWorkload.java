@@ -3,15 +3,20 @@ package io.tandemlog.simulator.workload;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 
+import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
+import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has the records of the other workloads archived after a second, in a store that fails and hangs.
- * Their checks then cover archived records, and this one checks the store's objects.
+ * Has the records of the other workloads archived after a second, in a store that fails, hangs,
+ * changes bytes or is absent on one node. Their checks then cover archived records, and this one
+ * checks the store's objects.
  */
 public final class ArchiveWorkload {
   /** Two sweeps find an unused object, and as many precede the rewrite that makes it unused. */
@@ -19,6 +24,7 @@ public final class ArchiveWorkload {
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
+  private @Nullable SimulatedNode unmountedNode;
   private boolean isStopped;
 
   private ArchiveWorkload(SimulatedCluster cluster) {
@@ -65,11 +71,23 @@ public final class ArchiveWorkload {
   }
 
   private void changeFault() {
-    int faultIndex = isStopped ? -1 : random.nextInt(8);
-    cluster
-        .getNetwork()
-        .getArchive()
-        .setFailurePercent(faultIndex == 0 ? 100 : faultIndex == 1 ? 20 : 0);
+    int faultIndex = isStopped ? -1 : random.nextInt(12);
+    MemoryObjectStore store = cluster.getNetwork().getArchive();
+    store.setFailurePercent(faultIndex == 0 ? 100 : faultIndex == 1 ? 20 : 0);
+    store.setDamagedUploadPercent(faultIndex == 3 ? 30 : 0);
+    store.setDamagedResponsePercent(faultIndex == 3 ? 10 : 0);
+    store.setStallPercent(faultIndex == 4 ? 2 : 0);
+    store.setLatencyNanos(faultIndex == 5 ? 500 * MILLISECOND : 0);
+    if (unmountedNode != null) {
+      unmountedNode.getHost().setArchive(store);
+    }
+    // A single node is a majority until the archive's id is committed.
+    List<SimulatedNode> nodes = cluster.getNodes();
+    unmountedNode =
+        faultIndex == 6 && nodes.size() > 1 ? nodes.get(random.nextInt(nodes.size())) : null;
+    if (unmountedNode != null) {
+      unmountedNode.getHost().setArchive(new MemoryObjectStore(1));
+    }
     cluster
         .getNetwork()
         .setTransferDelayNanos(faultIndex == 2 ? (50 * MILLISECOND) << random.nextInt(8) : 0);

@@ -73,10 +73,13 @@ public final class ArchiveService {
   private @Nullable IdentityKeeper identityKeeper;
   private long nextWarningNanos;
 
-  /** The message of the last failed request, until {@link #callStore} succeeds. */
-  private @Nullable String lastFailure;
+  /** The last failed request, until {@link #callStore} succeeds. */
+  private @Nullable Failure lastFailure;
 
-  private long lastFailureNanos;
+  /** A request for another object does not show that this failure is over. */
+  private @Nullable Failure lastReadFailure;
+
+  private record Failure(String message, long nanos) {}
 
   public ArchiveService(
       LoopContext context, UpstreamRequests upstream, Duration interval, Duration eraseDeadline) {
@@ -194,6 +197,7 @@ public final class ArchiveService {
   /** Reports that a read of the partition's records has failed. */
   public void reportReadFailure(int partitionId, RuntimeException failure) {
     reportFailure(failure);
+    lastReadFailure = lastFailure;
     ReplicaArchive replica = replicas.get(partitionId);
     if (replica != null && failure instanceof MissingObjectException) {
       replica.reportMissingObject();
@@ -203,8 +207,7 @@ public final class ArchiveService {
   /** Counts a failure of the store, and logs one in each minute. */
   void reportFailure(RuntimeException failure) {
     context.counters().increment("archive.store_failed");
-    lastFailure = String.valueOf(failure.getMessage());
-    lastFailureNanos = context.loop().getNanos();
+    lastFailure = new Failure(String.valueOf(failure.getMessage()), context.loop().getNanos());
     if (context.loop().getNanos() - nextWarningNanos >= 0) {
       nextWarningNanos = context.loop().getNanos() + WARNING_INTERVAL_NANOS;
       LOGGER.warn("A request to the archive has failed: {}", failure.getMessage());
@@ -213,23 +216,24 @@ public final class ArchiveService {
 
   /** Returns texts for {@code status}, in the form that {@link ArchiveProblems} defines. */
   public List<String> listProblems() {
-    // A failure expires, because a loop that has lost its leaderships makes no further request.
     Optional<String> failure =
         Optional.ofNullable(identityKeeper)
             .flatMap(IdentityKeeper::findFailure)
-            .or(
-                () ->
-                    Optional.ofNullable(lastFailure)
-                        .filter(
-                            _ ->
-                                context.loop().getNanos() - lastFailureNanos
-                                    < WARNING_INTERVAL_NANOS));
+            .or(() -> findRecentMessage(lastFailure, WARNING_INTERVAL_NANOS))
+            .or(() -> findRecentMessage(lastReadFailure, WARNING_INTERVAL_NANOS));
     return Stream.concat(
             failure.stream(),
             replicas.values().stream()
                 .flatMap(ReplicaArchive::streamProblems)
                 .limit(MAX_REPORTED_PROBLEM_COUNT))
         .toList();
+  }
+
+  /** A failure expires, because a loop that has lost its leaderships makes no further request. */
+  private Optional<String> findRecentMessage(@Nullable Failure failure, long maxAgeNanos) {
+    return Optional.ofNullable(failure)
+        .filter(recent -> context.loop().getNanos() - recent.nanos < maxAgeNanos)
+        .map(Failure::message);
   }
 
   private void onVerificationRequest(

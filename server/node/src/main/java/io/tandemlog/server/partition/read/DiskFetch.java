@@ -2,10 +2,9 @@ package io.tandemlog.server.partition.read;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.archive.store.ObjectStore;
-import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.partition.index.ArchivedRecordBatch;
 import io.tandemlog.server.partition.index.ChunkReader;
 import io.tandemlog.server.partition.index.IndexChunk;
@@ -16,7 +15,7 @@ import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ final class DiskFetch {
   /** Scattered records cost one read each, so this bounds the time that one part takes. */
   private static final int MAX_PART_RECORDS = 128;
 
-  /** Each may cost a request to the store, one after the other. */
+  /** Each may cost a request to the store. They run at the same time. */
   private static final int MAX_ARCHIVED_CHUNKS = 8;
 
   final Fetch request;
@@ -44,6 +43,7 @@ final class DiskFetch {
   /** Consecutive records of one index chunk. */
   final class Part {
     private final IndexChunk chunk;
+    private final long firstOffset;
     private final long endOffset;
     private final int recordBytes;
     private long nextOffset;
@@ -52,6 +52,7 @@ final class DiskFetch {
 
     private Part(IndexChunk chunk, long firstOffset, long endOffset, int recordBytes) {
       this.chunk = chunk;
+      this.firstOffset = firstOffset;
       this.endOffset = endOffset;
       this.recordBytes = recordBytes;
       nextOffset = firstOffset;
@@ -142,17 +143,57 @@ final class DiskFetch {
     return archivedChunkCount > 0;
   }
 
-  /** Reads up to the first record that is damaged, or until the store fails. Blocks. */
-  Optional<ObjectStoreException> readArchivedParts(
-      @Nullable ObjectStore archive, ClusterIdentity cluster) {
+  /** Returns the objects of an archived fetch, in the order of their first records. */
+  List<ArchivedObject> listObjects() {
+    return parts.stream().map(part -> part.chunk.getObject()).distinct().toList();
+  }
+
+  /** Returns the position of the first record in the first of {@link #listObjects}. */
+  int getFirstObjectPosition() {
+    return parts.getFirst().chunk.getObjectPosition(parts.getFirst().firstOffset);
+  }
+
+  /** Returns the requests that fill the archived parts, up to a damaged record in each. */
+  List<ArchivedRecordBatch.Read> listArchiveReads(ClusterIdentity cluster) {
     ArchivedRecordBatch batch = new ArchivedRecordBatch(cluster);
     parts.forEach(part -> part.addArchivedRecords(batch));
-    try {
-      batch.readRecords(archive);
-      return Optional.empty();
-    } catch (ObjectStoreException e) {
-      return Optional.of(e);
+    return batch.listReads();
+  }
+
+  /**
+   * Removes the parts from the first one in an object that matches {@code isExcluded}, and returns
+   * them as a fetch of their own.
+   */
+  DiskFetch splitAtObject(Predicate<ArchivedObject> isExcluded) {
+    DiskFetch rest = new DiskFetch(request);
+    int keptCount =
+        (int) parts.stream().takeWhile(part -> !isExcluded.test(part.chunk.getObject())).count();
+    if (keptCount < parts.size()) {
+      rest.replaceParts(parts.subList(keptCount, parts.size()));
+      replaceParts(parts.subList(0, keptCount));
     }
+    return rest;
+  }
+
+  /**
+   * Replaces the planned parts by those of {@code earlier}, which starts with the same record and
+   * has been read, as far as they fit this request. Returns false if none does.
+   */
+  boolean adoptParts(DiskFetch earlier) {
+    List<Part> adopted =
+        earlier.parts.stream().takeWhile(part -> part.endOffset <= plannedEndOffset).toList();
+    if (!adopted.isEmpty()) {
+      replaceParts(adopted);
+    }
+    return !adopted.isEmpty();
+  }
+
+  private void replaceParts(List<Part> newParts) {
+    List<Part> copy = List.copyOf(newParts);
+    parts.clear();
+    parts.addAll(copy);
+    plannedBytes = parts.stream().mapToInt(part -> part.recordBytes).sum();
+    excessHeader = Unpooled.EMPTY_BUFFER;
   }
 
   /** Returns the size of the records that the result will have, unless one is damaged. */
