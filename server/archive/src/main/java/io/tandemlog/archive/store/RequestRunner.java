@@ -80,7 +80,7 @@ final class RequestRunner {
       switch (e.getCause()) {
         case ObjectStoreException failure -> throw failure;
         case Error error -> throw error;
-        case null, default -> throw failureFactory.apply(e.getMessage());
+        case null, default -> throw failureFactory.apply(String.valueOf(e.getCause()));
       }
     } finally {
       task.cancel(/* mayInterruptIfRunning= */ true);
