@@ -117,6 +117,24 @@ class BusyInboxTest extends TwoPartitionFixture {
   }
 
   @Test
+  void repeatOfALongBurstTakesFewRoundTrips() {
+    commitFromOtherSenders();
+    scenario.network.setExtraDelay(participant.getHost(), 5 * MILLISECOND);
+    for (int round = 0; round < 3; round++) {
+      long startNanos = scenario.getNanos();
+      IntStream.range(0, 200)
+          .mapToObj(
+              index ->
+                  client.commit(
+                      appendToAll("x", sender, receiver).idempotencyKey("" + index).build()))
+          .toList()
+          .forEach(cluster::waitFor);
+      assertThat(scenario.getNanos() - startNanos).isLessThan(2 * STEP_NANOS);
+    }
+    assertThat(scenario.getCount("commit.held_for_predecessor")).isLessThan(100);
+  }
+
+  @Test
   void fastSenderStopsWaitingForResults() {
     commitFromOtherSenders();
     scenario.network.setExtraDelay(participant.getHost(), 5 * MILLISECOND);

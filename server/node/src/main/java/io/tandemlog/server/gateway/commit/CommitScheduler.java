@@ -263,6 +263,13 @@ public final class CommitScheduler {
     }
   }
 
+  /** Records a duplicate or a final failure, after which no commit is due on its path. */
+  void recordFinalResult(GatewayCommit commit, long nowNanos) {
+    for (int index = 0; index <= commit.partitions().length; index++) {
+      getStage(commit, index).limit.recordFinalResult(commit.sentNanos(), nowNanos);
+    }
+  }
+
   void recordAbort(GatewayCommit commit, ErrorDetail reason, long nowNanos) {
     for (int partitionId : commit.partitions()) {
       if (reason.code() == ErrorCode.OVERLOADED && reason.actualValue() == partitionId) {

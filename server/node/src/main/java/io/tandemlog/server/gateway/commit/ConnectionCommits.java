@@ -217,7 +217,11 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       if (status == CommitStatus.ABORTED) {
         ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
         fullPartitions.onAbort(reason);
-        scheduler.recordAbort(transaction, reason, nowNanos);
+        if (reason.code().isRetryable()) {
+          scheduler.recordAbort(transaction, reason, nowNanos);
+        } else {
+          scheduler.recordFinalResult(transaction, nowNanos);
+        }
         upstream.observeTimestamp(body.readLong());
         output.sendTimestamp();
         access.hideUnreadableValues(reason).write(beginResult(sequence).writeByte(status));
@@ -232,6 +236,8 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       if (status == CommitStatus.COMMITTED) {
         budget.recordCommit(transaction, nowNanos);
         context.activity().recordCommit(transaction.arrivalNanos(), nowNanos);
+      } else if (isFinal) {
+        scheduler.recordFinalResult(transaction, nowNanos);
       }
       beginResult(sequence).writeBytes(body);
       output.endFrame();

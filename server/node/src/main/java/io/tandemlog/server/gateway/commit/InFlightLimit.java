@@ -57,7 +57,8 @@ final class InFlightLimit {
   private int unansweredCount;
   private long firstUnansweredNanos;
 
-  // The first transmission since the last commit. Unlike a stall, no abort or timeout ends that.
+  // The first transmission since the last final result. Unlike a stall, no retry or timeout ends
+  // that.
   private boolean awaitsCommit;
   private long firstUncommittedNanos;
   private long lastSentNanos;
@@ -184,17 +185,22 @@ final class InFlightLimit {
     unansweredCount = 0;
   }
 
-  /** Records the commit of a transaction that was sent at {@code sentNanos}. */
-  void recordCommit(long sentNanos, long nowNanos) {
-    if (nowNanos - nextProbeNanos >= 0) {
-      startProbeIfNeeded(nowNanos);
-    }
+  /** Records a result that ends its transaction. Only that of a commit is a sample of latency. */
+  void recordFinalResult(long sentNanos, long nowNanos) {
     // A result can wait long for a publication, and then arrive from a partition that has failed.
     // So an overdue path recovers only by its last transaction, or by one that was sent since.
     awaitsCommit =
         isOverdue(nowNanos, /* isEager= */ true)
             && !isOverdue(sentNanos, /* isEager= */ true)
             && sentNanos != lastSentNanos;
+  }
+
+  /** Records the commit of a transaction that was sent at {@code sentNanos}. */
+  void recordCommit(long sentNanos, long nowNanos) {
+    if (nowNanos - nextProbeNanos >= 0) {
+      startProbeIfNeeded(nowNanos);
+    }
+    recordFinalResult(sentNanos, nowNanos);
     lastCommitNanos = nowNanos;
     long latencyNanos = nowNanos - sentNanos;
     totalLatencyNanos += latencyNanos;
