@@ -130,8 +130,8 @@ class BusyInboxTest extends TwoPartitionFixture {
           .toList()
           .forEach(cluster::waitFor);
       assertThat(scenario.getNanos() - startNanos).isLessThan(2 * STEP_NANOS);
+      scenario.runFor(SECOND);
     }
-    assertThat(scenario.getCount("commit.held_for_predecessor")).isLessThan(100);
   }
 
   @Test

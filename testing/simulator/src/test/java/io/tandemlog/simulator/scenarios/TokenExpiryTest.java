@@ -57,6 +57,9 @@ class TokenExpiryTest {
 
   @Test
   void tokenIsRefusedWhileClusterTimeIsBehindAfterALongDowntime() {
+    // A node without an age mark has no time of its own, and takes that of the wall clocks.
+    scenario.commit(operator, appendToAll("before", "chat"));
+    scenario.runFor(20 * SECOND);
     cluster.waitFor(createToken(TOKEN));
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getNodes().forEach(node -> stepWallClock(node, Duration.ofDays(8)));
