@@ -135,6 +135,33 @@ public final class RaftLog {
     return base.term() > term ? Math.min(candidate, base.index() - 1) : candidate;
   }
 
+  /**
+   * Returns the highest index, at most {@code maxIndex}, at which the terms do not show that {@code
+   * other} has another entry. Below either base they show nothing.
+   */
+  public long findSharedIndex(RaftLog other, long maxIndex) {
+    long index = maxIndex;
+    while (index >= Math.max(1, Math.max(base.index(), other.base.index()))
+        && !other.containsEntry(index, getTerm(index))) {
+      long candidate = other.findPossibleMatch(index, getTerm(index));
+      index = candidate == index ? findPossibleMatch(index, other.getTerm(index)) : candidate;
+    }
+    return Math.max(0, index);
+  }
+
+  /** Returns a log that ends with the committed {@code entry}, and has this log's earlier terms. */
+  public Image captureSnapshotImage(EntryDigest entry, Configuration configuration) {
+    Image image = Image.ofSnapshot(entry, configuration);
+    return !containsEntry(entry.index(), entry.term())
+        ? image
+        : new Image(
+            base,
+            entry.index(),
+            termStarts.stream().filter(start -> start.index() <= entry.index()).toList(),
+            image.configurations(),
+            image.hashes());
+  }
+
   /** Returns the latest configuration, which is in force whether it is committed or not. */
   public Configuration getConfiguration() {
     return configurations.getLast().configuration();

@@ -166,6 +166,20 @@ public final class PartitionMap {
         splits.listOverlappingIds(partitionId).intStream().filter(this::containsId));
   }
 
+  /**
+   * Returns the other partitions that have an ancestor in common with {@code partitionId}. A
+   * transaction within that ancestor may have a part in each, although it had no other participant.
+   */
+  public IntList listRelatedIds(int partitionId) {
+    IntList ancestorIds = splits.listAncestors(partitionId);
+    return ancestorIds.isEmpty()
+        ? IntList.of()
+        : IntArrayList.toList(
+            listOwnerIds(ancestorIds.getInt(ancestorIds.size() - 1))
+                .intStream()
+                .filter(id -> id != partitionId));
+  }
+
   /** Returns the retryable error for a request or a follow whose partition has left the map. */
   public static ErrorDetail createRetirementError(int partitionId) {
     return ErrorDetail.of(ErrorCode.UNAVAILABLE, "partition " + partitionId + " has been split");

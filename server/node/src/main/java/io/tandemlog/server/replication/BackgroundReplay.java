@@ -39,6 +39,9 @@ final class BackgroundReplay {
   private final List<GroupMember> members = new ArrayList<>();
   private final long maxEntryCount;
 
+  /** Whether the groups were emptied after their last entries, which the replay should undo. */
+  private boolean ignoresFinalResets;
+
   /** The entries that were added since the last checkpoints. The start has added the maximum. */
   private long entryCount;
 
@@ -60,10 +63,16 @@ final class BackgroundReplay {
      */
     long resetPosition;
 
+    /** The position of such a record that counts only once an entry or a snapshot follows it. */
+    long deferredResetPosition;
+
+    final boolean defersResets;
     boolean hasSkippedEntries;
 
-    Target(GroupMember member, long startPosition) {
+    Target(GroupMember member, long startPosition, boolean defersResets) {
       resetPosition = startPosition - 1;
+      deferredResetPosition = resetPosition;
+      this.defersResets = defersResets;
       this.member = member;
       state = member.group.state;
       checkpointIndex = state.checkpointIndex;
@@ -74,10 +83,14 @@ final class BackgroundReplay {
       if (position <= resetPosition) {
         return;
       }
-      if (type == RecordType.RESET || type == RecordType.REMOVAL) {
-        resetPosition = position;
+      boolean isReset = type == RecordType.RESET || type == RecordType.REMOVAL;
+      deferredResetPosition = isReset ? position : deferredResetPosition;
+      if (deferredResetPosition > resetPosition
+          && (!defersResets || RecordType.isEntry(type) || type == RecordType.SNAPSHOT)) {
+        resetPosition = deferredResetPosition;
         firstIndexes.clear();
-      } else if (RecordType.isEntry(type)) {
+      }
+      if (RecordType.isEntry(type)) {
         EntryRecord entry = EntryRecord.parse(record);
         firstIndexes.merge(RecoveryNumbers.getNumber(entry.term()), entry.index(), Math::min);
         // An uncommitted start of a recovery can be overwritten too.
@@ -118,6 +131,17 @@ final class BackgroundReplay {
     members.forEach(member -> member.integrity.setReplayingLog(true));
   }
 
+  /**
+   * Replays the whole log into a group of an {@link AncestorReplay}, although its replica was
+   * removed or emptied after its last entry.
+   */
+  static void replayDiscardedEntries(HostServices host, ReplicaGroup group) {
+    BackgroundReplay replay =
+        new BackgroundReplay(host, List.of(group), host.node.lostReplicas.getLoopEntryLimit(host));
+    replay.ignoresFinalResets = true;
+    replay.startPass();
+  }
+
   /** Reads the log twice: for the entries that later records have replaced, and for the others. */
   void startPass() {
     members.forEach(
@@ -132,7 +156,10 @@ final class BackgroundReplay {
             member ->
                 targets.put(
                     member.group.state.groupId,
-                    new Target(member, findRangeStart(member.group.state))));
+                    new Target(
+                        member,
+                        ignoresFinalResets ? 0 : findRangeStart(member.group.state),
+                        ignoresFinalResets)));
     if (!targets.isEmpty()) {
       Runnable unpin = host.recoveredLogPins.pinPosition(0);
       host.loop.runBlocking(

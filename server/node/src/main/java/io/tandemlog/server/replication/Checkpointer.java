@@ -2,6 +2,7 @@ package io.tandemlog.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -147,9 +148,21 @@ final class Checkpointer {
         state.entries.locations.copyRange(state.checkpointIndex + 1, state.appliedIndex + 1);
     boolean hasStaleTables = state.hasStaleTables;
     long importPosition = state.importPosition;
+    EntryId entryBeforeDamage = state.mayHaveHiddenEntries() ? state.lastEntryBeforeDamage : null;
+    state.isDamageStored |= entryBeforeDamage != null;
+    boolean isDamageStored = state.isDamageStored;
+    Consumer<KeyValueStore.Batch> raftWriter =
+        batch -> {
+          ReplicationTables.putLocations(batch, state.groupId, applied);
+          ReplicationTables.putCheckpoint(batch, state.groupId, checkpoint);
+          if (isDamageStored) {
+            ReplicationTables.putEntryBeforeDamage(batch, state.groupId, entryBeforeDamage);
+          }
+        };
     Runnable finish =
         () -> {
           state.checkpointPosition = checkpoint.getLowestNeededPosition();
+          state.isDamageStored = entryBeforeDamage != null;
           if (generation == group.getGeneration()) {
             counters.increment("replication.checkpoint_written");
             state.hasStaleTables = false;
@@ -170,8 +183,8 @@ final class Checkpointer {
                     state.groupId,
                     hasStaleTables,
                     importPosition,
-                    checkpoint,
-                    applied,
+                    checkpoint.getAppliedIndex(),
+                    raftWriter,
                     machineCheckpoint),
             failure -> {
               if (failure.isEmpty()) {
@@ -222,8 +235,8 @@ final class Checkpointer {
       int groupId,
       boolean hasStaleTables,
       long importPosition,
-      GroupCheckpoint checkpoint,
-      EntryLocations applied,
+      long appliedIndex,
+      Consumer<KeyValueStore.Batch> raftWriter,
       StateMachine.@Nullable Checkpoint machineCheckpoint) {
     List<byte[]> releasedKeys =
         ReplicationTables.findReleasedLocations(store, groupId, log.getStartPosition());
@@ -235,12 +248,11 @@ final class Checkpointer {
               StagedTables.deleteTables(batch, groupId);
             } else {
               ReplicationTables.putImportPosition(batch, groupId, importPosition);
-              ReplicationTables.putSnapshotIndex(batch, groupId, checkpoint.getAppliedIndex());
+              ReplicationTables.putSnapshotIndex(batch, groupId, appliedIndex);
             }
           }
           releasedKeys.forEach(batch::delete);
-          ReplicationTables.putLocations(batch, groupId, applied);
-          ReplicationTables.putCheckpoint(batch, groupId, checkpoint);
+          raftWriter.accept(batch);
           if (machineCheckpoint != null) {
             machineCheckpoint.write(batch);
           }

@@ -1,7 +1,6 @@
 package io.tandemlog.server.replication;
 
 import io.tandemlog.raft.Configuration;
-import io.tandemlog.raft.RaftLog;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.replication.api.SplitPoint;
 import io.tandemlog.server.replication.state.GroupState;
@@ -24,26 +23,32 @@ final class ChildBuilder {
   private final HostServices childHost;
   private final GroupMember parent;
   private final int childId;
-  private final boolean isChildLost;
+  private final Cause cause;
   private final MirroringStore store;
   private final TableMirror mirror;
   private boolean isCopied;
   private boolean isFinishing;
 
-  /**
-   * The group to build, which may be any descendant of the parent.
-   *
-   * @param isLost whether the group has run elsewhere, and lost all its replicas. The new replica
-   *     then replaces an empty one, and has no voters until {@code recover} restarts it.
-   */
-  record Target(int id, HashRange range, boolean isLost) {}
+  enum Cause {
+    SPLIT,
+    /**
+     * The group has run elsewhere, and lost all its replicas. The new replica replaces an empty
+     * one, and has no voters until {@code recover} restarts it.
+     */
+    RECOVERY,
+    /** The new replica replaces one that has lost its tables, for an {@link AncestorReplay}. */
+    REPLAY
+  }
+
+  /** The group to build, which for a recovery may be any descendant of the parent. */
+  record Target(int id, HashRange range, Cause cause) {}
 
   ChildBuilder(HostServices host, HostServices childHost, GroupMember parent, Target child) {
     this.host = host;
     this.childHost = childHost;
     this.parent = parent;
     childId = child.id();
-    isChildLost = child.isLost();
+    cause = child.cause();
     store = host.node.getStore();
     mirror =
         new TableMirror(
@@ -53,7 +58,7 @@ final class ChildBuilder {
   }
 
   void start() {
-    if (isChildLost) {
+    if (cause == Cause.RECOVERY) {
       host.counters.increment("split.lost_child_rebuilt");
     }
     childHost.loop.execute(this::reserveChild);
@@ -89,7 +94,7 @@ final class ChildBuilder {
         .getOrAddGroup(childId)
         .reserveTables(
             mirror,
-            /* replacesEmptyReplica= */ isChildLost,
+            /* replacesEmptyReplica= */ cause != Cause.SPLIT,
             () ->
                 host.loop.execute(
                     () ->
@@ -128,17 +133,22 @@ final class ChildBuilder {
       cancel();
       return;
     }
+    // The parent's terms let the child recognize a replica of the parent whose log has forked.
     SnapshotHeader header =
         new SnapshotHeader(
-            RaftLog.Image.ofSnapshot(
-                point.base(), isChildLost ? Configuration.EMPTY : point.configuration()),
+            state.raftLog.captureSnapshotImage(
+                point.base(),
+                cause == Cause.RECOVERY ? Configuration.EMPTY : point.configuration()),
             state.ageMarks);
     host.loop.runInStoreOrder(
         () -> store.finishMirror(mirror),
         isComplete -> {
           if (isComplete) {
             childHost.loop.execute(
-                () -> childHost.getOrAddGroup(childId).installChild(mirror, state.groupId, header));
+                () ->
+                    childHost
+                        .getOrAddGroup(childId)
+                        .installChild(mirror, state.groupId, header, cause == Cause.REPLAY));
           }
         });
   }

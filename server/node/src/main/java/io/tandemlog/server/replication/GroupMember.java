@@ -296,12 +296,14 @@ final class GroupMember implements RaftEnvironment {
   public void runWhenDurable(Runnable task) {
     EntryId lastEntry =
         state.detached.isEmpty() ? state.raftLog.getLastEntry() : state.detached.getRequiredEntry();
+    // Otherwise the next start would take it as known that the log has ended there.
+    EntryId durableEntry = state.mayHaveHiddenEntries() ? EntryId.NONE : lastEntry;
     group.writer.runWhenDurable(
         new Runnable() {
           @Override
           public void run() {
             if (!isClosed) {
-              host.continuity.recordDurableEntry(state.groupId, lastEntry);
+              host.continuity.recordDurableEntry(state.groupId, durableEntry);
               task.run();
               scheduleUpdate();
             }

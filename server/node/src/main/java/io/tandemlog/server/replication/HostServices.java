@@ -75,6 +75,8 @@ final class HostServices {
 
   final ExportSlots exportSlots = new ExportSlots();
 
+  final AncestorReplay ancestorReplay;
+
   HostServices(
       LoopContext context,
       ReplicationNode node,
@@ -103,6 +105,7 @@ final class HostServices {
             settings.getTransferBytes() / 2 / node.getLoopCount());
     this.checkpointer = new Checkpointer(context, settings, groups.values(), node.rounds);
     this.transferReader = new TransferReader(context, bulkScheduler, node.transferBudget);
+    this.ancestorReplay = new AncestorReplay(this);
   }
 
   ReplicaGroup addGroup(GroupState state) {

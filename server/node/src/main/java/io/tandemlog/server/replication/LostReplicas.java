@@ -20,7 +20,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class LostReplicas {
 
   /** The groups that already lacked entries at their checkpoint. */
   private final List<Integer> damagedGroupIds = new ArrayList<>();
+
+  /** The marked groups whose mark is still needed. All loops use it. */
+  private final Set<Integer> unrestoredIds = new ConcurrentSkipListSet<>();
 
   private final long maxEntryCount;
   private long remainingEntryCount;
@@ -79,6 +84,16 @@ final class LostReplicas {
   /** Returns the groups that have lost their tables, and have not been restored since. */
   List<Integer> getGroupIds() {
     return markedGroupIds;
+  }
+
+  /** Thread-safe. */
+  Set<Integer> getUnrestoredIds() {
+    return unrestoredIds;
+  }
+
+  /** Returns how many entries a {@link BackgroundReplay} may add before its next checkpoint. */
+  long getLoopEntryLimit(HostServices host) {
+    return Math.ceilDiv(maxEntryCount, host.node.getLoopCount());
   }
 
   /** Returns the position up to which lost replicas need the whole log, or 0. Thread-safe. */
@@ -158,6 +173,7 @@ final class LostReplicas {
     if (replays.containsKey(group.state.groupId) && !group.state.isRemoved) {
       host.counters.increment("replication.tables_lost");
     }
+    unrestoredIds.add(group.state.groupId);
     pollRestoration(host, group, pinLog(host, group));
   }
 
@@ -167,8 +183,7 @@ final class LostReplicas {
         host.groups.values().stream()
             .filter(group -> mayHaveMoreEntries(host.log, group.state))
             .toList();
-    new BackgroundReplay(host, unfinished, Math.ceilDiv(maxEntryCount, host.node.getLoopCount()))
-        .startPass();
+    new BackgroundReplay(host, unfinished, getLoopEntryLimit(host)).startPass();
   }
 
   /** Returns the value for the group that has written {@code record}, if any. */
@@ -200,12 +215,13 @@ final class LostReplicas {
 
   private void pollRestoration(HostServices host, ReplicaGroup group, Runnable unpin) {
     int groupId = group.state.groupId;
-    boolean isReplaced = group.state.isRemoved || group.getGeneration() > 0;
+    boolean isReplaced = group.state.isRemoved || !group.isFromOwnLog();
     boolean hasProof =
         !group.state.isRemoved && host.continuity.getReplicaProof(groupId).hasProof();
     group.state.hasLostTables = !isReplaced && !hasProof;
     // A replica that has lost its checkpoint counts as removed, although it may have been needed.
     if (hasProof || (isReplaced && hasOtherCopy(host.cluster, groupId))) {
+      unrestoredIds.remove(groupId);
       HostServices.runMaintenance(
           host.loop,
           () -> host.store.write(batch -> ReplicationTables.deleteLossMark(batch, groupId)),

@@ -44,6 +44,9 @@ final class ReplicaGroup {
   private @Nullable SnapshotReceiver receiver;
   private int generation;
 
+  /** The generation of the node's start, or the one that an {@link AncestorReplay} has built. */
+  private int replayedGeneration;
+
   /** Writes this removed group's tables, from which it becomes the child of a split. */
   private @Nullable TableMirror reservation;
 
@@ -72,6 +75,11 @@ final class ReplicaGroup {
 
   int getGeneration() {
     return generation;
+  }
+
+  /** Returns whether nothing has replaced the replica that the node's own disk has yielded. */
+  boolean isFromOwnLog() {
+    return generation == replayedGeneration;
   }
 
   /** Starts the replica from its present state. */
@@ -216,7 +224,7 @@ final class ReplicaGroup {
   }
 
   /** Starts a replica at {@code header} from the complete tables of {@code mirror}. */
-  void installChild(TableMirror mirror, int parentId, SnapshotHeader header) {
+  void installChild(TableMirror mirror, int parentId, SnapshotHeader header, boolean isReplayed) {
     if (!mirror.equals(reservation)) {
       return;
     }
@@ -224,6 +232,10 @@ final class ReplicaGroup {
     isInstallingChild = true;
     generation++;
     state.installChild(header);
+    if (isReplayed) {
+      replayedGeneration = generation;
+      state.hasLostTables = host.node.lostReplicas.getUnrestoredIds().contains(state.groupId);
+    }
     host.continuity.inheritProof(state.groupId, parentId, state.raftLog.getLastEntry());
     host.markDirty(state);
     // No log record shows this state, so it must be durable before the replica votes.

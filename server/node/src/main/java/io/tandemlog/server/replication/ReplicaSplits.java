@@ -2,9 +2,14 @@ package io.tandemlog.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.raft.RaftLog;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionSplit;
+import io.tandemlog.server.kernel.SplitTable;
+import io.tandemlog.server.replication.state.GroupState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +40,8 @@ public final class ReplicaSplits {
       isReady &=
           buildChild(
               parent,
-              new ChildBuilder.Target(childId, split.getChildRange(childId), /* isLost= */ false));
+              new ChildBuilder.Target(
+                  childId, split.getChildRange(childId), ChildBuilder.Cause.SPLIT));
     }
     return isReady;
   }
@@ -49,13 +55,72 @@ public final class ReplicaSplits {
     if (ancestor != null && ancestor.replica.getSplitPoint() == null) {
       ancestor.replica.sealRetiredGroup(split);
     } else if (ancestor != null) {
-      buildChild(ancestor, new ChildBuilder.Target(descendantId, range, /* isLost= */ true));
+      buildChild(
+          ancestor, new ChildBuilder.Target(descendantId, range, ChildBuilder.Cause.RECOVERY));
     }
   }
 
   /** See {@link StateMachine#requestSplit}. */
   public String requestSplit(PartitionSplit split) {
     return requireNonNull(findMember(split.parentId())).replica.requestSplit(split);
+  }
+
+  /** Returns the groups, on any loop, that have lost their tables and are not restored yet. */
+  public IntList listLostIds() {
+    return new IntArrayList(host.node.lostReplicas.getUnrestoredIds());
+  }
+
+  /**
+   * Takes this loop's next steps to rebuild the children {@code lostIds} from the node's log. See
+   * {@link AncestorReplay}. The caller repeats the call.
+   */
+  public void replayAncestors(SplitTable history, IntList lostIds) {
+    host.ancestorReplay.advanceReplay(history, lostIds);
+  }
+
+  /** Returns whether the retired partition's replica is getting its entries from the log again. */
+  public boolean isReplayingAncestor(int groupId) {
+    return host.ancestorReplay.isReplaying(groupId);
+  }
+
+  public boolean isSealed(int groupId) {
+    GroupMember member = findMember(groupId);
+    return member != null && member.replica.getSplitPoint() != null;
+  }
+
+  /** Returns the terms of the replica's log, or null if it has no entry. */
+  public RaftLog.@Nullable Image findLogImage(int groupId) {
+    GroupMember member = findMember(groupId);
+    return member == null || member.group.state.raftLog.getLastIndex() == 0
+        ? null
+        : member.group.state.raftLog.captureImage();
+  }
+
+  /** Removes the replica of a retired partition, which must exist. */
+  public void removeParent(int parentId) {
+    host.counters.increment("split.parent_removed");
+    requireNonNull(findMember(parentId)).group.remove();
+  }
+
+  /**
+   * Removes the replica of a retired partition, if any. It first saves the committed entries that
+   * {@code descendantLog} lacks. The caller repeats the call.
+   */
+  public void removeParentAfterComparison(int parentId, RaftLog descendantLog) {
+    GroupMember parent = findMember(parentId);
+    if (parent == null || isReplayingAncestor(parentId)) {
+      return;
+    }
+    GroupState state = parent.group.state;
+    long sharedIndex = state.raftLog.findSharedIndex(descendantLog, state.commitIndex);
+    if (sharedIndex == state.commitIndex || isSealed(parentId)) {
+      removeParent(parentId);
+    } else if (parent.integrity.isHalted()
+        || (parent.replica.isLoaded() && state.appliedIndex > sharedIndex)) {
+      // Until then, the difference may consist of the elections of a sealed group.
+      parent.archiveEntries(
+          sharedIndex, ForkArchiver.Outcome.REBUILD, () -> removeParent(parentId));
+    }
   }
 
   /** Returns the groups whose replica has applied its split. */
@@ -73,7 +138,7 @@ public final class ReplicaSplits {
   }
 
   /** Returns null unless the parent's replica has tables, and all loops have started. */
-  private @Nullable GroupMember findParent(PartitionSplit split) {
+  @Nullable GroupMember findParent(PartitionSplit split) {
     GroupMember parent = findMember(split.parentId());
     return parent != null
             && parent.replica.isLoaded()
@@ -84,7 +149,7 @@ public final class ReplicaSplits {
   }
 
   /** Returns whether the child's tables are ready. */
-  private boolean buildChild(GroupMember parent, ChildBuilder.Target child) {
+  boolean buildChild(GroupMember parent, ChildBuilder.Target child) {
     if (hasEntries(child.id())) {
       return true;
     } else if (!host.continuity.reserveSlot(child.id())) {
@@ -102,7 +167,7 @@ public final class ReplicaSplits {
     return builder.isReady();
   }
 
-  private @Nullable GroupMember findMember(int groupId) {
+  @Nullable GroupMember findMember(int groupId) {
     ReplicaGroup group = host.groups.get(groupId);
     return group == null ? null : group.getMember();
   }

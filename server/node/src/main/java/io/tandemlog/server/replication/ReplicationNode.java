@@ -63,7 +63,7 @@ public final class ReplicationNode {
 
   private final List<LoopSlot> slots = new ArrayList<>();
   private final SharedLog log;
-  private final LostReplicas lostReplicas;
+  final LostReplicas lostReplicas;
   private final LogRange replayedRange;
   private boolean hasReplayedDamage;
   private final MirroringStore store;
@@ -114,6 +114,8 @@ public final class ReplicationNode {
           LoopSlot slot = getSlot(groupId);
           GroupState state = lostReplicas.createState(store, groupId, slot.budget, checkpoint);
           state.importPosition = ReplicationTables.readImportPosition(store, groupId);
+          state.lastEntryBeforeDamage = ReplicationTables.readEntryBeforeDamage(store, groupId);
+          state.isDamageStored = state.lastEntryBeforeDamage != null;
           slot.recovered.put(groupId, state);
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);

@@ -187,6 +187,49 @@ class LogForkTest {
     fixture.assertAllRecordsRemain();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkedReplicaOfAParentIsSavedBeforeItsRemoval(boolean isReplaced) {
+    commitAndRevert();
+    if (isReplaced) {
+      cluster.addNode().start();
+    }
+    fixture.forgetLastCommit();
+    continueBeyondRebuildDelay();
+    splitAllPartitions();
+    intact.start();
+    fixture.waitUntilHealthy();
+    fixture.runFor(5 * SECOND);
+
+    assertIntactNodeHasSavedItsEntries();
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void replicaThatHasOnlyMissedASplitSavesNothing() {
+    fixture.commitRecords();
+    intact.kill();
+    List.of(reverted, lagging).forEach(SimulatedNode::kill);
+    continueBeyondRebuildDelay();
+    splitAllPartitions();
+    intact.start();
+    fixture.waitUntilHealthy();
+    fixture.runFor(5 * SECOND);
+
+    assertThat(intact.getReplicaStatuses()).noneMatch(status -> status.groupId() < 4);
+    assertThat(intact.getDisk().getStorage().getForkFiles()).isEmpty();
+  }
+
+  private void splitAllPartitions() {
+    for (int id : List.of(0, 1, 2, 3)) {
+      if (cluster.getPartitions().containsId(id)) {
+        fixture.runCommand(lagging, "split", "{\"partition\":" + id + "}");
+        cluster.waitUntil("the split", () -> !cluster.getPartitions().containsId(id));
+      }
+    }
+    fixture.runFor(5 * SECOND);
+  }
+
   /** The streams of the leader's side are shorter than the holder's, or have other records. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2})

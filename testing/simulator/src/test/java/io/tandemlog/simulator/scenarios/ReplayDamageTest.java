@@ -362,6 +362,21 @@ class ReplayDamageTest {
     assertOnlyOperatorEndsWait(2);
   }
 
+  /** The first restart replays the damage again, and the later ones start behind it. */
+  @Test
+  void restartsForgetNoDamageBesideAnOldDisk() {
+    damageLastEntryAndRollBackItsOtherHolder(0b11);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(SECOND);
+    scenario.restartNode(leader);
+    scenario.runFor(3 * cluster.getSettings().replication().checkpointInterval().toNanos());
+    scenario.restartNode(leader);
+    scenario.runFor(10 * SECOND);
+    leader.powerOff();
+
+    assertOnlyOperatorEndsWait(2);
+  }
+
   /** Both holders reboot, so no continuity file names the entry. */
   private void damageLastEntryAndRollBackItsOtherHolder(int mask) {
     third.kill();

@@ -6,6 +6,7 @@ import static io.tandemlog.simulator.scenarios.SplitScenario.STREAMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.StoredMetadata;
 import io.tandemlog.server.control.routing.LoopView;
@@ -18,6 +19,7 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +78,33 @@ class SplitRecoveryTest {
   }
 
   @Test
+  void keyFromBeforeASplitNoticesTheRecoveryOfTheSibling() {
+    startCluster(3, 1);
+    List<Transaction.Builder> exchanges =
+        STREAMS.stream()
+            .map(
+                sender ->
+                    appendToAll(
+                            "both",
+                            Stream.concat(Stream.of(sender), STREAMS.stream())
+                                .distinct()
+                                .toArray(String[]::new))
+                        .idempotencyKey("both"))
+            .toList();
+    exchanges.forEach(exchange -> split.scenario.commit(split.client, exchange));
+    split.split(0);
+    SimulatedNode survivor = cluster.getNode(0);
+    List.of(1, 2).forEach(cluster::allowHistoryChange);
+    recoverCluster(loseNodes(split.scenario.listOtherNodes(survivor)), 2);
+
+    assertThat(exchanges)
+        .allMatch(
+            exchange ->
+                split.scenario.awaitError(split.client.commit(exchange.build())).getCode()
+                    == ErrorCode.HISTORY_CHANGED);
+  }
+
+  @Test
   void ancestorFinishesTheTransactionsThatItsLogHasLeftOpen() {
     startCluster(3, 2);
     SimulatedNode survivor = cluster.getNode(0);
@@ -96,10 +125,12 @@ class SplitRecoveryTest {
     restartUntilSplitIsKnown(survivor, snapshot);
     recoverCluster(loseNodes(split.scenario.listOtherNodes(survivor)), 2);
 
+    // The key is known, and its transaction now spans two recovered partitions.
+    assertThat(split.scenario.awaitError(split.client.commit(local.build())))
+        .hasMessageContaining("HISTORY_CHANGED: the transaction committed");
     for (String stream : ownStreams) {
       assertThat(split.scenario.readTexts(stream)).containsExactly("first", "open");
     }
-    assertThat(split.scenario.commit(split.client, local).isDuplicate()).isTrue();
   }
 
   @ParameterizedTest

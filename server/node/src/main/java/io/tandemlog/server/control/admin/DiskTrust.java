@@ -22,6 +22,7 @@ import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.replication.ReplicationHost;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -159,7 +160,26 @@ public final class DiskTrust {
               + " has lost synced data, and cannot be trusted; start the awaited nodes, or see \"tandem partition recover --help\"");
     }
     checkNoReplicaIsHalted(status, nodeIds);
+    checkNoSplitIsEnding(status);
     return Action.ofResult(new JsonObject().put("trusted", arguments.get("starts") != null));
+  }
+
+  /**
+   * A parent that can elect a leader either serves soon, or turns out to be sealed. Its children
+   * then inherit no proof from after the split, and need steps of their own.
+   */
+  private static void checkNoSplitIsEnding(ClusterStatus status) {
+    for (PartitionSplit split : status.listPendingSplits()) {
+      int parentId = split.parentId();
+      Map<Integer, ReplicaReport> parents = status.getReplicas(parentId);
+      if (status.getMetadata().containsGroup(parentId)
+          && status.getLeader(parentId) == ClusterView.NO_NODE
+          && Electability.findLatestConfiguration(parents)
+              .hasQuorum(id -> parents.containsKey(id) && parents.get(id).hasProof())) {
+        throw CommandException.ofUnavailable(
+            "partition " + parentId + " has not elected a leader or finished its split yet");
+      }
+    }
   }
 
   /** Called when no step is left, so a replica that is still halted has no majority beside it. */

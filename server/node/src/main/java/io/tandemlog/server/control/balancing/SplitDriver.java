@@ -13,6 +13,8 @@ import io.tandemlog.server.replication.ReplicaSplits;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class SplitDriver {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long READY_TIMEOUT_NANOS = 5 * TICK_NANOS;
   private static final int STALL_TICK_COUNT = 100;
+  private static final int REPLAY_TICK_COUNT = 30;
 
   /** Tells the parent's leader that its sender has the tables of the children. */
   private static final MessageType<MessageType.Empty> SPLIT_READY =
@@ -37,6 +40,7 @@ public final class SplitDriver {
   private final LoopView view;
   private final ReplicationHost host;
   private final ReplicaSplits splits;
+  private final ParentRemover remover;
   private final LoopContext context;
   private final Consumer<SplitReport> reporter;
 
@@ -48,6 +52,9 @@ public final class SplitDriver {
   /** For how many ticks in a row each sealed parent has had no leader, and its children have. */
   private final Int2IntOpenHashMap leaderlessTickCounts = new Int2IntOpenHashMap();
 
+  /** For how many ticks in a row a child that has lost its tables here has had no leader. */
+  private int lossTickCount;
+
   private record Member(int groupId, int nodeId) {}
 
   public SplitDriver(
@@ -57,6 +64,7 @@ public final class SplitDriver {
     this.context = context;
     this.reporter = reporter;
     splits = host.getSplits();
+    remover = new ParentRemover(view, host, context.messenger());
     context
         .messenger()
         .register(
@@ -108,12 +116,29 @@ public final class SplitDriver {
       PartitionSplit split = partitions.getSplits().findSplit(status.groupId());
       if (split != null && partitions.containsId(split.parentId())) {
         advanceSplit(split, status);
-      } else if (split != null && isReplaced(status, partitions)) {
-        context.counters().increment("split.parent_removed");
-        host.removeReplica(status.groupId());
+      } else if (split != null) {
+        remover.checkReplica(status);
         leaderlessTickCounts.remove(status.groupId());
       }
     }
+    replayAncestors(partitions);
+  }
+
+  /** A leader restores a replica more cheaply, and a starting node needs a moment to find one. */
+  private void replayAncestors(PartitionMap partitions) {
+    IntList lostIds =
+        IntArrayList.toList(
+            splits
+                .listLostIds()
+                .intStream()
+                .filter(
+                    id ->
+                        partitions.containsId(id) && partitions.getSplits().findOrigin(id) != null)
+                .filter(id -> view.getCommittedMetadata().isHostedBy(id, view.getLocalNodeId()))
+                .filter(id -> view.getLeader(id) == ClusterView.NO_NODE));
+    lossTickCount = lostIds.isEmpty() ? 0 : lossTickCount + 1;
+    splits.replayAncestors(
+        partitions.getSplits(), lossTickCount >= REPLAY_TICK_COUNT ? lostIds : IntList.of());
   }
 
   private void advanceSplit(PartitionSplit split, ReplicaStatus status) {
@@ -161,18 +186,5 @@ public final class SplitDriver {
       }
     }
     return null;
-  }
-
-  /** A retired replica that has missed its split may be the last copy, until its successors run. */
-  private boolean isReplaced(ReplicaStatus status, PartitionMap partitions) {
-    return status.lastIndex() == 0
-        || partitions
-            .listOwnerIds(status.groupId())
-            .intStream()
-            .allMatch(
-                id ->
-                    view.getCommittedMetadata().isHostedBy(id, view.getLocalNodeId())
-                        ? splits.hasEntries(id)
-                        : view.getLeader(id) != ClusterView.NO_NODE);
   }
 }

@@ -13,8 +13,10 @@ import java.util.Map;
  *
  * @param lastTimestamps for the id of each recovered partition, the highest timestamp of this
  *     partition's transactions from before that recovery
+ * @param lastRelatedTimestamp the highest of those for a partition that shares an ancestor with
+ *     this one, or -1. A key does not show whether it is from before their split.
  */
-record PeerRecoveries(Map<Integer, Long> lastTimestamps) {
+record PeerRecoveries(Map<Integer, Long> lastTimestamps, long lastRelatedTimestamp) {
   static PeerRecoveries findRecoveries(ClusterView cluster, PartitionState state) {
     Map<Integer, Long> lastTimestamps = new HashMap<>();
     // A key can name a partition that has split since, whose id is below those of its children.
@@ -25,7 +27,15 @@ record PeerRecoveries(Map<Integer, Long> lastTimestamps) {
         lastTimestamps.put(id, state.getLastTimestampBeforeRecovery(number));
       }
     }
-    return new PeerRecoveries(lastTimestamps);
+    return new PeerRecoveries(
+        lastTimestamps,
+        cluster
+            .getPartitions()
+            .listRelatedIds(state.getPartitionId())
+            .intStream()
+            .mapToLong(id -> lastTimestamps.getOrDefault(id, -1L))
+            .max()
+            .orElse(-1));
   }
 
   /** Returns whether any recovery may have followed a transaction with {@code timestamp}. */
@@ -37,6 +47,8 @@ record PeerRecoveries(Map<Integer, Long> lastTimestamps) {
     long[] peerIds = key.peerIds();
     if (lastTimestamps.isEmpty()) {
       return false;
+    } else if (key.timestamp() <= lastRelatedTimestamp) {
+      return true;
     }
     return peerIds == null
         ? hasRecoveryAfter(key.timestamp())

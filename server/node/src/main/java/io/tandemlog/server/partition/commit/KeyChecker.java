@@ -12,10 +12,12 @@ import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.partition.keys.KeyTable;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,15 +150,20 @@ final class KeyChecker {
   /** Returns whether a recovery of another participant may have followed {@code original}. */
   private boolean mayBePartlyLost(Prepare prepare, KeyResult original) {
     int originalNumber = overlay.state.getRecoveryNumberAt(original.timestamp());
-    boolean isBeforeRecovery = overlay.entries.getRecoveryNumber() > originalNumber;
-    if (isBeforeRecovery && original.peerIds() != null) {
-      return overlay.isAnyRecoveredSince(
-          Arrays.stream(original.peerIds()).mapToInt(Math::toIntExact), originalNumber);
+    if (overlay.entries.getRecoveryNumber() <= originalNumber) {
+      return false;
+    } else if (requireNonNull(prepare.getKey()).hasContentOf(original.contentDigest())) {
+      // Unlike the stored peers, these include the partitions that have split from this one since.
+      return overlay.isPeerRecoveredSince(prepare, originalNumber);
     }
-    // Other content does not show which partitions the original had.
-    return isBeforeRecovery
-        && (!requireNonNull(prepare.getKey()).hasContentOf(original.contentDigest())
-            || overlay.isPeerRecoveredSince(prepare, originalNumber));
+    long[] peerIds = original.peerIds();
+    IntList relatedIds =
+        overlay.context.cluster().getPartitions().listRelatedIds(overlay.state.getPartitionId());
+    return peerIds == null
+        || overlay.isAnyRecoveredSince(
+            IntStream.concat(
+                Arrays.stream(peerIds).mapToInt(Math::toIntExact), relatedIds.intStream()),
+            originalNumber);
   }
 
   /** Claims the key of a prepared attempt, if it has one. */

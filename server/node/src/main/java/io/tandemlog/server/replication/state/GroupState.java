@@ -57,8 +57,13 @@ public final class GroupState {
 
   /**
    * The last known entry before that damage, unless the continuity file shows where the log ended.
+   * Each checkpoint stores it while no later entry is known, because later replays start behind the
+   * damage.
    */
   public @Nullable EntryId lastEntryBeforeDamage;
+
+  /** Whether the store may have a {@link #lastEntryBeforeDamage}. */
+  public boolean isDamageStored;
 
   /** Whether the state differs from the last checkpoint. */
   public boolean isDirty;
@@ -130,6 +135,7 @@ public final class GroupState {
   public void onDamageSkipped() {
     hasReplayedDamage = true;
     lastEntryBeforeDamage = getLastKnownEntry();
+    isDirty = true;
   }
 
   /** Returns whether the replay has skipped damage after which no newer entry is known. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.replication.log.EntryLocations;
 import io.tandemlog.server.replication.state.GroupCheckpoint;
@@ -35,7 +36,7 @@ public final class ReplicationTables {
   /** In each group: {@link GroupState#importPosition} and its last snapshot's index, if any. */
   private static final int IMPORT_TABLE = 2;
 
-  /** In each group: its loss mark, unless it has none. */
+  /** In each group: its loss mark and {@link GroupState#lastEntryBeforeDamage}, if it has them. */
   private static final int LOSS_TABLE = 3;
 
   private static final int ENTRIES_PER_CHUNK = 1024;
@@ -138,6 +139,27 @@ public final class ReplicationTables {
     batch.delete(StoreKeys.getTableStart(groupId, LOSS_TABLE));
   }
 
+  public static @Nullable EntryId readEntryBeforeDamage(KeyValueReader store, int groupId) {
+    byte[] value = store.get(getEntryBeforeDamageKey(groupId));
+    if (value == null) {
+      return null;
+    }
+    ByteBuffer input = ByteBuffer.wrap(value);
+    return new EntryId(input.getLong(), input.getLong());
+  }
+
+  /** Deletes the value if {@code entry} is null. Release 0.3.0 never reads its key. */
+  public static void putEntryBeforeDamage(
+      KeyValueStore.Batch batch, int groupId, @Nullable EntryId entry) {
+    if (entry == null) {
+      batch.delete(getEntryBeforeDamageKey(groupId));
+    } else {
+      batch.put(
+          getEntryBeforeDamageKey(groupId),
+          ByteBuffer.allocate(2 * Long.BYTES).putLong(entry.term()).putLong(entry.index()).array());
+    }
+  }
+
   public static boolean hasStateMachineTables(KeyValueReader store, int groupId) {
     return store.containsAny(
         StoreKeys.getTableStart(groupId, StoreKeys.FIRST_STATE_MACHINE_TABLE),
@@ -230,6 +252,10 @@ public final class ReplicationTables {
 
   private static byte[] getSnapshotIndexKey(int groupId) {
     return StoreKeys.getSuccessor(StoreKeys.getTableStart(groupId, IMPORT_TABLE));
+  }
+
+  private static byte[] getEntryBeforeDamageKey(int groupId) {
+    return StoreKeys.getSuccessor(StoreKeys.getTableStart(groupId, LOSS_TABLE));
   }
 
   private static byte[] getReplayPositionKey() {
