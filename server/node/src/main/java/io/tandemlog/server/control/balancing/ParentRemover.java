@@ -38,13 +38,11 @@ final class ParentRemover {
           (image, output) -> RaftCodec.writeLogImage(output, image));
 
   private final LoopView view;
-  private final ReplicationHost host;
   private final ReplicaSplits splits;
   private final Messenger messenger;
 
   ParentRemover(LoopView view, ReplicationHost host, Messenger messenger) {
     this.view = view;
-    this.host = host;
     this.messenger = messenger;
     splits = host.getSplits();
     messenger.register(TERMS_QUERY, this::onQuery);
