@@ -63,6 +63,8 @@ final class BackupAttempt {
     int callCount = BackupContext.MAX_PARALLEL_CALLS;
     int transferCount = context.getTransferCount(cluster);
     return runPhase(callCount, PartitionExport::pinCheckpoint)
+        // The first round only pauses the trims and deletes of clients.
+        .thenCompose(_ -> runPhase(callCount, PartitionExport::readClock))
         .thenCompose(
             _ -> runPhase(callCount, each -> each.readClock().thenAccept(this::raiseTimestamp)))
         .thenCompose(_ -> runPhase(callCount, each -> each.sealPin(inventory)))

@@ -143,6 +143,16 @@ final class BackupModel {
           !trim.isAnswer || trim.nanos >= startNanos || trim.offset <= firstOffset,
           "%s is missing",
           trim);
+      check(
+          !trim.isAnswer
+              || trim.offset <= firstOffset
+              || commits.stream()
+                  .noneMatch(
+                      commit ->
+                          commit.callNanos > trim.nanos
+                              && commit.result.getTimestamp() <= timestamp),
+          "%s is missing, but a later commit of its client is not",
+          trim);
     }
     if (firstOffset > 0) {
       Trim cause =

@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.scenarios;
 
+import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,12 +9,15 @@ import io.tandemlog.backup.BackupCreation;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions, trims and deletes between the phases that fix a backup's timestamp. */
 class BackupTimestampTest extends TwoPartitionFixture {
@@ -77,6 +81,46 @@ class BackupTimestampTest extends TwoPartitionFixture {
 
     assertThat(restored.readTexts(thirdStream)).isEmpty();
     assertHasExchanges(restored, 1);
+  }
+
+  @Test
+  void transactionComesWithTheTrimsAndDeletesThatItsClientHasFinished() {
+    scenario.commit(client, createExchange(1));
+    var backup = steps.operator.createBackup();
+    steps.runUntil((_, request) -> request.hasReadClock());
+    cluster.waitFor(client.trim(sender, 1));
+    cluster.waitFor(client.delete(receiver));
+    scenario.commit(client, appendToAll("erased", thirdStream));
+
+    Scenario restored = finishAndRestore(backup);
+
+    assertThat(restored.readTexts(sender, thirdStream)).containsExactly("erased");
+    assertThat(
+            restored
+                .awaitError(restored.connectClient().commit(appendToAll("", receiver).build()))
+                .getCode())
+        .isEqualTo(ErrorCode.STREAM_DELETED);
+  }
+
+  /** The trim's client has not seen the copy, whose partition has reported its clock already. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void trimBetweenTwoClockReadsNeverComesWithoutAnEarlierCopy(int delaySeconds) {
+    scenario.commit(client, createExchange(1));
+    int trimmedId = cluster.getPartitionId(sender);
+    int[] readCount = {0};
+    var backup = steps.operator.createBackup();
+    steps.runUntil(
+        (id, request) -> request.hasReadClock() && id == trimmedId && ++readCount[0] == 2);
+    scenario.commit(otherClient, appendToAll("copy", receiver));
+    scenario.runFor(delaySeconds * SECOND);
+    var trim = client.trim(sender, 1);
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    assertThat(trim.isDone()).isEqualTo(delaySeconds > 0);
+    Scenario restored = finishAndRestore(backup);
+    assertThat(restored.readTexts(sender)).hasSize(delaySeconds > 0 ? 0 : 1);
+    assertThat(restored.readTexts(sender, receiver)).hasSizeGreaterThanOrEqualTo(2);
   }
 
   @Test

@@ -79,8 +79,12 @@ final class BackupExporter {
         });
   }
 
-  /** Phase 2. The clock covers whatever was visible before a trim of any partition's checkpoint. */
+  /**
+   * Phase 2, which runs twice. The second clock covers whatever was visible before any partition
+   * has paused its removals.
+   */
   void readClock(LeaderCall call, PinId id) {
+    pollPin(call, id, "a majority of its replicas", CheckpointPin::pauseRemovals);
     call.source()
         .getReplica()
         .confirmLeadership(
@@ -89,7 +93,6 @@ final class BackupExporter {
                     .sendResult(
                         BackupResponse.newBuilder()
                             .setClock(call.commits().getDurableTimestamp())));
-    pollPin(call, id, "a majority of its replicas", _ -> {});
   }
 
   /** Phase 3. The entry's ceiling keeps later leaders from proposing at or below the timestamp. */
@@ -108,6 +111,7 @@ final class BackupExporter {
         id,
         "a transaction that is in doubt",
         pin -> {
+          pin.setTimestamp(timestamp, commits.getEntries());
           PartitionImage image = pin.findImage();
           if (image != null) {
             call.responder()
@@ -117,7 +121,9 @@ final class BackupExporter {
                         .setExpiredKeyTimestamp(expiredKeyTimestamp)
                         .setHasKeysBeforeRecovery(
                             image.recoveries.hasRecoveryAfter(expiredKeyTimestamp + 1)));
-          } else if (pin.hasCheckpoint() && commits.isDurableThrough(timestamp)) {
+          } else if (pin.hasCheckpoint()
+              && pin.areRemovalsApplied()
+              && commits.isDurableThrough(timestamp)) {
             pin.sealAt(timestamp);
           }
         });

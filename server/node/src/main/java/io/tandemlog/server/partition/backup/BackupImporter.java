@@ -2,10 +2,8 @@ package io.tandemlog.server.partition.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.netty.buffer.Unpooled;
 import io.tandemlog.archive.schema.BackupResponse;
 import io.tandemlog.archive.schema.ImportRequest;
-import io.tandemlog.archive.schema.RecordRun;
 import io.tandemlog.archive.schema.RestorePart;
 import io.tandemlog.archive.schema.RestoreStage;
 import io.tandemlog.archive.schema.StreamEntry;
@@ -21,9 +19,7 @@ import io.tandemlog.server.messages.BackupCalls;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.index.StreamValueCodec;
-import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.RestoreState;
-import io.tandemlog.server.partition.state.Stream;
 import java.util.Map;
 
 /** One loop's part in a restore: it sends objects to leaders, and its leaders log their parts. */
@@ -95,9 +91,10 @@ final class BackupImporter {
     } else {
       EntryWriter entries = call.commits().getEntries();
       part.getStreamsList().forEach(stream -> logStream(entries, stream));
-      part.getRunsList().forEach(run -> logRecords(entries, call.getState(), run));
       part.getKeysList().forEach(key -> RestoreState.writeKeyRow(entries.addRow(), key));
-      entries.commitRows(call.responder()::sendSuccess);
+      new RunImport(
+              call, part.getRunsList(), () -> entries.commitRows(call.responder()::sendSuccess))
+          .logNextBatches();
       awaitMajority(call);
     }
   }
@@ -135,16 +132,8 @@ final class BackupImporter {
   private static void logStream(EntryWriter entries, StreamEntry stream) {
     StreamName name = new StreamName(stream.getStream().toByteArray());
     byte[] value = StreamValueCodec.encode(StreamEntries.createInitialValue(stream));
+    entries.reserveStreamState(name, value.length);
     RestoreState.writeStreamRow(entries.addRow(), name, value);
-  }
-
-  private static void logRecords(EntryWriter entries, PartitionState state, RecordRun run) {
-    // Trimmed or repeated records have no effect. If the stream is cached, they cost no write.
-    Stream cached = state.getStreams().find(new StreamName(run.getStream().toByteArray()));
-    if (cached == null || cached.getNextOffset() < run.getFirstOffset() + run.getLengthsCount()) {
-      RestoreState.writeRecordsRow(
-          entries.addRow(Unpooled.wrappedBuffer(run.getContent().toByteArray())), run);
-    }
   }
 
   private static void sendProgress(LeaderCall call) {

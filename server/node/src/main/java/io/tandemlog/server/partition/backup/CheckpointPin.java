@@ -9,6 +9,7 @@ import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.partition.commit.EntryWriter;
 import io.tandemlog.server.partition.state.ChangeLog;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.Timelines;
@@ -16,6 +17,7 @@ import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * more.
  */
 final class CheckpointPin implements BackupSource.CheckpointObserver {
+  /** The longest time for which clients' removals wait, if the command is slow or has died. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   final long term;
   long lastUseNanos;
 
@@ -36,6 +41,8 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
   private Runnable unpinRecords = () -> {};
   private Runnable unpinObjects = () -> {};
   private @Nullable PartitionImage image;
+  private long backupTimestamp = -1;
+  private boolean areRemovalsApplied;
   private boolean isSealed;
   private boolean isClosed;
 
@@ -81,12 +88,38 @@ final class CheckpointPin implements BackupSource.CheckpointObserver {
   @Nullable String findProblem() {
     if (changes.isOverflowed()) {
       return "has no memory for the changes since the checkpoint";
+    } else if (changes.hasLateRemoval(backupTimestamp)) {
+      return "has trimmed or deleted a stream while the backup was fixing its timestamp";
     }
     // The changes have no restored rows. A restore imports nothing until all partitions have
     // started it, so one that starts after this seal is in no checkpoint of the backup.
     return !isSealed && source.getState().getRestore().getRestoredBackupId() != restoredBackupId
         ? "has started a restore since the checkpoint"
         : null;
+  }
+
+  /**
+   * A removal that is logged while the clocks are read could get a timestamp at or below the
+   * backup's, and follow another client's transaction above it. The backup could then lack both a
+   * record and its copy.
+   */
+  void pauseRemovals() {
+    if (backupTimestamp < 0) {
+      changes.pauseRemovals(context.loop().getNanos() + MAX_PAUSE_NANOS);
+    }
+  }
+
+  /** The leader's clock has reached {@code timestamp}, so each later removal is above it. */
+  void setTimestamp(long timestamp, EntryWriter entries) {
+    if (backupTimestamp < 0) {
+      backupTimestamp = timestamp;
+      changes.resumeRemovals();
+      entries.commitRemovals(() -> areRemovalsApplied = true);
+    }
+  }
+
+  boolean areRemovalsApplied() {
+    return areRemovalsApplied;
   }
 
   /** Returns null until a worker has finished the seal. */

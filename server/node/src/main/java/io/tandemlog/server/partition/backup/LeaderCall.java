@@ -18,6 +18,10 @@ record LeaderCall(
     return source.getState();
   }
 
+  boolean isLeading() {
+    return commits.equals(source.findCommits());
+  }
+
   void refuseRetryably(String problem) {
     responder.sendError(
         ErrorCode.UNAVAILABLE, "partition " + getState().getPartitionId() + " " + problem);
@@ -48,7 +52,7 @@ record LeaderCall(
     if (responder.isAnswered()) {
       return;
     }
-    if (!commits.equals(source.findCommits())) {
+    if (!isLeading()) {
       refuseRetryably("has changed its leader");
     } else if (context.loop().getNanos() - deadlineNanos >= 0) {
       refuseRetryably("is still waiting for " + awaited);

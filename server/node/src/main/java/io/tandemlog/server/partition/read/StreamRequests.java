@@ -7,6 +7,7 @@ import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.ClusterTime;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
+import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
@@ -166,7 +167,7 @@ public final class StreamRequests {
     if (!refuseIfWriteForbidden(responder, request.tokenVersion(), request.seenTimestamp())) {
       StreamName name = request.name();
       entries.reserveStreamState(name, stream.getCheckpointBytes());
-      Rows.writeTrim(entries.addRemovalRow(request.seenTimestamp()), name, request.offset(), stamp);
+      Rows.writeTrim(addRemovalRow(request.seenTimestamp()), name, request.offset(), stamp);
       entries.commitRows(() -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
     }
   }
@@ -210,7 +211,7 @@ public final class StreamRequests {
     }
     if (!stream.isDeleted()) {
       entries.reserveStreamState(name, stream.getCheckpointBytes());
-      Rows.writeDelete(entries.addRemovalRow(request.seenTimestamp()), name, stamp);
+      Rows.writeDelete(addRemovalRow(request.seenTimestamp()), name, stamp);
     }
     entries.commitRows(
         () -> {
@@ -219,10 +220,19 @@ public final class StreamRequests {
         });
   }
 
+  private ArrayWriter addRemovalRow(long seenTimestamp) {
+    ArrayWriter output = entries.addRemovalRow(seenTimestamp);
+    state.onClientRemoval(commits.getClock().getMicros());
+    return output;
+  }
+
   private boolean refuseIfWriteForbidden(
       RequestResponder<?> responder, long tokenVersion, long seenTimestamp) {
     String refusal = replica.findWriteRefusal(tokenVersion);
     refusal = refusal != null ? refusal : commits.getClock().checkSeenTimestamp(seenTimestamp);
+    if (refusal == null && state.areRemovalsPaused(context.loop().getNanos())) {
+      refusal = "a backup is fixing its timestamp";
+    }
     if (refusal != null) {
       responder.sendError(ErrorCode.UNAVAILABLE, refusal);
     }

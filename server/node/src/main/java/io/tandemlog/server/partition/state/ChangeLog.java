@@ -10,11 +10,11 @@ import io.tandemlog.server.partition.keys.KeyResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The publications, expiries and idempotency keys that a replica applies after one of its
- * checkpoints. It has no delete, and only the trims of those. Once it is detached from its state,
- * any thread may read it.
+ * The publications, removals and idempotency keys that a replica applies after one of its
+ * checkpoints. Once it is detached from its state, any thread may read it.
  */
 public final class ChangeLog {
   /** The objects of one element, and its entry in an index by stream. */
@@ -28,8 +28,13 @@ public final class ChangeLog {
   private long chargedBytes;
   private boolean isOverflowed;
 
+  /** Null unless the backup is fixing its timestamp. */
+  private @Nullable Long pauseEndNanos;
+
+  private long firstLateRemovalTimestamp = Long.MAX_VALUE;
+
   /**
-   * One stream's part of a transaction, or its expiry.
+   * One stream's part of a transaction, or its trim, delete or expiry.
    *
    * @param attributes the stream's afterwards
    * @param trimOffset the offset of {@code trimBoundary}, or {@link StreamChanges#NO_TRIM}
@@ -87,6 +92,33 @@ public final class ChangeLog {
     return isOverflowed;
   }
 
+  /**
+   * Makes clients' trims and deletes wait until {@link #resumeRemovals}, or at most until {@code
+   * endNanos}. A repeated call does not prolong that.
+   */
+  public void pauseRemovals(long endNanos) {
+    pauseEndNanos = pauseEndNanos != null ? pauseEndNanos : Long.valueOf(endNanos);
+  }
+
+  public void resumeRemovals() {
+    pauseEndNanos = null;
+  }
+
+  /** Returns whether a client's removal at or below {@code timestamp} has outlasted the pause. */
+  public boolean hasLateRemoval(long timestamp) {
+    return firstLateRemovalTimestamp <= timestamp;
+  }
+
+  boolean areRemovalsPaused(long nowNanos) {
+    return pauseEndNanos != null && nowNanos - pauseEndNanos < 0;
+  }
+
+  void onClientRemoval(long timestamp) {
+    if (pauseEndNanos != null) {
+      firstLateRemovalTimestamp = Math.min(firstLateRemovalTimestamp, timestamp);
+    }
+  }
+
   public void releaseBudget() {
     budget.releaseBytes(chargedBytes);
     chargedBytes = 0;
@@ -106,7 +138,8 @@ public final class ChangeLog {
     }
   }
 
-  void addExpiry(Stream stream, long timestamp) {
+  /** {@code stream} has its state after the trim, the delete or the expiry. */
+  void addRemoval(Stream stream, long timestamp, boolean isExpiry) {
     addPublication(
         new Publication(
             stream.getBytes(),
@@ -114,9 +147,9 @@ public final class ChangeLog {
             new IndexChunk(stream.nextOffset, 0),
             List.of(),
             stream.attributes,
-            stream.nextOffset,
+            stream.firstOffset,
             stream.trimBoundary,
-            /* isExpiry= */ true));
+            isExpiry));
   }
 
   void addKey(byte[] scopedName, KeyResult result) {

@@ -236,11 +236,15 @@ public final class EntryApplier {
         case Rows.PUBLISH -> applyPublish(rows, streams.get(streamIndex++));
         case Rows.TRIM -> {
           input.skipBytes(input.readVarintAsInt());
-          state.trimStream(streams.get(streamIndex++), input.readVarint(), readStamp(rows));
+          Stream stream = streams.get(streamIndex++);
+          state.trimStream(stream, input.readVarint(), readStamp(rows));
+          state.logRemoval(stream, /* isExpiry= */ false);
         }
         case Rows.DELETE -> {
           input.skipBytes(input.readVarintAsInt());
-          state.deleteStream(streams.get(streamIndex++), readStamp(rows));
+          Stream stream = streams.get(streamIndex++);
+          state.deleteStream(stream, readStamp(rows));
+          state.logRemoval(stream, /* isExpiry= */ false);
         }
         case Rows.EXPIRE -> {
           input.skipBytes(input.readVarintAsInt());

@@ -222,6 +222,16 @@ public final class PartitionState {
     changeLogs.add(log);
   }
 
+  /** See {@link ChangeLog#pauseRemovals}. */
+  public boolean areRemovalsPaused(long nowNanos) {
+    return changeLogs.stream().anyMatch(log -> log.areRemovalsPaused(nowNanos));
+  }
+
+  /** The leader has logged a client's trim or delete, at {@code timestamp} or later. */
+  public void onClientRemoval(long timestamp) {
+    changeLogs.forEach(log -> log.onClientRemoval(timestamp));
+  }
+
   public void detachChangeLog(ChangeLog log) {
     changeLogs.remove(log);
   }
@@ -350,9 +360,14 @@ public final class PartitionState {
           new RecordStamp(stream.lastTimestamp, stream.lastOrdinal, stream.lastChecksum));
       streams.clearCursors(stream);
       streams.setAttributes(stream, stream.attributes.toExpired(stream.nextOffset));
-      changeLogs.forEach(log -> log.addExpiry(stream, clock));
+      logRemoval(stream, /* isExpiry= */ true);
       observer.onTailChanged(stream);
     }
+  }
+
+  /** A removal has the timestamp of its entry. */
+  void logRemoval(Stream stream, boolean isExpiry) {
+    changeLogs.forEach(log -> log.addRemoval(stream, clock, isExpiry));
   }
 
   void setTimelines(Timelines newTimelines) {
