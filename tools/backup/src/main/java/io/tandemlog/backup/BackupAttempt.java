@@ -29,6 +29,7 @@ final class BackupAttempt {
 
   private long doneBytes;
   private long totalBytes;
+  private boolean isTotalKnown;
   private boolean hasFailed;
   private boolean hasEnded;
 
@@ -71,6 +72,7 @@ final class BackupAttempt {
         .thenCompose(_ -> new ClusterRules(context).addRules(header))
         .thenAccept(withRules -> header = withRules)
         .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportStreams))
+        .thenRun(() -> isTotalKnown = true)
         // Otherwise the end could wait for one node alone.
         .thenRun(() -> partitions.sort(Comparator.comparingLong(each -> -each.getUncoveredBytes())))
         .thenCompose(_ -> runPhase(transferCount, PartitionExport::exportRecordsAndKeys))
@@ -92,6 +94,11 @@ final class BackupAttempt {
         .setDoneBytes(doneBytes)
         .setTotalBytes(totalBytes)
         .setTimestamp(header.getTimestamp());
+  }
+
+  /** Returns the bytes of records that the target lacks, or {@link Long#MAX_VALUE} if unknown. */
+  long getRemainingBytes() {
+    return isTotalKnown ? totalBytes - doneBytes : Long.MAX_VALUE;
   }
 
   /** Returns whether a partition has failed, so that the others should stop. */

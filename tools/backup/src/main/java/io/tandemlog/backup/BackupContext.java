@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,26 +62,34 @@ public record BackupContext(
    * a lost claim or a split.
    *
    * @param notice starts the message about each repeat
+   * @param hasProgressed whether the attempt that has just failed has brought the end nearer, so
+   *     that it does not count
    */
   <T> CompletableFuture<T> runAttempts(
-      String notice, Function<BackupResponse, CompletableFuture<T>> attempt) {
-    return runAttempts(notice, attempt, MAX_ATTEMPT_COUNT);
+      String notice,
+      Function<BackupResponse, CompletableFuture<T>> attempt,
+      BooleanSupplier hasProgressed) {
+    return runAttempts(notice, attempt, hasProgressed, MAX_ATTEMPT_COUNT);
   }
 
   private <T> CompletableFuture<T> runAttempts(
-      String notice, Function<BackupResponse, CompletableFuture<T>> attempt, int remainingCount) {
+      String notice,
+      Function<BackupResponse, CompletableFuture<T>> attempt,
+      BooleanSupplier hasProgressed,
+      int remainingCount) {
     return callNode(0, BackupRoute.GATEWAY, BackupRequest.newBuilder().setDescribeCluster(true))
         .thenCompose(attempt)
         .exceptionallyCompose(
             failure -> {
               Throwable cause = failure.getCause();
-              if (remainingCount > 1
+              int nextCount = hasProgressed.getAsBoolean() ? MAX_ATTEMPT_COUNT : remainingCount - 1;
+              if (nextCount > 0
                   && (cause instanceof ClaimLostException
                       || (cause instanceof TandemException error
                           && error.getCode() == ErrorCode.EXPIRED))) {
                 progress.onNotice(notice + " after " + cause.getMessage());
                 return sleepFor(RETRY_DELAY)
-                    .thenCompose(_ -> runAttempts(notice, attempt, remainingCount - 1));
+                    .thenCompose(_ -> runAttempts(notice, attempt, hasProgressed, nextCount));
               }
               return CompletableFuture.failedFuture(failure);
             });

@@ -16,6 +16,10 @@ public final class BackupCreation {
   private @Nullable BackupClaim lastClaim;
   private boolean isSampleChecked;
   private long storedBytes;
+  private long lowestRemainingBytes = Long.MAX_VALUE;
+
+  /** Whether the last attempt has left fewer bytes to store than every earlier one. */
+  private boolean hasProgressed;
 
   /** {@code addedBytes} counts the objects that this command has stored. */
   public record Result(BackupManifest manifest, long addedBytes) {}
@@ -30,28 +34,38 @@ public final class BackupCreation {
     return context.startOnLoop(
         () ->
             context
-                .runAttempts("continuing at a later timestamp", creation::runAttempt)
+                .runAttempts(
+                    "continuing at a later timestamp",
+                    creation::runAttempt,
+                    () -> creation.hasProgressed)
                 .thenApply(manifest -> new Result(manifest, creation.storedBytes)));
   }
 
   private CompletableFuture<BackupManifest> runAttempt(BackupResponse cluster) {
+    hasProgressed = false;
     long claimId = context.loop().getRandom().nextLong();
     return context
         .runBlocking(() -> renewClaim(cluster.getClusterId(), claimId))
         .thenCompose(
             claim ->
                 readInventory(cluster.getClusterId())
-                    .thenCompose(
-                        inventory ->
-                            new BackupAttempt(
-                                    context,
-                                    cluster,
-                                    claim.number(),
-                                    inventory,
-                                    bytes -> storedBytes += bytes)
-                                .runPhases())
+                    .thenCompose(inventory -> runPhases(cluster, claim, inventory))
                     .thenCompose(
                         manifest -> context.runBlocking(() -> completeBackup(claim, manifest))));
+  }
+
+  private CompletableFuture<BackupManifest> runPhases(
+      BackupResponse cluster, BackupClaim claim, Inventory inventory) {
+    BackupAttempt attempt =
+        new BackupAttempt(
+            context, cluster, claim.number(), inventory, bytes -> storedBytes += bytes);
+    return attempt
+        .runPhases()
+        .whenComplete(
+            (_, _) -> {
+              hasProgressed = attempt.getRemainingBytes() < lowestRemainingBytes;
+              lowestRemainingBytes = Math.min(lowestRemainingBytes, attempt.getRemainingBytes());
+            });
   }
 
   /** A later attempt keeps the number, unless another command has taken a higher one. Blocks. */

@@ -62,7 +62,8 @@ public final class BackupRestore {
                     manifest ->
                         context.runAttempts(
                             "starting again",
-                            cluster -> new BackupRestore(context, manifest, cluster).runSteps())));
+                            cluster -> new BackupRestore(context, manifest, cluster).runSteps(),
+                            () -> false)));
   }
 
   private CompletableFuture<BackupManifest> runSteps() {

@@ -73,6 +73,23 @@ class BackupCreationTest extends BackupFixture {
   }
 
   @Test
+  void backupThatProgressesContinuesAfterAnyNumberOfLostPins() {
+    appendRounds(200);
+    var backup = steps.operator.createBackup();
+    for (int i = 0; i < 35; i++) {
+      steps.runUntil((_, request) -> request.hasPinCheckpoint());
+      steps.runUntil(BackupFixture::continuesRecords);
+      byte[] release =
+          steps.sentRequests.getLast().toBuilder().setReleasePin(true).build().toByteArray();
+      for (int id : cluster.getPartitions().getIds()) {
+        cluster.waitFor(client.sendBackupRequest(new BackupRoute(id, BackupRoute.LEADER), release));
+      }
+    }
+
+    assertRestoresCurrentState(steps.runToEnd(backup));
+  }
+
+  @Test
   void backupContinuesWithoutAKilledNode() {
     var backup = steps.operator.createBackup();
     steps.runUntil(BackupFixture::continuesRecords);

@@ -2,11 +2,9 @@ package io.tandemlog.simulator.scenarios;
 
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.archive.schema.BackupManifest;
 import io.tandemlog.archive.schema.BackupRequest;
@@ -24,9 +22,8 @@ import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.BackupOperator;
-import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.simulator.cluster.LogContents;
 import io.tandemlog.simulator.runtime.SimulatedHost;
-import io.tandemlog.storage.SharedLog;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -369,24 +366,10 @@ class BackupRestoreTest extends BackupFixture {
     cluster.waitFor(client.delete("deleted"));
     steps.runToEnd(startRestore());
 
-    StringBuilder logs = new StringBuilder();
-    for (SimulatedNode node : restored.cluster.getNodes()) {
-      SharedLog.RecordVisitor visitor =
-          new SharedLog.RecordVisitor() {
-            @Override
-            public void visitRecord(long position, ByteBuf record) {
-              logs.append(record.toString(ISO_8859_1));
-            }
-
-            @Override
-            public void visitDamage(long start, long end) {}
-          };
-      var scan = node.getDisk().getStorage().getLog().openScan(0, visitor);
-      while (scan.getRemainingBytes() > 0) {
-        scan.verifyNextPart();
-      }
-    }
-    assertThat(List.of(logs.indexOf("<kept>") >= 0, logs.indexOf("<removed>") >= 0))
-        .containsExactly(true, false);
+    assertThat(
+            restored.cluster.getNodes().stream()
+                .flatMap(node -> LogContents.read(node.getDisk().getStorage()).records().stream()))
+        .anyMatch(record -> record.containsText("<kept>"))
+        .noneMatch(record -> record.containsText("<removed>"));
   }
 }

@@ -127,7 +127,7 @@ class SplitRecoveryTest {
 
     // The key is known, and its transaction now spans two recovered partitions.
     assertThat(split.scenario.awaitError(split.client.commit(local.build())))
-        .hasMessageContaining("HISTORY_CHANGED: the transaction committed");
+        .hasMessageContaining("the transaction committed, but one of its partitions was recovered");
     for (String stream : ownStreams) {
       assertThat(split.scenario.readTexts(stream)).containsExactly("first", "open");
     }
