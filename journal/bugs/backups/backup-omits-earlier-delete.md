@@ -8,6 +8,6 @@
 
 **Fix.** It has them, with their entries' timestamps. That alone would break the older invariant: with skewed clocks, a trim could be below the timestamp, and another client's earlier copy of the record above it. No choice of a timestamp avoids that while removals go on. So leaders refuse clients' removals from a first round of phase 2 until the seal, for at most 2 s. A removal after those 2 s that falls within the backup ends the attempt.
 
-**Tests.** Two tests in `BackupTimestampTest`, a check in the simulator's `BackupModel`, and `backup/backup_omits_earlier_delete.py`.
+**Tests.** Two tests in `BackupTimestampTest`, a check in the simulator's `BackupModel`, and `operator/backup_omits_earlier_delete.py`.
 
 **Cost.** A backup has one more round of requests, and clients retry their trims and deletes during two rounds. We did not measure that delay.

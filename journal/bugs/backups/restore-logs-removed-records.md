@@ -8,6 +8,6 @@
 
 **Fix.** `RunImport` loads each run's stream, and logs only the records from its next offset on. It also reserves the stream's state, which the import had omitted.
 
-**Tests.** `BackupRestoreTest.recordsThatWereRemovedAfterAnEarlierBackupReachNoLog` and `backup/restore_keeps_deleted_bytes.py`.
+**Tests.** `BackupRestoreTest.recordsThatWereRemovedAfterAnEarlierBackupReachNoLog` and `operator/restore_keeps_deleted_bytes.py`.
 
 **Cost.** The leader loads a cold stream before it logs the row, instead of before it applies it. We did not measure the rate.

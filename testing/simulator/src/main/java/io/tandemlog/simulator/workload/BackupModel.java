@@ -6,7 +6,9 @@ import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.TandemException;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
@@ -15,6 +17,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -96,10 +100,33 @@ final class BackupModel {
         .limit(CHECKED_KEY_COUNT + commits.size() / 16L)
         .forEach(
             commit ->
-                checkKey(
-                    commit,
-                    cluster.waitFor(client.commit(createTransaction(commit.id, commit.streams))),
-                    timestamp));
+                cluster
+                    .waitFor(repeatCommit(client, commit, backup))
+                    .ifPresent(repeated -> checkKey(commit, repeated, timestamp)));
+  }
+
+  /** A key from before a recovery in the source gets no offsets, as it does there. */
+  private static CompletableFuture<Optional<CommitResult>> repeatCommit(
+      TandemClient client, Commit commit, BackupManifest backup) {
+    boolean mayBePartlyLost =
+        commit.result.getTimestamp() <= backup.getTimestamp()
+            && backup.getPartitionsList().stream()
+                .anyMatch(partition -> partition.getHistory().getRecoveryNumber() > 0);
+    return client
+        .commit(createTransaction(commit.id, commit.streams))
+        .handle(
+            (result, failure) -> {
+              if (failure == null) {
+                return Optional.of(result);
+              }
+              check(
+                  mayBePartlyLost
+                      && TandemException.unwrap(failure).getCode() == ErrorCode.HISTORY_CHANGED,
+                  "a repeat of %s failed with %s",
+                  commit,
+                  failure);
+              return Optional.empty();
+            });
   }
 
   private static void checkRecord(

@@ -11,8 +11,9 @@ import sys
 from tools_rig import DefaultCluster, loopback
 
 # isort: split
-import tandemlog
 from rigs.common import log_step
+
+import tandemlog
 from tandemlog import Transaction
 
 BACKUP_COUNT = 3

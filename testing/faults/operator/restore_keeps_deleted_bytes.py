@@ -4,15 +4,15 @@ The records are in the first backup, and are removed before the second, which is
 cluster must erase them within `erase-deadline`, or warn. `--control` takes no first backup.
 """
 
-import asyncio
 import base64
 import os
 
 from tools_rig import DefaultCluster, loopback
 
 # isort: split
-import tandemlog
 from rigs.common import log_step, wait_until
+
+import tandemlog
 from tandemlog import Transaction
 
 ERASE_DEADLINE_SECONDS = 30
