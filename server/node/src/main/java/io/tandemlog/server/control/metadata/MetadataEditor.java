@@ -199,7 +199,6 @@ public final class MetadataEditor {
     }
   }
 
-  /** Replaces the hash rule, unless it differs from {@code expected}. */
   /** Changes nothing if the cluster of {@code id} has an archive already. */
   public void setArchiveId(ArchiveId id) {
     if (!archiveId.isCommittedBy(id.incarnationId())) {
@@ -208,6 +207,7 @@ public final class MetadataEditor {
     }
   }
 
+  /** Replaces the hash rule, unless it differs from {@code expected}. */
   public void replaceHashRule(HashRule expected, HashRule replacement) {
     if (partitions.getHashRule() == expected) {
       partitions = partitions.withHashRule(replacement);
