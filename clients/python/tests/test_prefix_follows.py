@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from assertions import assert_error
-from fake_gateway import FakeGateway
+from fake_gateway import FakeGateway, encode_error
 from local_cluster import run_tandem
 from tandemlog import (
     Ended,
@@ -17,7 +17,16 @@ from tandemlog import (
     _subscription,
     _watches,
 )
-from tandemlog._wire import WATCH_CLOSE, WATCH_NAMES, WATCH_OPEN, encode_string, encode_varints
+from tandemlog._wire import (
+    FOLLOW_CLOSE,
+    FOLLOW_ENDED,
+    FOLLOW_OPEN,
+    WATCH_CLOSE,
+    WATCH_NAMES,
+    WATCH_OPEN,
+    encode_string,
+    encode_varints,
+)
 
 
 async def append_records(client, *streams):
@@ -155,6 +164,36 @@ async def test_ended_stream_is_checked_after_each_change_of_history(cluster, cli
         assert (await next_event).error.code == ErrorCode.HISTORY_CHANGED
 
 
+async def test_refusal_at_the_limit_is_final_only_if_no_follow_has_ended_since(
+    cluster, client, announce_name, monkeypatch
+):
+    refused_streams = []
+    on_frame = FakeGateway._on_frame
+
+    def refuse_follows(gateway, kind, body):
+        if kind == FOLLOW_CLOSE:
+            return None
+        if kind != FOLLOW_OPEN:
+            return on_frame(gateway, kind, body)
+        follow_id = body.read_varint()
+        refused_streams.append(body.read_string())
+        code = ErrorCode.LIMIT_EXCEEDED
+        if refused_streams.count("deleted") == 2 and refused_streams[-1] == "deleted":
+            code = ErrorCode.STREAM_DELETED
+        return gateway.send_frame(FOLLOW_ENDED, encode_varints(follow_id) + encode_error(code))
+
+    monkeypatch.setattr(FakeGateway, "_on_frame", refuse_follows)
+    follow = client.follow_prefix("", positions={"deleted": 1, "refused": 1, "also refused": 1})
+    events = follow.iterate_events()
+    async with asyncio.timeout(30):
+        ends = [await anext(events) for _ in range(3)]
+    assert {end.stream: end.error.code for end in ends} == {
+        "deleted": ErrorCode.STREAM_DELETED,
+        "refused": ErrorCode.LIMIT_EXCEEDED,
+        "also refused": ErrorCode.LIMIT_EXCEEDED,
+    }
+
+
 async def test_listing_requests_its_pages_before_the_loop_needs_them(real_client):
     await append_records(real_client, "ahead/a", "ahead/b", "ahead/c")
     listing = real_client.list_streams("ahead/", page_size=1)
@@ -169,6 +208,9 @@ async def test_listing_requests_its_pages_before_the_loop_needs_them(real_client
 async def test_refuses_invalid_arguments(real_client):
     with pytest.raises(TandemError, match="would skip records"):
         real_client.follow_prefix("a/", Position.tail(), positions={"a/b": 0})
+    for start in ("last:1", "time:-5s"):
+        with pytest.raises(TandemError, match="would skip records"):
+            real_client.follow_prefix("a/", Position.parse(start), positions={})
     with pytest.raises(TandemError, match="lacks the prefix"):
         real_client.follow_prefix("a/", positions={"b": 0})
 

@@ -18,6 +18,13 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   readonly #checkedOffsets = new Map<string, number>();
   /** The streams that existed at the start, and whose follows have neither opened nor ended. */
   readonly #unopenedStreams = new Set<string>();
+  /** The streams whose follows have been neither opened nor refused. */
+  readonly #unansweredStreams = new Set<string>();
+  /** The follows that were refused at the limit on follows, and will open again. */
+  readonly #deferredSubscriptions = new Set<Subscription>();
+  /** The number of follows that have ended otherwise, and that number at each latest retry. */
+  #endedCount = 0;
+  readonly #endedCountsAtRetry = new WeakMap<Subscription, number>();
 
   /** @internal */
   constructor(
@@ -57,6 +64,7 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   /** @internal */
   override addEvent(event: FollowEvent, frameBytes?: number, onTaken?: () => void): void {
     if (event.type !== "record") {
+      if (this.#unansweredStreams.delete(event.stream)) this.#retryIfAllAnswered();
       if (this.#unopenedStreams.delete(event.stream)) this.#reportIfOpened();
       if (this.#checkedOffsets.has(event.stream)) return;
     }
@@ -66,6 +74,19 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   /** @internal */
   onEnded(subscription: Subscription, error: TandemError): void {
     const stream = subscription.stream;
+    if (error.code !== "LIMIT_EXCEEDED" || subscription.history) {
+      this.#endedCount++;
+      this.#retryDeferred();
+    } else if (
+      this.#unansweredStreams.size > 1 ||
+      this.#endedCountsAtRetry.get(subscription) !== this.#endedCount
+    ) {
+      // Closed and deleted streams hold the room only briefly, so they may have released it.
+      this.#unansweredStreams.delete(stream);
+      this.#deferredSubscriptions.add(subscription);
+      this.#retryIfAllAnswered();
+      return;
+    }
     const isEndOfStream = error.code === "STREAM_CLOSED" || error.code === "STREAM_DELETED";
     const isRepeated =
       isEndOfStream && this.#checkedOffsets.get(stream) === subscription.start.value;
@@ -85,6 +106,20 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
     for (const subscription of this.#subscriptions.values())
       this.context.subscriptions.closeSubscription(subscription);
     this.#subscriptions.clear();
+    this.#deferredSubscriptions.clear();
+  }
+
+  #retryIfAllAnswered(): void {
+    if (this.#unansweredStreams.size === 0) this.#retryDeferred();
+  }
+
+  #retryDeferred(): void {
+    const [subscription] = this.#deferredSubscriptions;
+    if (!subscription) return;
+    this.#deferredSubscriptions.delete(subscription);
+    this.#endedCountsAtRetry.set(subscription, this.#endedCount);
+    this.#unansweredStreams.add(subscription.stream);
+    this.context.subscriptions.openSubscription(subscription);
   }
 
   #reportIfOpened(): void {
@@ -117,6 +152,7 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   #openStream(stream: string, start: Start): void {
     const subscription = new Subscription(this, stream, start);
     this.#subscriptions.set(stream, subscription);
+    this.#unansweredStreams.add(stream);
     this.context.subscriptions.openSubscription(subscription);
   }
 }

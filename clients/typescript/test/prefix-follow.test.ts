@@ -145,6 +145,23 @@ test("an ended stream is checked after each change of history", async () => {
   assert.deepEqual(events, ["opened", "record", "STREAM_CLOSED", "HISTORY_CHANGED"]);
 });
 
+test("a refusal at the limit is final only if no follow has ended since", async () => {
+  const gateway = new ScriptedGateway();
+  const follow = gateway.followPrefix("earliest");
+  gateway.announceNames(["closed", "refused"], 0);
+  const [closed, refused] = gateway.follows.values();
+  assert.ok(closed && refused);
+  gateway.endFollow(refused, "LIMIT_EXCEEDED");
+  gateway.endFollow(closed, "STREAM_CLOSED");
+  gateway.endFollow(gateway.getOnlyFollow(), "LIMIT_EXCEEDED");
+
+  const events: string[] = [];
+  for await (const event of follow) {
+    if (event.type === "ended" && events.push(event.error.code) === 2) break;
+  }
+  assert.deepEqual(events, ["STREAM_CLOSED", "LIMIT_EXCEEDED"]);
+});
+
 test("streams with endless backlogs take turns", async () => {
   const gateway = new ScriptedGateway();
   // The buffer holds the credit of three streams, and half of it that of one and a half.

@@ -16,4 +16,4 @@ The gateway announces the start offset. At format level 2 the leader lists it, a
 
 ## Cost
 
-One new message, `LIST_STARTS`. At level 1, a reconnect takes one `STAT` per trimmed stream of a prefix follow.
+One new message, `LIST_WATCHED`. At level 1, a reconnect takes one `STAT` per trimmed stream of a prefix follow.

@@ -217,6 +217,8 @@ class FollowTable:
             subscription.next_offset = subscription.receive_offset = offset
             subscription.consumer.on_start_resolved()
             subscription.consumer.mark_ready(subscription)
+            if listener := subscription.consumer.opening_listener:
+                self.loop.call_soon(listener)
         elif offset != subscription.receive_offset:
             self._on_wrong_offset(subscription, offset)
             return

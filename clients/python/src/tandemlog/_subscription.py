@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import Protocol
 
 from ._history import UNKNOWN_TIMESTAMP, History
@@ -269,7 +270,9 @@ class Consumer:
         self.close_reason: TandemError | None = None
         self._ready: deque[Subscription] = deque()
         self._waiters: list[asyncio.Future[None]] = []
-        self._unopened_count = 0
+        self.unopened_count = 0
+        # Called soon after a subscription has opened for the first time.
+        self.opening_listener: Callable[[], None] | None = None
         self._was_slow = False
         table.add_consumer(self)
 
@@ -279,7 +282,7 @@ class Consumer:
             raise RuntimeError("the follow set is closed")
         self.table.open_subscription(subscription)
         self.subscriptions[subscription.stream] = subscription
-        self._unopened_count += 1
+        self.unopened_count += 1
 
     def remove_subscription(self, subscription: Subscription) -> None:
         if subscription.next_offset == UNRESOLVED_OFFSET and subscription.error is None:
@@ -309,7 +312,7 @@ class Consumer:
 
     def on_start_resolved(self) -> None:
         """Counts a subscription that has opened, or that has ended without opening."""
-        self._unopened_count -= 1
+        self.unopened_count -= 1
 
     def mark_ready(self, subscription: Subscription) -> None:
         if not subscription.is_in_ready_queue:
@@ -348,7 +351,7 @@ class Consumer:
 
     async def wait_opened(self) -> None:
         self.check_caller()
-        while self._unopened_count:
+        while self.unopened_count:
             await self.wait_for_change()
         self.raise_close_reason()
 

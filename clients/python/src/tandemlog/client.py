@@ -162,7 +162,9 @@ class Client:
         From the tail or the last records, a later stream starts at its first record. `positions`
         resumes from `PrefixFollow.get_positions`, and `start` then applies to the other streams.
         """
-        starts = {stream: convert_position(value) for stream, value in (positions or {}).items()}
+        starts = None
+        if positions is not None:
+            starts = {stream: convert_position(value) for stream, value in positions.items()}
         core = self._core
         return PrefixFollow(
             core.follows, core.watches, prefix, convert_position(start), starts, headers_only

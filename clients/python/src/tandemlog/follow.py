@@ -44,8 +44,8 @@ class _RecordIterator:
                     raise copy_error(self._final_error, is_outcome_known=True)
                 raise StopAsyncIteration
             if type(event) is Ended:
-                self._on_ended(event.error)
-                if event.error.code not in END_OF_STREAM_CODES:
+                is_reported = self._on_ended(event.error)
+                if is_reported and event.error.code not in END_OF_STREAM_CODES:
                     raise event.error
 
     def iterate_events(self) -> ResumableIterator[FollowEvent]:
@@ -57,12 +57,9 @@ class _RecordIterator:
         self._consumer.check_caller()
         self._consumer.close()
 
-    def _on_ended(self, error: TandemError) -> None:
-        pass
-
-    def _is_repeated(self, event: Ended) -> bool:
-        """Returns whether an earlier follow of the stream has yielded the same end."""
-        return False
+    def _on_ended(self, error: TandemError) -> bool:
+        """Returns whether the application gets this end."""
+        return True
 
     async def _wait_for_event(self) -> FollowEvent | None:
         consumer = self._consumer
@@ -83,11 +80,7 @@ class _EventIterator(ResumableIterator[FollowEvent]):
         self._source._consumer.check_caller()
         while True:
             event = self._source._consumer.take_event() or await self._source._wait_for_event()
-            if type(event) is not Ended:
-                return event
-            is_repeated = self._source._is_repeated(event)
-            self._source._on_ended(event.error)
-            if not is_repeated:
+            if type(event) is not Ended or self._source._on_ended(event.error):
                 return event
 
     def _release_resources(self) -> None:
@@ -142,12 +135,13 @@ class Follow(_RecordIterator):
         if self._subscription.error and self.next_offset is None:
             raise self._subscription.error
 
-    def _on_ended(self, error: TandemError) -> None:
+    def _on_ended(self, error: TandemError) -> bool:
         if error.code in END_OF_STREAM_CODES:
             self._end_reason = error.code
         else:
             self._final_error = error
         self.close()
+        return True
 
 
 class FollowSet(_RecordIterator):

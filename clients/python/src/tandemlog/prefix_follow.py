@@ -1,5 +1,6 @@
 """An asynchronous iterator over every stream with a prefix."""
 
+from collections import deque
 from collections.abc import Mapping
 
 from ._follows import FollowTable
@@ -8,7 +9,7 @@ from ._subscription import UNRESOLVED_OFFSET, Subscription
 from ._watches import NO_END_OFFSET, NameWatch, WatchTable
 from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError
 from .follow import _RecordIterator
-from .values import EARLIEST, Ended, Position, StartKind, StreamSummary
+from .values import EARLIEST, Position, StartKind, StreamSummary
 
 _TAIL_KINDS = (StartKind.TAIL, StartKind.LAST)
 
@@ -26,7 +27,7 @@ class PrefixFollow(_RecordIterator):
         watches: WatchTable,
         prefix: str,
         start: Position,
-        positions: Mapping[str, Position],
+        positions: Mapping[str, Position] | None,
         is_headers_only: bool,
     ) -> None:
         _check_arguments(prefix, start, positions)
@@ -40,8 +41,13 @@ class PrefixFollow(_RecordIterator):
         self._unopened_members: list[Subscription] = []
         # The streams whose follow continues an ended one, so that the leader checks its position.
         self._checked_streams: set[str] = set()
+        # The follows that were refused at the limit on follows, and will open again.
+        self._deferred_members: deque[Subscription] = deque()
+        # The follows that have ended otherwise, and that count at each stream's latest retry.
+        self._ended_count = 0
+        self._ended_counts_at_retry: dict[str, int] = {}
         # A stream that has been deleted or lost since must report that, and is not announced.
-        for stream, position in positions.items():
+        for stream, position in (positions or {}).items():
             self._add_member(stream, position, is_initial=True)
             self._watch.add_known_name(stream)
         if not self._consumer.is_closed:
@@ -124,17 +130,45 @@ class PrefixFollow(_RecordIterator):
             return Position.offset(max(stream.first_offset, stream.next_offset - start.value))
         return start
 
-    def _is_repeated(self, event: Ended) -> bool:
-        member = self._members[event.stream]
-        is_checked = event.stream in self._checked_streams
-        return is_checked and _get_end_offset(member) <= member.start.value
-
-    def _on_ended(self, error: TandemError) -> None:
-        self._checked_streams.discard(error.stream)
-        if error.code == ErrorCode.OFFSET_TRIMMED:
-            self._add_member(error.stream, EARLIEST, is_initial=False)
+    def _on_ended(self, error: TandemError) -> bool:
+        stream = error.stream
+        member = self._members[stream]
+        ended_count_at_retry = self._ended_counts_at_retry.pop(stream, None)
+        if error.code != ErrorCode.LIMIT_EXCEEDED or member.next_offset != UNRESOLVED_OFFSET:
+            self._ended_count += 1
+            self._retry_deferred_member()
+        elif self._consumer.unopened_count or ended_count_at_retry != self._ended_count:
+            # Closed and deleted streams hold the room only briefly, so they may have released it.
+            self._deferred_members.append(member)
+            self._consumer.opening_listener = self._retry_if_all_answered
+            self._retry_if_all_answered()
+            return False
         else:
-            self._watch.mark_ended(error.stream, _get_end_offset(self._members[error.stream]))
+            self._retry_deferred_member()
+        is_repeated = (
+            stream in self._checked_streams and _get_end_offset(member) <= member.start.value
+        )
+        self._checked_streams.discard(stream)
+        if error.code == ErrorCode.OFFSET_TRIMMED:
+            self._add_member(stream, EARLIEST, is_initial=False)
+        else:
+            self._watch.mark_ended(stream, _get_end_offset(member))
+        return not is_repeated
+
+    def _retry_if_all_answered(self) -> None:
+        if not self._consumer.unopened_count:
+            self._retry_deferred_member()
+
+    def _retry_deferred_member(self) -> None:
+        if self._deferred_members and not self._consumer.is_closed:
+            member = self._deferred_members.popleft()
+            self._ended_counts_at_retry[member.stream] = self._ended_count
+            self._add_member(member.stream, member.start, is_initial=False)
+            if member.stream in self._checked_streams:
+                self._members[member.stream].omit_start_events()
+        self._consumer.opening_listener = (
+            self._retry_if_all_answered if self._deferred_members else None
+        )
 
 
 def _has_code(member: Subscription, *codes: ErrorCode) -> bool:
@@ -145,18 +179,20 @@ def _get_end_offset(member: Subscription) -> int:
     return member.next_offset if _has_code(member, *END_OF_STREAM_CODES) else NO_END_OFFSET
 
 
-def _check_arguments(prefix: str, start: Position, positions: Mapping[str, Position]) -> None:
+def _check_arguments(
+    prefix: str, start: Position, positions: Mapping[str, Position] | None
+) -> None:
     check_prefix(prefix)
     if start.history:
         message = "the start of a prefix follow has a history, which belongs to one stream"
         raise TandemError(ErrorCode.INVALID_REQUEST, message)
-    if positions and start.kind in _TAIL_KINDS:
+    if positions is not None and (start.kind in _TAIL_KINDS or start.is_relative_time):
         message = (
-            f"a prefix follow with positions cannot start at {start},"
-            " which would skip records of new streams"
+            "a prefix follow that resumes cannot start at tail, last or a relative time, which"
+            " would skip records of new streams; use earliest or an absolute time"
         )
         raise TandemError(ErrorCode.INVALID_REQUEST, message)
-    for stream in positions:
+    for stream in positions or ():
         encode_stream_name(stream)
         if not stream.startswith(prefix):
             message = f'stream "{stream}" lacks the prefix "{prefix}"'

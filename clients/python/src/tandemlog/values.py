@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from enum import IntEnum
 from types import MappingProxyType
@@ -39,6 +39,8 @@ class Position:
     value: int = 0
     cursor_name: str = ""
     history: History | None = None
+    # Whether it is a time that was given as a distance from the present.
+    is_relative_time: bool = field(default=False, compare=False, repr=False)
 
     @staticmethod
     def offset(offset: int, history: str | None = None) -> Position:
@@ -96,7 +98,8 @@ class Position:
             case ("cursor", ":", name):
                 return Position.cursor(name)
             case ("time", ":", time):
-                return Position.time(_parse_time(time))
+                position = Position.time(_parse_time(time))
+                return replace(position, is_relative_time=time.startswith("-"))
         offset, separator, history = text.partition("@")
         return Position.offset(int(offset), history if separator else None)
 

@@ -142,13 +142,20 @@ final class DefaultClient implements TandemClient {
   }
 
   @Override
+  public PrefixFollow followPrefix(String prefix, FollowOptions options, FollowHandler handler) {
+    HandlerPrefixFollow follow = new HandlerPrefixFollow(core, prefix, options, handler);
+    follow.start(Map.of(), /* isResumed= */ false);
+    return follow;
+  }
+
+  @Override
   public PrefixFollow followPrefix(
       String prefix,
       FollowOptions options,
       Map<String, Position> positions,
       FollowHandler handler) {
     HandlerPrefixFollow follow = new HandlerPrefixFollow(core, prefix, options, handler);
-    follow.start(positions);
+    follow.start(positions, /* isResumed= */ true);
     return follow;
   }
 

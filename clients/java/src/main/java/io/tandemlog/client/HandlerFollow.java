@@ -56,20 +56,28 @@ class HandlerFollow extends BufferedFollow implements Runnable {
   /** Called after the handler's last event, even if that has thrown. */
   void afterEnded(TandemException error) {}
 
-  /** Returns whether the handler has had this {@link Event} or error from an earlier follow. */
-  boolean isRepeated(Object item) {
+  /** Called once for each {@link Event} and error. Returns whether the handler does not get it. */
+  boolean tryWithhold(Object item) {
     return false;
   }
 
   private void deliver(Object item) {
     if (item instanceof StreamRecord record) {
       handler.onRecord(record);
-    } else if (isRepeated(item)) {
       return;
-    } else if (item == Event.OPENED) {
-      handler.onOpened(getStream(), getNextOffset());
+    }
+    if (!tryWithhold(item)) {
+      reportEvent(item);
+    }
+    if (item == Event.OPENED) {
       afterOpened();
-    } else if (item == Event.HISTORY_UPDATED) {
+    }
+  }
+
+  private void reportEvent(Object event) {
+    if (event == Event.OPENED) {
+      handler.onOpened(getStream(), getNextOffset());
+    } else if (event == Event.HISTORY_UPDATED) {
       handler.onHistoryUpdated(getStream());
     } else {
       handler.onCaughtUp(getStream());
@@ -79,7 +87,7 @@ class HandlerFollow extends BufferedFollow implements Runnable {
   private void reportEnd(TandemException error) {
     close();
     try {
-      if (isRepeated(error)) {
+      if (tryWithhold(error)) {
         return;
       }
       switch (error.getCode()) {

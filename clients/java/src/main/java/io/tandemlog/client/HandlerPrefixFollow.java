@@ -29,6 +29,7 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
   /** The streams whose follows have ended, or are about to resume. */
   private final Map<String, IdleStream> idleStreams = new LinkedHashMap<>();
 
+  private final DeferredOpens deferredOpens = new DeferredOpens();
   private final ArrayDeque<Runnable> events = new ArrayDeque<>();
   private boolean isRunningEvents;
 
@@ -49,22 +50,38 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
 
   private final class Member extends HandlerFollow {
     private final Position start;
-    private final boolean isCheck;
-    private boolean isAwaited;
+    private final MemberKind kind;
+    private final boolean isRetry;
+    private final long endedCountAtStart;
+    private boolean isAnswered;
+    private boolean isDeferred;
 
-    Member(String stream, Position start, MemberKind kind) {
+    /** The caller holds the monitor. */
+    Member(String stream, Position start, MemberKind kind, boolean isRetry) {
       super(core.follows, stream, options.withStart(start), handler);
       this.start = start;
-      isCheck = kind == MemberKind.CHECK;
-      isAwaited = kind == MemberKind.INITIAL;
+      this.kind = kind;
+      this.isRetry = isRetry;
+      endedCountAtStart = deferredOpens.onStarted();
     }
 
     @Override
-    boolean isRepeated(Object item) {
-      return isCheck
-          && (item instanceof TandemException error
-              ? error.isEndOfStream() && getNextOffset() <= start.value
-              : item != Event.HISTORY_UPDATED);
+    boolean tryWithhold(Object item) {
+      if (!(item instanceof TandemException error)) {
+        return kind == MemberKind.CHECK && item != Event.HISTORY_UPDATED;
+      } else if (!isRefusal(error)) {
+        return kind == MemberKind.CHECK && error.isEndOfStream() && getNextOffset() <= start.value;
+      }
+      synchronized (HandlerPrefixFollow.this) {
+        isDeferred =
+            deferredOpens.tryDefer(
+                endedCountAtStart, isRetry, () -> startMember(getStream(), start, kind, true));
+      }
+      return isDeferred;
+    }
+
+    private boolean isRefusal(TandemException error) {
+      return error.getCode() == ErrorCode.LIMIT_EXCEEDED && getNextOffset() < 0;
     }
 
     Position getPosition() {
@@ -79,16 +96,29 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
 
     @Override
     void afterOpened() {
-      if (isAwaited) {
-        isAwaited = false;
+      if (isAnswered) {
+        return;
+      }
+      isAnswered = true;
+      synchronized (HandlerPrefixFollow.this) {
+        deferredOpens.onAnswered();
+      }
+      if (kind == MemberKind.INITIAL && !isDeferred) {
         countOpened();
       }
     }
 
     @Override
     void afterEnded(TandemException error) {
+      if (!isRefusal(error)) {
+        synchronized (HandlerPrefixFollow.this) {
+          deferredOpens.onEnded();
+        }
+      }
       afterOpened();
-      context.post(() -> submitEvent(() -> removeMember(this, error)));
+      if (!isDeferred) {
+        context.post(() -> submitEvent(() -> removeMember(this, error)));
+      }
     }
   }
 
@@ -101,8 +131,8 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     watch = new NameWatch(core.watches, prefix, this);
   }
 
-  void start(Map<String, Position> positions) {
-    ErrorDetail error = checkArguments(positions);
+  void start(Map<String, Position> positions, boolean isResumed) {
+    ErrorDetail error = checkArguments(positions, isResumed);
     synchronized (this) {
       positions.forEach(
           (stream, position) ->
@@ -127,15 +157,14 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     }
   }
 
-  private @Nullable ErrorDetail checkArguments(Map<String, Position> positions) {
+  private @Nullable ErrorDetail checkArguments(Map<String, Position> positions, boolean isResumed) {
     Position start = options.start();
     String problem = null;
     if (start.history != null) {
       problem = "the start of a prefix follow has a history, which belongs to one stream";
-    } else if (!positions.isEmpty() && isRelativeToTail(start)) {
+    } else if (isResumed && start.isRelative) {
       problem =
-          "a prefix follow with positions cannot start at %s, which would skip records of new streams"
-              .formatted(start);
+          "a prefix follow that resumes cannot start at tail, last or a relative time, which would skip records of new streams; use earliest or an absolute time";
     }
     for (String stream : positions.keySet()) {
       if (!stream.startsWith(watch.prefix)) {
@@ -265,9 +294,16 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
         return;
       }
       idleStreams.remove(stream);
-      Member member = new Member(stream, start, kind);
-      members.put(stream, member);
       unopenedCount += kind == MemberKind.INITIAL ? 1 : 0;
+      startMember(stream, start, kind, /* isRetry= */ false);
+    }
+  }
+
+  private synchronized void startMember(
+      String stream, Position start, MemberKind kind, boolean isRetry) {
+    if (!isClosed) {
+      Member member = new Member(stream, start, kind, isRetry);
+      members.put(stream, member);
       member.start();
     }
   }

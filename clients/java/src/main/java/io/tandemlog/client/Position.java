@@ -17,11 +17,18 @@ public final class Position {
   final String cursorName;
   final @Nullable HistoryToken history;
 
+  /**
+   * Whether it counts from the tail or from the present, and so differs from one run to the next.
+   */
+  final boolean isRelative;
+
   private Position(int kind, long value, String cursorName) {
-    this(kind, value, cursorName, null);
+    this(kind, value, cursorName, null, kind == StartKind.TAIL || kind == StartKind.LAST);
   }
 
-  private Position(int kind, long value, String cursorName, @Nullable HistoryToken history) {
+  private Position(
+      int kind, long value, String cursorName, @Nullable HistoryToken history, boolean isRelative) {
+    this.isRelative = isRelative;
     this.kind = kind;
     this.value = value;
     this.cursorName = cursorName;
@@ -45,7 +52,12 @@ public final class Position {
   }
 
   static Position createInHistory(long offset, HistoryToken history) {
-    return new Position(StartKind.OFFSET, offset, "", history);
+    return new Position(StartKind.OFFSET, offset, "", history, /* isRelative= */ false);
+  }
+
+  /** Returns the position of {@code time}, which was given as a distance from the present. */
+  static Position createRelativeTime(Instant time) {
+    return new Position(StartKind.TIME, time(time).value, "", null, /* isRelative= */ true);
   }
 
   /** Starts at the first offset that is not trimmed. */

@@ -95,13 +95,12 @@ public interface TandemClient extends AutoCloseable {
    * the start {@code tail} or {@code last}, a later stream starts at its first record. After {@link
    * FollowHandler#onTrimmed}, a stream continues at its first offset.
    */
-  default PrefixFollow followPrefix(String prefix, FollowOptions options, FollowHandler handler) {
-    return followPrefix(prefix, options, Map.of(), handler);
-  }
+  PrefixFollow followPrefix(String prefix, FollowOptions options, FollowHandler handler);
 
   /**
    * Resumes a prefix follow from its {@link PrefixFollow#getPositions}. The start in {@code
-   * options} applies to the other streams, and cannot be {@code tail} or {@code last}.
+   * options} applies to the other streams, and cannot be {@code tail}, {@code last} or a relative
+   * time, even if {@code positions} is empty.
    */
   PrefixFollow followPrefix(
       String prefix, FollowOptions options, Map<String, Position> positions, FollowHandler handler);

@@ -31,7 +31,7 @@ final class TimeSyntax {
   static Position parseTime(String text) {
     Matcher relative = RELATIVE_TIME.matcher(text);
     if (relative.matches()) {
-      return Position.time(
+      return Position.createRelativeTime(
           Instant.now()
               .minus(
                   Long.parseLong(relative.group(1)),

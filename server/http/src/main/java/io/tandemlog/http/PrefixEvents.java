@@ -8,6 +8,7 @@ import io.tandemlog.client.FollowOptions;
 import io.tandemlog.client.Position;
 import io.tandemlog.client.PrefixFollow;
 import io.tandemlog.client.StreamRecord;
+import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import io.tandemlog.http.bridge.Quota;
 import java.util.Map;
@@ -41,7 +42,11 @@ final class PrefixEvents implements FollowHandler {
     if (!tryCharge(positions.size() + 1L)) {
       throw new HttpError(quota.createError());
     }
-    PrefixFollow opened = events.call.getClient().followPrefix(prefix, options, positions, this);
+    TandemClient client = events.call.getClient();
+    PrefixFollow opened =
+        parameters.hasValue("offsets")
+            ? client.followPrefix(prefix, options, positions, this)
+            : client.followPrefix(prefix, options, this);
     follow = opened;
     var _ =
         opened

@@ -37,15 +37,6 @@ public final class ListMessages {
         RequestType.of(
             MessageId.LIST, ListRange::read, ListRange::write, ListResult::read, ListResult::write);
 
-    /** Has each stream's start offset in place of its first offset. It needs format level 2. */
-    public static final RequestType<ListRange, ListResult> STARTS_TYPE =
-        RequestType.of(
-            MessageId.LIST_STARTS,
-            ListRange::read,
-            ListRange::write,
-            ListResult::read,
-            ListResult::write);
-
     private static ListRange read(ByteBuf input) {
       return new ListRange(
           Wire.readBytes(input),
@@ -59,6 +50,31 @@ public final class ListMessages {
       Wire.writeBytes(output, endName);
       Wire.writeVarint(output, limit);
       output.writeLong(timestamp);
+    }
+  }
+
+  /**
+   * A page of a name watch, which does not wait for a transaction that stays in doubt. It needs
+   * format level 2.
+   *
+   * @param listsStarts whether the result has start offsets in place of first offsets
+   */
+  public record ListWatched(ListRange range, boolean listsStarts) {
+    public static final RequestType<ListWatched, ListResult> TYPE =
+        RequestType.of(
+            MessageId.LIST_WATCHED,
+            ListWatched::read,
+            ListWatched::write,
+            ListResult::read,
+            ListResult::write);
+
+    private static ListWatched read(ByteBuf input) {
+      return new ListWatched(ListRange.read(input), input.readBoolean());
+    }
+
+    private void write(ByteBuf output) {
+      range.write(output);
+      output.writeBoolean(listsStarts);
     }
   }
 

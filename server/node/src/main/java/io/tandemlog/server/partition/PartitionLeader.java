@@ -12,6 +12,7 @@ import io.tandemlog.server.messages.FollowMessages.SubscribeResult;
 import io.tandemlog.server.messages.FollowMessages.Unsubscribe;
 import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.ListMessages.ListRange;
+import io.tandemlog.server.messages.ListMessages.ListWatched;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StartFollow;
 import io.tandemlog.server.messages.StreamMessages;
@@ -178,7 +179,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
     router.register(
         WatchMessages.UNWATCH, (leader, source, key) -> leader.announcer.onUnwatch(source, key));
     router.registerRequest(ListRange.TYPE, leader -> leader.listings::onList);
-    router.registerRequest(ListRange.STARTS_TYPE, leader -> leader.listings::onListStarts);
+    router.registerRequest(ListWatched.TYPE, leader -> leader.listings::onListWatched);
     router.registerRequest(MisplacedNameFinder.REQUEST, leader -> leader::onFindMisplacedName);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
     router.registerRequest(

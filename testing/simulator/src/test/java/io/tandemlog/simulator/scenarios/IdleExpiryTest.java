@@ -19,8 +19,10 @@ import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
+import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +150,40 @@ class IdleExpiryTest {
     scenario.commit(client, appendToAll("new", "job/2"));
     assertThat(cluster.waitFor(client.listPage("job/", "", 9, empty.snapshot())).streams())
         .isEmpty();
+  }
+
+  @Test
+  void laterPageOfAStatHasTheValuesOfAStreamThatHasExpiredSince() {
+    setRule("job/", MAX_IDLE_SECONDS);
+    scenario.commit(client, appendToAll("old", "job/1").setCursor("job/1", "c", 1).close("job/1"));
+    StreamState expected = getState("job/1");
+    List<String> names = new ArrayList<>(Collections.nCopies(10_000, "other"));
+    names.add("job/1");
+    SimulatedClient reader = cluster.addClient(builder -> builder.servers(cluster.getNode(0).getAddress()).pinGateway(true));
+    List<StreamState> lastStates = new ArrayList<>();
+
+    var stat =
+        reader
+            .client()
+            .statInPages(
+                names,
+                (states, startIndex) -> {
+                  lastStates.add(states.getLast());
+                  if (lastStates.size() == 1) {
+                    cluster
+                        .getNodes()
+                        .forEach(
+                            node ->
+                                scenario.network.cutLink(
+                                    reader.process().getHost(), node.getHost()));
+                  }
+                });
+    cluster.waitUntil("the first page", () -> !lastStates.isEmpty());
+    awaitExpiry("job/1");
+    scenario.network.heal();
+
+    cluster.waitFor(stat);
+    assertThat(lastStates).hasSize(2).last().isEqualTo(expected);
   }
 
   /** One of the transactions arrives between the append and the commit of the expiry rows. */

@@ -44,7 +44,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StreamMessages.Trim.TYPE,
           StreamMessages.Delete.TYPE,
           StreamMessages.DeleteListed.TYPE,
-          ListMessages.ListRange.STARTS_TYPE,
+          ListMessages.ListWatched.TYPE,
           ListMessages.READ_CLOCK,
           ListMessages.ListRange.TYPE,
           NamePoll.TYPE,

@@ -70,6 +70,27 @@ class PrefixFollowGapTest {
   }
 
   @Test
+  void transactionInDoubtDelaysOnlyItsOwnStreams() {
+    SimulatedCluster cluster = scenario.cluster;
+    String available = scenario.findStream(cluster.getNode(1), "job/available");
+    String inDoubt = scenario.findStream(cluster.getNode(1), "job/doubt");
+    String unavailable = scenario.findStream(cluster.getNode(2), "other");
+    TandemClient client = scenario.connectClient(cluster.getNode(0));
+    scenario.commit(client, appendToAll("", available));
+    scenario.holdMessages(cluster.getNode(2), cluster.getNode(1));
+    var commit = client.commit(appendToAll("", inDoubt, unavailable).build());
+    scenario.runFor(Scenario.STEP_NANOS);
+
+    client.followPrefix("job/", FollowOptions.from(Position.earliest()), handler);
+
+    assertEvents(available + "@0");
+    assertThat(scenario.getCount("watch.listed_despite_doubt")).isPositive();
+    scenario.network.heal();
+    cluster.waitFor(commit);
+    assertEvents(available + "@0", inDoubt + "@0");
+  }
+
+  @Test
   void followFromATimeReportsATrimOfANewStream() {
     TandemClient reader = openFollow(Position.time(0));
     TandemClient writer = scenario.connectClient();

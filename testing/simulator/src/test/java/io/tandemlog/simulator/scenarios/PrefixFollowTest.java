@@ -20,8 +20,11 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefixFollowTest {
   private static final FollowOptions EARLIEST = FollowOptions.from(Position.earliest());
@@ -132,6 +135,39 @@ class PrefixFollowTest {
     client.followPrefix("job/", options, Map.of("job/a", Position.offset(0)), handler);
 
     assertEvents("job/ INVALID_REQUEST");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tail", "last:3", "time:-5s"})
+  void refusesToResumeFromARelativeStartWithoutAnyPosition(String start) {
+    client.followPrefix("job/", FollowOptions.from(Position.parse(start)), Map.of(), handler);
+
+    assertEvents("job/ INVALID_REQUEST");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void onlyStreamsThatStayOpenExceedTheLimitOnFollows(int openCount) {
+    cluster.waitFor(
+        client.admin(
+            "token.create",
+            "{\"name\":\"a\",\"sha256\":\"%s\",\"grants\":[\"read:job/\"],\"max_follows\":4}"
+                .formatted(Tokens.hashToken("tdm_a"))));
+    Map<String, Position> positions = new TreeMap<>();
+    for (String stream : createNames(100, 30, "")) {
+      append(stream);
+      cluster.waitFor(client.delete(stream));
+      positions.put(stream, Position.offset(1));
+    }
+    TandemClient reader = scenario.connectClient(cluster.getNode(0), "tdm_a");
+
+    cluster.waitFor(reader.followPrefix("job/", EARLIEST, positions, handler).whenOpened());
+    append(createNames(0, openCount, ""));
+
+    scenario.runFor(SECOND);
+    assertThat(events).filteredOn(event -> event.endsWith("STREAM_DELETED")).hasSize(30);
+    assertThat(events).filteredOn(event -> event.endsWith("@0")).hasSize(4);
+    assertThat(events).filteredOn(event -> event.endsWith("LIMIT_EXCEEDED")).hasSize(openCount - 4);
   }
 
   @Test

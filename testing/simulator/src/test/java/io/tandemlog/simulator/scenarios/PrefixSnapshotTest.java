@@ -56,7 +56,9 @@ class PrefixSnapshotTest {
 
   @Test
   void metadataCannotMakeACallFailThatDoesNotReturnIt() {
-    List<String> streams = IntStream.range(0, 9000).mapToObj(index -> "p/" + index).toList();
+    scenario = Scenario.startUnreplicated(1, 1, 64 << 20);
+    writer = scenario.connectClient();
+    List<String> streams = IntStream.range(0, 2200).mapToObj(index -> "p/" + index).toList();
     Map<String, String> metadata = Map.of("text", "x".repeat(4000));
     for (int start = 0; start < streams.size(); start += 100) {
       Transaction.Builder builder = Transaction.builder();

@@ -106,7 +106,7 @@ public final class FollowCommand implements Callable<Integer> {
       String namePrefix, Position start) throws IOException {
     streamNames.checkAbsentWithPrefix();
     Map<String, Position> positions =
-        resumeFile == null ? Map.of() : ResumeFile.readPositions(console, resumeFile);
+        resumeFile == null ? null : ResumeFile.readPositions(console, resumeFile);
     var query = new PrefixPrinter.Query(namePrefix, start, positions);
     return (client, printer) -> PrefixPrinter.startFollow(console, client, printer, query);
   }

@@ -9,6 +9,7 @@ import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds a printer from a prefix follow. A stream that ends normally does not end the command. */
 final class PrefixPrinter implements FollowHandler {
@@ -20,17 +21,17 @@ final class PrefixPrinter implements FollowHandler {
     this.printer = printer;
   }
 
-  /** The query of a prefix follow. {@code positions} is empty unless it resumes. */
-  record Query(String prefix, Position start, Map<String, Position> positions) {}
+  /** The query of a prefix follow. {@code positions} is null unless it resumes. */
+  record Query(String prefix, Position start, @Nullable Map<String, Position> positions) {}
 
   static void startFollow(
       Console console, TandemClient client, RecordPrinter printer, Query query) {
+    FollowOptions options = FollowOptions.from(query.start);
+    PrefixPrinter handler = new PrefixPrinter(console, printer);
     PrefixFollow follow =
-        client.followPrefix(
-            query.prefix,
-            FollowOptions.from(query.start),
-            query.positions,
-            new PrefixPrinter(console, printer));
+        query.positions == null
+            ? client.followPrefix(query.prefix, options, handler)
+            : client.followPrefix(query.prefix, options, query.positions, handler);
     // A script that follows from the tail can wait for this line before it writes.
     var _ =
         follow

@@ -6,6 +6,8 @@ import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.ListMessages.ListEntry;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
+import io.tandemlog.server.messages.ListMessages.ListWatched;
+import io.tandemlog.server.messages.RequestType;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.WatchMessages;
 import io.tandemlog.server.messages.WatchMessages.NamePoll;
@@ -32,7 +34,7 @@ final class PartitionWatch {
   private int polledNodeId = ClusterView.NO_NODE;
 
   /** The next page of a listing that is unfinished. It may be unsent. */
-  private @Nullable Page page;
+  private @Nullable Page<?> page;
 
   private boolean isPageSent;
   private boolean hasInitialNames;
@@ -84,11 +86,12 @@ final class PartitionWatch {
 
   private void queuePage(byte[] startName, long timestamp, boolean isInitial) {
     var range = new ListRange(startName, ListMessages.getEndName(prefix), PAGE_LIMIT, timestamp);
-    boolean listsStarts =
-        !isInitial
-            && watch.needsStartOffsets
-            && owner.context.cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1;
-    page = new Page(range, isInitial, listsStarts);
+    boolean needsStarts = !isInitial && watch.needsStartOffsets;
+    page =
+        owner.context.cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1
+            ? new Page<>(
+                ListWatched.TYPE, new ListWatched(range, needsStarts), range, isInitial, false)
+            : new Page<>(ListRange.TYPE, range, range, isInitial, needsStarts);
     owner.queuePage(this);
   }
 
@@ -135,18 +138,25 @@ final class PartitionWatch {
     }
   }
 
-  private final class Page extends UpstreamRequest<ListRange, ListResult> {
+  private final class Page<B> extends UpstreamRequest<B, ListResult> {
+    private final B body;
     private final ListRange range;
 
     private final boolean isInitial;
-    private final boolean listsStarts;
+    private final boolean needsLookup;
     private @Nullable StartOffsetLookup lookup;
 
-    Page(ListRange range, boolean isInitial, boolean listsStarts) {
-      super(PartitionWatch.this.partitionId, listsStarts ? ListRange.STARTS_TYPE : ListRange.TYPE);
+    Page(
+        RequestType<B, ListResult> type,
+        B body,
+        ListRange range,
+        boolean isInitial,
+        boolean needsLookup) {
+      super(PartitionWatch.this.partitionId, type);
+      this.body = body;
       this.range = range;
       this.isInitial = isInitial;
-      this.listsStarts = listsStarts;
+      this.needsLookup = needsLookup;
     }
 
     void cancel() {
@@ -157,14 +167,14 @@ final class PartitionWatch {
     }
 
     @Override
-    protected ListRange createBody() {
-      return range;
+    protected B createBody() {
+      return body;
     }
 
     @Override
     protected void onResult(ListResult result) {
       watch.recordBranch(getPartitionId(), result.branch());
-      if (isInitial || listsStarts || !watch.needsStartOffsets) {
+      if (!needsLookup) {
         finishPage(result.entries(), result.resumeName());
       } else {
         lookup =

@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
+import io.tandemlog.server.messages.ListMessages.ListWatched;
 import io.tandemlog.server.messages.RequestResponder;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.commit.CommitDriver;
@@ -17,11 +18,16 @@ import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Runs a leader's listings, a few at a time, in slices between the loop's other work. */
 public final class ListingQueue {
   private static final int MAX_RUNNING_COUNT = 2;
   private static final int MAX_UNANSWERED_COUNT = 1024;
+
+  /** A transaction that is unresolved for this long waits for a partition that is unavailable. */
+  private static final long WATCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
   private final Replica replica;
@@ -32,6 +38,10 @@ public final class ListingQueue {
   private final ArrayDeque<Request> confirmedRequests = new ArrayDeque<>();
   private int runningCount;
   private int unansweredCount;
+
+  /** The waits of watches that have timed out, and whose transactions are still in doubt. */
+  private int timedOutWaitCount;
+
   private boolean isClosed;
 
   private record Request(
@@ -62,14 +72,51 @@ public final class ListingQueue {
   }
 
   public void onList(RequestResponder<ListResult> responder, ListRange range) {
-    addRequest(new Request(range, /* listsStarts= */ false, responder));
+    // A stream whose first record is only in the overlay is neither stored nor listed as changed.
+    addRequest(
+        new Request(range, /* listsStarts= */ false, responder), commits::whenPublicationsApplied);
   }
 
-  public void onListStarts(RequestResponder<ListResult> responder, ListRange range) {
-    addRequest(new Request(range, /* listsStarts= */ true, responder));
+  public void onListWatched(RequestResponder<ListResult> responder, ListWatched watched) {
+    addRequest(
+        new Request(watched.range(), watched.listsStarts(), responder), this::awaitOwnPublications);
   }
 
-  private void addRequest(Request request) {
+  /**
+   * Runs {@code callback} once this leader's publications so far are applied. The watch's
+   * registration announces the later ones, so it does not wait for a transaction that stays in
+   * doubt. It does wait for the others, which may have been acknowledged before the watch began.
+   */
+  private void awaitOwnPublications(Runnable callback) {
+    if (timedOutWaitCount > 0) {
+      commits.getEntries().commitRows(callback);
+      return;
+    }
+    boolean[] isWaiting = {true};
+    commits.whenPublicationsApplied(
+        () -> {
+          if (isWaiting[0]) {
+            isWaiting[0] = false;
+            callback.run();
+          } else {
+            timedOutWaitCount--;
+          }
+        });
+    context
+        .loop()
+        .schedule(
+            WATCH_TIMEOUT_NANOS,
+            () -> {
+              if (isWaiting[0] && !isClosed) {
+                isWaiting[0] = false;
+                timedOutWaitCount++;
+                context.counters().increment("watch.listed_despite_doubt");
+                commits.getEntries().commitRows(callback);
+              }
+            });
+  }
+
+  private void addRequest(Request request, Consumer<Runnable> publicationBarrier) {
     if (unansweredCount >= MAX_UNANSWERED_COUNT) {
       request.responder.sendError(
           ErrorCode.OVERLOADED, "the partition has " + unansweredCount + " unanswered listings");
@@ -81,8 +128,7 @@ public final class ListingQueue {
           confirmedRequests.add(request);
           startListings();
         };
-    // A stream whose first record is only in the overlay is neither stored nor listed as changed.
-    commits.closeTimestamp(request.range.timestamp(), () -> commits.whenPublicationsApplied(start));
+    commits.closeTimestamp(request.range.timestamp(), () -> publicationBarrier.accept(start));
   }
 
   /** Drops the unanswered listings. Their gateways send them to the next leader. */
