@@ -159,7 +159,9 @@ class IdleExpiryTest {
     StreamState expected = getState("job/1");
     List<String> names = new ArrayList<>(Collections.nCopies(10_000, "other"));
     names.add("job/1");
-    SimulatedClient reader = cluster.addClient(builder -> builder.servers(cluster.getNode(0).getAddress()).pinGateway(true));
+    SimulatedClient reader =
+        cluster.addClient(
+            builder -> builder.servers(cluster.getNode(0).getAddress()).pinGateway(true));
     List<StreamState> lastStates = new ArrayList<>();
 
     var stat =
