@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Stores each object as a file that only its owner can read. The first write creates the root. */
 public final class DirectoryStore implements ObjectStore {
@@ -30,9 +32,6 @@ public final class DirectoryStore implements ObjectStore {
 
   /** The JDK copies each read or write through native memory, which should stay in the cache. */
   private static final int MAX_CALL_BYTES = 256 << 10;
-
-  /** A walk over many files gets the time of a transfer of this size, which is 9 minutes. */
-  private static final int WALK_BYTES = 128 << 20;
 
   private final Path root;
   private final RequestRunner runner = RequestRunner.createForFiles();
@@ -57,21 +56,16 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public SortedMap<String, Long> listObjects(String directory) {
-    return runRequest(
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    runWalk(
         "list",
         directory,
-        WALK_BYTES,
-        start -> {
-          SortedMap<String, Long> sizes = new TreeMap<>();
-          visitFiles(
-              start,
-              (file, attributes) -> {
-                if (!isPartial(file)) {
-                  sizes.put(root.relativize(file).toString(), attributes.size());
-                }
-              });
-          return sizes;
+        (file, attributes) -> {
+          if (!isPartial(file)) {
+            sizes.put(root.relativize(file).toString(), attributes.size());
+          }
         });
+    return sizes;
   }
 
   @Override
@@ -91,20 +85,14 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public void deleteAbandonedWrites(String directory) {
     Instant abandonedBefore = Instant.now().minus(MAX_WRITE_DURATION);
-    runRequest(
+    runWalk(
         "clean",
         directory,
-        WALK_BYTES,
-        start -> {
-          visitFiles(
-              start,
-              (file, attributes) -> {
-                if (isPartial(file)
-                    && attributes.lastModifiedTime().toInstant().isBefore(abandonedBefore)) {
-                  Files.delete(file);
-                }
-              });
-          return start;
+        (file, attributes) -> {
+          if (isPartial(file)
+              && attributes.lastModifiedTime().toInstant().isBefore(abandonedBefore)) {
+            Files.delete(file);
+          }
         });
   }
 
@@ -113,7 +101,31 @@ public final class DirectoryStore implements ObjectStore {
     return root.toString();
   }
 
+  /** A walk times out only if it reaches no further file. */
+  private void runWalk(String verb, String directory, FileVisitor visitor) {
+    AtomicLong fileCount = new AtomicLong();
+    FileVisitor countingVisitor =
+        (file, attributes) -> {
+          fileCount.incrementAndGet();
+          visitor.visitFile(file, attributes);
+        };
+    runRequest(
+        verb,
+        directory,
+        0,
+        fileCount::get,
+        start -> {
+          visitFiles(start, countingVisitor);
+          return start;
+        });
+  }
+
   private <T> T runRequest(String verb, String name, int byteCount, FileRequest<T> request) {
+    return runRequest(verb, name, byteCount, () -> 0, request);
+  }
+
+  private <T> T runRequest(
+      String verb, String name, int byteCount, LongSupplier stepCount, FileRequest<T> request) {
     Path path = resolveName(name);
     Function<String, ObjectStoreException> failureFactory =
         cause -> new ObjectStoreException("cannot %s %s: %s".formatted(verb, path, cause));
@@ -126,6 +138,7 @@ public final class DirectoryStore implements ObjectStore {
             throw failureFactory.apply(e.toString());
           }
         },
+        stepCount,
         failureFactory);
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -64,11 +65,20 @@ final class RequestRunner {
    */
   <T> T runRequest(
       long byteCount, Supplier<T> request, Function<String, ObjectStoreException> failureFactory) {
+    return runRequest(byteCount, request, () -> 0, failureFactory);
+  }
+
+  /** The request gets another timeout whenever {@code stepCount} has changed during the last. */
+  <T> T runRequest(
+      long byteCount,
+      Supplier<T> request,
+      LongSupplier stepCount,
+      Function<String, ObjectStoreException> failureFactory) {
     Duration timeout = baseTimeout.plusNanos(TIMEOUT_NANOS_PER_BYTE * byteCount);
     FutureTask<T> task = new FutureTask<>(request::get);
     try {
       executor.execute(task);
-      return task.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return awaitResult(task, timeout, stepCount);
     } catch (RejectedExecutionException _) {
       throw failureFactory.apply(MAX_FILE_THREAD_COUNT + " earlier requests have not ended");
     } catch (TimeoutException _) {
@@ -84,6 +94,20 @@ final class RequestRunner {
       }
     } finally {
       task.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
+  private static <T> T awaitResult(FutureTask<T> task, Duration timeout, LongSupplier stepCount)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    while (true) {
+      long earlierCount = stepCount.getAsLong();
+      try {
+        return task.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException e) {
+        if (stepCount.getAsLong() == earlierCount) {
+          throw e;
+        }
+      }
     }
   }
 }

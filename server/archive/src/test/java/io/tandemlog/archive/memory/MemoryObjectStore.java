@@ -33,6 +33,7 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
   private int damagedUploadPercent;
   private int damagedResponsePercent;
   private int stallPercent;
+  private boolean refusesDeletions;
   private long latencyNanos;
   private long elapsedNanos;
   private long readCount;
@@ -68,6 +69,10 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
     } else {
       stalledNames.remove(name);
     }
+  }
+
+  public void setRefusesDeletions(boolean refusesDeletions) {
+    this.refusesDeletions = refusesDeletions;
   }
 
   public void setLatencyNanos(long latencyNanos) {
@@ -133,6 +138,9 @@ public final class MemoryObjectStore implements ObjectStore, UrlSigner, UrlClien
 
   @Override
   public void deleteObject(String name) {
+    if (refusesDeletions) {
+      throw new ObjectStoreException("cannot delete " + name);
+    }
     applyChange(name, () -> objects.remove(name));
   }
 

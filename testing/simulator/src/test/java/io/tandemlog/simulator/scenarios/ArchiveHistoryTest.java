@@ -62,6 +62,22 @@ class ArchiveHistoryTest extends ArchiveFixture {
   }
 
   @Test
+  void laterTimelineUploadsNothingBeforeItHasClaimedItsDirectory() {
+    archiveRounds(1);
+    Scenario copy = copyWithSameId();
+    STREAMS.forEach(
+        stream -> store.setStalled(getDirectory(findObject(stream, 0)) + "/owner", true));
+    SortedSet<String> originalNames = listRecordObjects();
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+
+    copy.commit(copy.connectClient(), Scenario.appendToAll("only in the copy", "s-copy"));
+    copy.runFor(SWEEPS_NANOS);
+
+    assertThat(copy.readTexts("s-copy")).containsExactly("only in the copy");
+    assertThat(listRecordObjects()).containsAll(originalNames);
+  }
+
+  @Test
   void copyWithItsOwnIdCopiesTheObjectsBehindAMissingOne() {
     archiveRounds(1);
     archiveRounds(2);
@@ -112,6 +128,10 @@ class ArchiveHistoryTest extends ArchiveFixture {
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.waitUntilReplicated();
     return copy;
+  }
+
+  private static String getDirectory(String name) {
+    return name.substring(0, name.lastIndexOf('/'));
   }
 
   private void stopCluster() {

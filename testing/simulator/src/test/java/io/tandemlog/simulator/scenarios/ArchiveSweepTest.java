@@ -166,6 +166,23 @@ class ArchiveSweepTest extends ArchiveFixture {
   }
 
   @Test
+  void statusShowsARefusedDeletionBesideSuccessfulUploads() {
+    archiveRounds(1);
+    store.setRefusesDeletions(true);
+    STREAMS.forEach(stream -> cluster.waitFor(client.trim(stream, 1)));
+    scenario.runFor(10 * SECOND);
+
+    for (int round = 0; round < 5; round++) {
+      archiveRounds(1);
+      assertThat(readStatus(scenario)).contains("cannot delete");
+    }
+
+    store.setRefusesDeletions(false);
+    assertExactObjectsAfterSweeps();
+    assertThat(readStatus(scenario)).doesNotContain("cannot delete");
+  }
+
+  @Test
   void runningBackupKeepsItsObjects() {
     archiveRounds(3);
     SteppedOperator steps = new SteppedOperator(scenario, false);

@@ -219,8 +219,13 @@ public final class ArchiveService {
     Optional<String> failure =
         Optional.ofNullable(identityKeeper)
             .flatMap(IdentityKeeper::findFailure)
-            .or(() -> findRecentMessage(lastFailure, WARNING_INTERVAL_NANOS))
-            .or(() -> findRecentMessage(lastReadFailure, WARNING_INTERVAL_NANOS));
+            .or(() -> findRecentMessage(lastFailure))
+            .or(() -> findRecentMessage(lastReadFailure))
+            .or(
+                () ->
+                    replicas.values().stream()
+                        .flatMap(replica -> replica.findLastingFailure().stream())
+                        .findFirst());
     return Stream.concat(
             failure.stream(),
             replicas.values().stream()
@@ -230,9 +235,9 @@ public final class ArchiveService {
   }
 
   /** A failure expires, because a loop that has lost its leaderships makes no further request. */
-  private Optional<String> findRecentMessage(@Nullable Failure failure, long maxAgeNanos) {
+  private Optional<String> findRecentMessage(@Nullable Failure failure) {
     return Optional.ofNullable(failure)
-        .filter(recent -> context.loop().getNanos() - recent.nanos < maxAgeNanos)
+        .filter(recent -> context.loop().getNanos() - recent.nanos < WARNING_INTERVAL_NANOS)
         .map(Failure::message);
   }
 

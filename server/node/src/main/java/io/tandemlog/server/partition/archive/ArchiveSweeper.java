@@ -43,6 +43,7 @@ final class ArchiveSweeper {
   private final HashRange range;
   private final String directory;
   private final Set<Query> unansweredQueries = new LinkedHashSet<>();
+  private int claimFailureCount;
   private boolean isClosed;
 
   /** The names of the archived records' objects, and the directory's owner. */
@@ -55,12 +56,10 @@ final class ArchiveSweeper {
     context = service.context;
     range = context.cluster().getPartitions().getRange(replica.partitionId);
     directory = ArchiveNames.getDirectory(context.cluster().getCluster(), range.start());
-    long delayNanos = Math.max(0, history.nextSweepNanos - context.loop().getNanos());
-    context
-        .loop()
-        .schedule(
-            delayNanos + context.loop().getRandom().nextLong(service.intervalNanos),
-            this::listObjects);
+    long delayNanos =
+        Math.max(0, history.nextSweepNanos - context.loop().getNanos())
+            + context.loop().getRandom().nextLong(service.intervalNanos);
+    context.loop().schedule(history.needsClaim() ? 0 : delayNanos, this::listObjects);
   }
 
   void close() {
@@ -73,8 +72,12 @@ final class ArchiveSweeper {
   }
 
   private void scheduleSweep(int objectCount) {
-    history.nextSweepNanos = context.loop().getNanos() + getPauseNanos(objectCount);
-    context.loop().schedule(getPauseNanos(objectCount), this::listObjects);
+    long pauseNanos =
+        history.needsClaim()
+            ? service.getRetryDelayNanos(claimFailureCount++)
+            : getPauseNanos(objectCount);
+    history.nextSweepNanos = context.loop().getNanos() + pauseNanos;
+    context.loop().schedule(pauseNanos, this::listObjects);
   }
 
   private void listObjects() {
@@ -156,6 +159,7 @@ final class ArchiveSweeper {
     if (isClosed) {
       return;
     } else if (!names.hasNext()) {
+      history.deletionFailure = null;
       scheduleSweep(objectCount);
       return;
     }
@@ -169,7 +173,10 @@ final class ArchiveSweeper {
           context.counters().increment("archive.object_deleted");
           deleteObjects(names, objectCount);
         },
-        _ -> scheduleSweep(objectCount));
+        failure -> {
+          history.deletionFailure = failure.getMessage();
+          scheduleSweep(objectCount);
+        });
   }
 
   private void cancelQueries() {

@@ -88,6 +88,7 @@ final class Archiver {
     boolean canPass = (rewrite != null || isPassDue) && !owner.indexer.isRunning();
     // A pass over an index that lacks earlier uploads would select their records again.
     if (!(rewrite != null || isPassDue || search.isDue() || unreadable != null)
+        || owner.needsClaim()
         || !owner.storeUploads()
         || (owner.indexer.isRunning() && unreadable == null)) {
       scheduleCheck();

@@ -38,6 +38,9 @@ final class ObjectUploader {
   /** The object that is being uploaded, without its size, until its row is applied. */
   private @Nullable ArchivedObject pendingObject;
 
+  /** Why {@link #pendingObject} has no row yet, if a step has failed. */
+  private @Nullable String failure;
+
   private boolean isClosed;
 
   ObjectUploader(ArchiveService service, Replica replica, EntryWriter entries) {
@@ -52,6 +55,10 @@ final class ObjectUploader {
 
   @Nullable ArchivedObject getPendingObject() {
     return pendingObject;
+  }
+
+  @Nullable String getFailure() {
+    return failure;
   }
 
   boolean isClosed() {
@@ -119,12 +126,11 @@ final class ObjectUploader {
             logUpload(upload, onFinished);
             return;
           }
-          service.reportFailure(
-              new ObjectStoreException(
-                  "too few replicas of partition %d can read its leader's object %s"
-                      .formatted(
-                          replica.getGroupId(),
-                          ArchiveNames.getName(cluster, upload.getObject()))));
+          failure =
+              "too few replicas of partition %d can read its leader's object %s"
+                  .formatted(
+                      replica.getGroupId(), ArchiveNames.getName(cluster, upload.getObject()));
+          service.reportFailure(new ObjectStoreException(failure));
           service.scheduleRetry(
               failureCount,
               failureCount < ArchiveService.MAX_BACKOFF_LEVEL
@@ -143,6 +149,7 @@ final class ObjectUploader {
 
   private void finishUpload(Consumer<Boolean> onFinished, boolean isArchived) {
     pendingObject = null;
+    failure = null;
     if (!isClosed) {
       onFinished.accept(isArchived);
     }
@@ -169,7 +176,7 @@ final class ObjectUploader {
             return name;
           },
           _ -> verifyObject(),
-          _ -> retryStep(this::storeObject));
+          cause -> retryStep(cause, this::storeObject));
     }
 
     private void verifyObject() {
@@ -179,12 +186,14 @@ final class ObjectUploader {
             releaseMemory.run();
             askPeers(encoded.upload(), 0, onFinished);
           },
-          failure ->
+          cause ->
               retryStep(
-                  ArchiveService.concernsObject(failure) ? this::storeObject : this::verifyObject));
+                  cause,
+                  ArchiveService.concernsObject(cause) ? this::storeObject : this::verifyObject));
     }
 
-    private void retryStep(Runnable step) {
+    private void retryStep(RuntimeException cause, Runnable step) {
+      failure = cause.getMessage();
       service.scheduleRetry(failureCount++, () -> (isClosed ? releaseMemory : step).run());
     }
   }

@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.server.kernel.ArchiveProblems;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.schema.ArchiveUpload;
@@ -106,6 +108,19 @@ public final class ReplicaArchive {
       replica.requestCheckpoint();
     }
     return !needsCheckpoint;
+  }
+
+  /** See {@link SweepHistory#needsClaim}. */
+  boolean needsClaim() {
+    return sweepHistory != null && sweepHistory.needsClaim();
+  }
+
+  /** Returns the failure of a leader's upload or deletion, which other requests must not hide. */
+  Optional<String> findLastingFailure() {
+    return archiver == null || sweepHistory == null
+        ? Optional.empty()
+        : Optional.ofNullable(archiver.uploader.getFailure())
+            .or(() -> Optional.ofNullable(requireNonNull(sweepHistory).deletionFailure));
   }
 
   void reportMissingObject() {

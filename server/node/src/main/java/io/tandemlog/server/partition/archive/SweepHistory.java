@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica's sweeps have found in one timeline. It outlives the replica's terms, so that a
@@ -19,6 +20,9 @@ final class SweepHistory {
 
   final long timelineId;
   long nextSweepNanos;
+
+  /** The message of the last deletion, if that has failed. */
+  @Nullable String deletionFailure;
 
   private Set<String> unreferencedNames = Set.of();
 
@@ -42,6 +46,11 @@ final class SweepHistory {
             ? CONFLICT_SWEEP_COUNT
             : Math.max(0, remainingConflictSweepCount - 1);
     hasOwnedDirectory |= isOwner;
+  }
+
+  /** Until then a cluster in another timeline would take this one's uploads for garbage. */
+  boolean needsClaim() {
+    return timelineId != 0 && !hasOwnedDirectory;
   }
 
   void recordClaim() {
