@@ -21,7 +21,7 @@ from outside_rig import (
     wait_until_indexed,
 )
 
-from previous_release import build_previous_release  # isort: skip
+from previous_release import find_previous_release  # isort: skip
 
 STREAMS = [f"agent-{index}" for index in range(24)]
 ARCHIVE, WRONG_ARCHIVE = ROOT / "archive", ROOT / "wrong"
@@ -50,7 +50,7 @@ def count_archived_records():
 
 def check_records_survive():
     outside_rig.run_tandem("--help", timeout=280)
-    old_launcher = outside_rig.TANDEM = str(build_previous_release() / "bin/tandem")
+    old_launcher = outside_rig.TANDEM = str(find_previous_release() / "bin/tandem")
     cluster = Cluster("cluster", 12000, options=["--checkpoint-interval", "2s"])
     cluster.node_options = {node: ["--archive-url", ARCHIVE] for node in range(3)}
     cluster.form_cluster(6)

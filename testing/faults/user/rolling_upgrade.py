@@ -11,34 +11,23 @@ import collections
 import contextlib
 import itertools
 import json
-import os
 import random
 import re
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 from host_rig import TANDEM, Host, Servers, log_step, run_scenario, wait_until
 
 import servers as servers_rig  # isort: skip
 from common import has_records  # isort: skip
+from previous_release import find_previous_release  # isort: skip
 
 NODES = [0, 1, 2]
 LANGUAGES = ["java", "python", "typescript"]
 INBOXES = [f"inbox/{index}" for index in range(24)]
 STREAMS = [f"log/{index}" for index in range(40)]
 MAX_STALL_SECONDS = 20
-
-
-def find_previous_release():
-    cache = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"))
-    directory = Path(os.environ.get("PREVIOUS_RELEASE", cache / "tandem-da2b78bd"))
-    if not (directory / "pom.xml").exists():
-        directory.mkdir(parents=True, exist_ok=True)
-        archive = subprocess.check_output(["git", "archive", "da2b78bd"])
-        subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
-    return directory.resolve()
 
 
 class Load:
