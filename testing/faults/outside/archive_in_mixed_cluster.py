@@ -1,6 +1,6 @@
 """A wrong `archive-url` during a rolling upgrade must take no record from this build's nodes.
 
-Release 0.3.0 archives some records. Node 0, still on that release, then gets a wrong URL and uploads
+Release 0.3.0 archives some records. Node 0, still on that release, gets a wrong URL and uploads
 further records there, while the other two run this build. It is upgraded with that URL, and then
 corrected. The wrong directory is removed, and the format level is raised. Every record must be
 readable and archived, and the archive must have an identity.

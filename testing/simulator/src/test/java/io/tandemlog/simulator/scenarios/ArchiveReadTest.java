@@ -52,7 +52,7 @@ class ArchiveReadTest extends ArchiveFixture {
 
     followFromStart("s-0").awaitTexts(scenario, listTexts("s-0", 0));
 
-    assertThat(scenario.getNanos() - startNanos).isLessThan(3 * latencyMillis * MILLISECOND);
+    assertThat(scenario.getNanos() - startNanos).isLessThan(3 * MILLISECOND * latencyMillis);
   }
 
   @Test
