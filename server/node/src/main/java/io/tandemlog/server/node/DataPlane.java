@@ -216,6 +216,12 @@ public final class DataPlane implements PartitionMetrics {
     return state == null ? 0 : state.getClients().getHorizonMicros();
   }
 
+  /** Returns the heap of the streams of a partition's replica here. Throws if some is uncharged. */
+  public long measureStreamHeap(int partitionId) {
+    PartitionState state = findState(partitionId);
+    return state == null ? 0 : state.getStreams().measureHeap();
+  }
+
   /** Returns a hash of a partition's replicated state, equal on replicas at one applied index. */
   public long computeStateHash(int partitionId) {
     PartitionState state = findState(partitionId);

@@ -210,7 +210,12 @@ public final class PartitionHost
   public Function<Replica, StateMachine> load(int groupId, KeyValueReader store) {
     StreamCache streams =
         new StreamCache(
-            groupId, context.loop(), context.store(), memory::getCacheShareBytes, evictedStreams);
+            groupId,
+            context.loop(),
+            context.store(),
+            memory::getCacheShareBytes,
+            subscriptionBudget,
+            evictedStreams);
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);
     state.getArchive().inspectTable(new UploadTable(store, groupId));

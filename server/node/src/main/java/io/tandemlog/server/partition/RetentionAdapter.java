@@ -50,12 +50,13 @@ record RetentionAdapter(
 
   /** A transaction's conditions hold for the state before the row, so none may span it. */
   @Override
-  public boolean tryAppendExpiry(StreamName name, long cutoff) {
+  public boolean tryAppendExpiry(StreamName name, long cutoff, int stateBytes) {
     Stream stream = state.getStreams().find(name);
     if (stream != null && stream.isActiveAfter(cutoff)) {
       return false;
     }
     commits.startDeletion(name);
+    commits.getEntries().reserveStreamState(name, stateBytes);
     Rows.writeExpire(commits.getEntries().addRemovalRow(/* seenTimestamp= */ 0), name, cutoff);
     commits.getEntries().commitRows(() -> commits.finishDeletion(name));
     return true;

@@ -74,7 +74,8 @@ public final class ReplicaStatuses {
   /**
    * Describes why the partition is not quiescent, or returns null if it is.
    *
-   * @throws IllegalStateException if replicas differ at one applied index
+   * @throws IllegalStateException if replicas differ at one applied index, or one has not charged
+   *     the heap of its streams
    */
   public @Nullable String findQuiescenceProblem(int partitionId) {
     Member leader = findLeaderMember(partitionId);
@@ -84,6 +85,7 @@ public final class ReplicaStatuses {
     long expectedHash = leader.node.getDataPlane(partitionId).computeStateHash(partitionId);
     for (Member voter : getVoters(leader)) {
       DataPlane dataPlane = voter.node.getDataPlane(partitionId);
+      dataPlane.measureStreamHeap(partitionId);
       if (!voter.status.isCaughtUp()
           || voter.status.appliedIndex() != leader.status.appliedIndex()) {
         return "equal applied indexes: " + getMembers(partitionId);

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MemoryPool;
@@ -37,7 +38,8 @@ class CursorReadMemoryTest {
       new SimulatedNetwork(scheduler).addHost("node").startProcess(1).getLoop(0);
   private final MemoryStore store = new MemoryStore();
   private final StreamCache streams =
-      new StreamCache(0, loop, store, () -> 16 << 10, new EvictedStreams(0));
+      new StreamCache(
+          0, loop, store, () -> 16 << 10, Budget.createRoot(1 << 20, 0), new EvictedStreams(0));
   private final StreamBarriers barriers =
       new StreamBarriers(
           new LoopContext(

@@ -19,6 +19,8 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ class PartitionMemoryTest {
   private static final int STREAM_BYTES = CURSOR_COUNT * CURSOR_NAME_BYTES;
 
   private static final int STREAM_COUNT = 200;
+  private static final Map<String, String> METADATA = Map.of("name", "m".repeat(4000));
 
   private final Scenario scenario = new Scenario(1, createSettings());
   private final SimulatedNode leader = scenario.cluster.findLeader(0);
@@ -171,6 +174,86 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void wideRemovalOfCursorsLoadsNoOtherCursors() {
+    writeStreamsWithCursors();
+    List<String> streams = createNames("stream-", STREAM_COUNT / 2);
+    Transaction.Builder builder = Transaction.builder().sender("sender");
+    streams.forEach(stream -> builder.removeCursor(stream, formatCursorName(7)));
+
+    assertStreamHeapStaysBelow(3 * CACHE_BYTES, client.commit(builder.build()));
+
+    scenario.restartNode(leader);
+    assertThat(scenario.cluster.waitFor(scenario.connectClient().stat(streams)))
+        .hasSameSizeAs(streams)
+        .allMatch(state -> state.cursors().size() == CURSOR_COUNT - 1)
+        .noneMatch(state -> state.cursors().containsKey(formatCursorName(7)));
+  }
+
+  @Test
+  void tombstonesOfABusyStreamAreBounded() {
+    writeStreamsWithCursors();
+    for (int round = 0; round < 30; round++) {
+      Transaction.Builder builder = appendToAll("text", "stream-0");
+      createNames(round + "/", 200).forEach(name -> builder.removeCursor("stream-0", name));
+      scenario.commit(client, builder);
+    }
+    scenario.cluster.waitUntilQuiescent();
+
+    assertThat(Math.max(measureStreamHeap(leader), measureStreamHeap(follower)))
+        .isLessThan(2 * CACHE_BYTES);
+    assertThat(scenario.cluster.waitFor(client.stat("stream-0")).cursors()).hasSize(CURSOR_COUNT);
+  }
+
+  @Test
+  void followsAndAppendsLoadNoMetadataAndCheckpointsKeepIt() {
+    List<String> streams = writeStreamsWithMetadata();
+    List<FollowEvents> follows =
+        streams.stream()
+            .map(stream -> FollowEvents.followStream(client, stream, Position.earliest()))
+            .toList();
+    follows.forEach(events -> events.awaitTexts(scenario, List.of("first")));
+    assertThat(measureStreamHeap(leader)).isLessThan(3 * CACHE_BYTES);
+
+    Transaction append = appendToAll("second", streams.toArray(String[]::new)).build();
+    assertStreamHeapStaysBelow(3 * CACHE_BYTES, client.commit(append));
+
+    // These writes evict the streams, so that the store has to answer.
+    writeStreamsWithCursors();
+    assertThat(scenario.cluster.waitFor(client.stat(streams)))
+        .hasSameSizeAs(streams)
+        .allMatch(state -> state.nextOffset() == 2 && state.metadata().equals(METADATA));
+    assertThat(measureStreamHeap(leader)).isLessThan(3 * CACHE_BYTES);
+  }
+
+  @Test
+  void expiryLoadsNoMetadata() {
+    List<String> streams = writeStreamsWithMetadata();
+    scenario.cluster.waitFor(client.admin("retention", "{\"prefix\":\"agent-\",\"max_idle_s\":1}"));
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    leader.getProcess().getLoop(0).schedule(30 * SECOND, () -> end.complete(null));
+
+    assertStreamHeapStaysBelow(3 * CACHE_BYTES, end);
+
+    assertThat(scenario.cluster.waitFor(client.stat(streams)))
+        .allMatch(state -> state.startOffset() == 1 && state.metadata().isEmpty());
+  }
+
+  @Test
+  void limitCountsTheCopiesOfKeysInACheckpointsBatch() {
+    int keyBytes = 240;
+    List<String> keys = createNames("k".repeat(keyBytes), 4000);
+    for (int index = 0; index < keys.size(); index += 100) {
+      keys.subList(index, index + 100)
+          .forEach(key -> client.commit(appendToAll("", "stream").idempotencyKey(key).build()));
+      scenario.runFor(SECOND);
+    }
+
+    // A replica requests a checkpoint at 2 * UNSTORED_BYTES, and a key takes 3 * keyBytes.
+    assertThat(scenario.getCount("replication.checkpoint_written") / 3)
+        .isGreaterThanOrEqualTo(keys.size() * 3L * keyBytes / (2 * UNSTORED_BYTES));
+  }
+
+  @Test
   void cursorLimitCountsTheCursorsThatAreOnlyInTheStore() {
     writeStreamsWithCursors();
     Transaction.Builder builder = Transaction.builder().sender("sender");
@@ -243,6 +326,29 @@ class PartitionMemoryTest {
         .isLessThan(5 * earlyRefusalCount);
     leader.getProcess().setWorkersBlocked(false);
     results.forEach(result -> assertThat(scenario.cluster.waitFor(result)).hasSize(500));
+  }
+
+  private void assertStreamHeapStaysBelow(long limitBytes, CompletableFuture<?> operation) {
+    while (!operation.isDone()) {
+      scenario.runFor(MILLISECOND / 2);
+      assertThat(measureStreamHeap(leader)).isLessThan(limitBytes);
+      assertThat(measureStreamHeap(follower)).isLessThan(limitBytes);
+    }
+    scenario.cluster.waitFor(operation);
+    scenario.cluster.waitUntilQuiescent();
+  }
+
+  private static long measureStreamHeap(SimulatedNode node) {
+    return node.getDataPlane(0).measureStreamHeap(0);
+  }
+
+  private List<String> writeStreamsWithMetadata() {
+    List<String> streams = createNames("agent-", 500);
+    streams.forEach(
+        stream ->
+            scenario.commit(client, appendToAll("first", stream).setMetadata(stream, METADATA)));
+    scenario.cluster.waitUntilQuiescent();
+    return streams;
   }
 
   private WeakReference<Object> referenceOverlay() {

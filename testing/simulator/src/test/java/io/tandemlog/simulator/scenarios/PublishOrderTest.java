@@ -2,6 +2,7 @@ package io.tandemlog.simulator.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
@@ -23,7 +24,12 @@ class PublishOrderTest {
   private final PendingWrite.Parser parser =
       new PendingWrite.Parser(
           new StreamCache(
-              0, process.getLoop(0), new MemoryStore(), () -> 100, new EvictedStreams(0)));
+              0,
+              process.getLoop(0),
+              new MemoryStore(),
+              () -> 100,
+              Budget.createRoot(1 << 20, 0),
+              new EvictedStreams(0)));
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1"})

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MemoryPool;
@@ -36,7 +37,8 @@ class StreamBarriersTest {
       new SimulatedNetwork(scheduler).addHost("node").startProcess(1).getLoop(0);
   private final MemoryStore store = new MemoryStore();
   private final StreamCache streams =
-      new StreamCache(0, loop, store, () -> 1 << 20, new EvictedStreams(0));
+      new StreamCache(
+          0, loop, store, () -> 1 << 20, Budget.createRoot(1 << 20, 0), new EvictedStreams(0));
   private final PendingWrite.Parser parser = new PendingWrite.Parser(streams);
   private final LeaderClock clock = new LeaderClock(null, 0);
   private final StreamBarriers barriers =

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
-import java.util.List;
 
 /**
  * A check of a cursor, an assignment or a removal, or both. The encoding is that of a COMMIT frame.
@@ -35,14 +34,5 @@ public record CursorChange(String name, int flags, long expectedValue, long newV
 
   public boolean isRemoval() {
     return (flags & REMOVE_FLAG) != 0;
-  }
-
-  public static boolean hasRemoval(List<CursorChange> changes) {
-    for (CursorChange change : changes) {
-      if (change.isRemoval()) {
-        return true;
-      }
-    }
-    return false;
   }
 }

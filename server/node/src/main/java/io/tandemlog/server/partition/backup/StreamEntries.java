@@ -43,7 +43,7 @@ final class StreamEntries {
   static StreamValue createInitialValue(StreamEntry entry) {
     StreamValue value = Protos.parse(StreamValue.parser(), entry.getValue().toByteArray(), 0);
     StreamValueCodec.decodeCursors(value);
-    StreamAttributes.readFields(value);
+    StreamAttributes.decodeMetadata(value);
     return value.toBuilder()
         .setFirstOffset(entry.getFirstOffset())
         .setNextOffset(entry.getFirstOffset())

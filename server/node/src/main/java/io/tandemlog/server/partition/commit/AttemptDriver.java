@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.partition.state.LoggedTransaction;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Rows;
+import io.tandemlog.server.partition.state.Stream;
 import io.tandemlog.server.partition.state.StreamOverlay;
 import io.tandemlog.server.partition.state.TransactionResult;
 import java.util.ArrayList;
@@ -258,7 +259,9 @@ final class AttemptDriver {
     overlay.countEvent("commit.mixed_outcome");
     attempt.recoveryNumber = Vote.MIXED;
     for (int i = 0; mayBeDelivered(attempt) && i < attempt.writes.length; i++) {
-      Rows.writeEpoch(entries.addRow(), attempt.writes[i].stream);
+      Stream stream = attempt.writes[i].stream;
+      entries.reserveStreamState(stream, stream.getCheckpointBytes());
+      Rows.writeEpoch(entries.addRow(), stream);
       overlay.countEvent("commit.stream_epoch_raised");
     }
   }

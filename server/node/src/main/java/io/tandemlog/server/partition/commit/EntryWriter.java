@@ -57,6 +57,11 @@ public final class EntryWriter {
   private long changedStateBytes;
   private final Set<StreamName> largeStates = new HashSet<>();
 
+  /**
+   * The calls of {@link #reserveStreamState} minus, if assertions are enabled, their sealed rows.
+   */
+  private long unusedReservationCount;
+
   // The buffers of the last proposed entry, which the next reuses. The flush timeout releases them.
   private @Nullable ByteBuf spareOperations;
   private @Nullable ByteBuf sparePayload;
@@ -129,10 +134,11 @@ public final class EntryWriter {
   }
 
   /**
-   * Must precede a row that changes the stream {@code name}. A checkpoint writes all {@code
+   * Must precede each row that changes the stream {@code name}. A checkpoint writes all {@code
    * stateBytes} of a changed stream, and a replica can wait for one only between entries.
    */
   public void reserveStreamState(StreamName name, int stateBytes) {
+    unusedReservationCount++;
     if (stateBytes == 0 || (stateBytes >= LARGE_STATE_BYTES && largeStates.contains(name))) {
       return;
     }
@@ -330,6 +336,11 @@ public final class EntryWriter {
     }
   }
 
+  private boolean consumeReservations() {
+    unusedReservationCount -= Rows.countStreamRows(rows);
+    return unusedReservationCount >= 0;
+  }
+
   private void sealOpenEntry() {
     if (!isOpen) {
       return;
@@ -338,6 +349,7 @@ public final class EntryWriter {
       sampledNumber = lastNumber;
       sampledSealNanos = context.loop().getNanos();
     }
+    assert consumeReservations() : "a row changes a stream without a call of reserveStreamState";
     dependencies.writeRows(rows);
     ByteBuf operations = reuseBuffer(spareOperations, Rows.HEADER_BYTES + rows.getSize());
     spareOperations = null;

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.commit;
 
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionHeap;
@@ -121,9 +122,12 @@ final class LeaderMemory {
 
   private static int estimateWriteBytes(Attempt attempt) {
     int cursorCount = 0;
+    int previousMetadataBytes = 0;
     for (PendingWrite write : attempt.writes) {
       cursorCount += write.conditions == null ? 0 : write.conditions.cursors().size();
+      previousMetadataBytes += write.setsMetadata() ? Limits.MAX_METADATA_BYTES : 0;
     }
-    return TransactionHeap.estimateWriteBytes(attempt.writes.length, cursorCount);
+    return TransactionHeap.estimateWriteBytes(attempt.writes.length, cursorCount)
+        + previousMetadataBytes;
   }
 }

@@ -5,7 +5,7 @@ import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.server.kernel.schema.StreamValue;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a stream's state that appends do not change. Most streams share {@link #DEFAULT}.
@@ -13,6 +13,8 @@ import java.util.Objects;
  * @param historyVersion how often a recovery with data loss may have changed delivered offsets
  * @param closeVersion odd while the stream is closed. It rises at a close, and at the expiry of a
  *     closed stream.
+ * @param metadata null if it is omitted, which means that the store has the current one
+ * @param metadataBytes the length of the encoded metadata, even if it is omitted
  * @param startOffset the next offset at the last expiry, or 0
  * @param activityTimestamp that of the last transaction since then that changed more than the
  *     records, or 0
@@ -21,11 +23,12 @@ public record StreamAttributes(
     int historyVersion,
     boolean hasDeleteRow,
     int closeVersion,
-    StreamMetadata metadata,
+    @Nullable StreamMetadata metadata,
+    short metadataBytes,
     long startOffset,
     long activityTimestamp) {
   public static final StreamAttributes DEFAULT =
-      new StreamAttributes(0, false, 0, StreamMetadata.EMPTY, 0, 0);
+      new StreamAttributes(0, false, 0, StreamMetadata.EMPTY, (short) 0, 0, 0);
 
   /** The last activity of a stream that is deleted, or has nothing that could expire. */
   public static final long NEVER_IDLE = Long.MAX_VALUE;
@@ -36,27 +39,37 @@ public record StreamAttributes(
   private static final int OBJECT_BYTES = 40;
   private static final int METADATA_OVERHEAD_BYTES = 40;
 
-  public static StreamAttributes readFields(StreamValue value) {
+  /** Omits metadata that is longer than {@code maxMetadataBytes}. */
+  public static StreamAttributes readFields(StreamValue value, int maxMetadataBytes) {
+    int metadataBytes = value.getMetadata().size();
     var attributes =
         new StreamAttributes(
             value.getHistoryVersion(),
             value.getIsDeleted(),
             value.getCloseVersion(),
-            StreamMetadata.decode(value.getMetadata().toByteArray()),
+            metadataBytes > maxMetadataBytes ? null : decodeMetadata(value),
+            (short) metadataBytes,
             value.getStartOffset(),
             value.getLastActivityTimestamp());
-    return attributes.metadata.isEmpty() && attributes.equals(DEFAULT) ? DEFAULT : attributes;
+    return metadataBytes == 0 && attributes.equals(DEFAULT) ? DEFAULT : attributes;
   }
 
+  public static StreamMetadata decodeMetadata(StreamValue value) {
+    return StreamMetadata.decode(value.getMetadata().toByteArray());
+  }
+
+  /** If the metadata is omitted, {@code value} keeps its own, which must be the stored one. */
   public void writeFields(StreamValue.Builder value) {
     value
         .setHistoryVersion(historyVersion)
         .setIsDeleted(hasDeleteRow)
         .setCloseVersion(closeVersion)
-        .setMetadata(
-            metadata.isEmpty() ? ByteString.EMPTY : ByteString.copyFrom(metadata.getEncoded()))
         .setStartOffset(startOffset)
         .setLastActivityTimestamp(activityTimestamp);
+    if (metadata != null) {
+      value.setMetadata(
+          metadata.isEmpty() ? ByteString.EMPTY : ByteString.copyFrom(metadata.getEncoded()));
+    }
   }
 
   public boolean isClosed() {
@@ -65,7 +78,7 @@ public record StreamAttributes(
 
   /** Returns the timestamp of the last transaction that changed the stored stream. */
   public static long findLastActivity(StreamValue value) {
-    return readFields(value)
+    return readFields(value, /* maxMetadataBytes= */ 0)
         .findLastActivity(
             value.getNextOffset(),
             value.hasLastTimestamp() ? value.getLastTimestamp() : RecordStamp.UNKNOWN.timestamp(),
@@ -83,23 +96,49 @@ public record StreamAttributes(
   }
 
   public StreamAttributes withChanges(StreamChanges changes, long timestamp) {
+    StreamMetadata newMetadata = changes.metadata();
     return new StreamAttributes(
         historyVersion,
         hasDeleteRow,
         changes.isClose() ? closeVersion | 1 : closeVersion,
-        Objects.requireNonNullElse(changes.metadata(), metadata),
+        newMetadata == null ? metadata : newMetadata,
+        newMetadata == null ? metadataBytes : (short) newMetadata.getEncoded().length,
         startOffset,
         Math.max(activityTimestamp, timestamp));
   }
 
+  /** Returns a copy in which the same metadata is {@code loaded}, or is omitted if that is null. */
+  public StreamAttributes withLoadedMetadata(@Nullable StreamMetadata loaded) {
+    return new StreamAttributes(
+        historyVersion,
+        hasDeleteRow,
+        closeVersion,
+        loaded,
+        metadataBytes,
+        startOffset,
+        activityTimestamp);
+  }
+
   public StreamAttributes withNextHistoryVersion() {
     return new StreamAttributes(
-        historyVersion + 1, hasDeleteRow, closeVersion, metadata, startOffset, activityTimestamp);
+        historyVersion + 1,
+        hasDeleteRow,
+        closeVersion,
+        metadata,
+        metadataBytes,
+        startOffset,
+        activityTimestamp);
   }
 
   public StreamAttributes toDeleted() {
     return new StreamAttributes(
-        historyVersion, true, closeVersion, metadata, startOffset, activityTimestamp);
+        historyVersion,
+        true,
+        closeVersion,
+        metadata,
+        metadataBytes,
+        startOffset,
+        activityTimestamp);
   }
 
   public StreamAttributes toExpired(long nextOffset) {
@@ -108,20 +147,23 @@ public record StreamAttributes(
         false,
         closeVersion + (isClosed() ? 1 : 0),
         StreamMetadata.EMPTY,
+        (short) 0,
         nextOffset,
         0);
   }
 
   @SuppressWarnings("ReferenceEquality") // Only that instance is shared.
   public int getHeapBytes() {
-    return this == DEFAULT
-        ? 0
-        : OBJECT_BYTES
-            + (metadata.isEmpty() ? 0 : METADATA_OVERHEAD_BYTES + metadata.getEncoded().length);
+    return this == DEFAULT ? 0 : OBJECT_BYTES + getMetadataHeapBytes();
+  }
+
+  /** Returns the heap that omitting the metadata releases. */
+  public int getMetadataHeapBytes() {
+    return metadata == null || metadataBytes == 0 ? 0 : METADATA_OVERHEAD_BYTES + metadataBytes;
   }
 
   /** Returns the heap for the metadata in a checkpoint's batch, which keeps two copies. */
   public int getCheckpointBytes() {
-    return 2 * metadata.getEncoded().length;
+    return 2 * metadataBytes;
   }
 }

@@ -61,7 +61,7 @@ public final class KeyTable {
     return storeVersion;
   }
 
-  /** Returns an estimate of the heap of the keys in memory. */
+  /** Returns an estimate of the heap of the keys in memory, with their copies in a checkpoint. */
   public long getHeapBytes() {
     return recent.getHeapBytes() + (storing == null ? 0 : storing.getHeapBytes());
   }

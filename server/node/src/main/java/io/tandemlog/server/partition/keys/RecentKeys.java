@@ -22,6 +22,9 @@ final class RecentKeys {
   /** A key's address and its slots in the hash index. */
   private static final int INDEX_BYTES = 32;
 
+  /** A checkpoint copies each key into a page, and the store copies all pages into one array. */
+  private static final int BATCH_COPY_COUNT = 2;
+
   private final BlockPool pool;
 
   /** Each key is its hash and then its {@link KeyEntries entry}, within one block. */
@@ -45,7 +48,7 @@ final class RecentKeys {
 
   void add(byte[] scopedName, long hash, KeyResult result) {
     int bytes = Long.BYTES + KeyEntries.getMaxBytes(scopedName, result);
-    heapBytes += bytes + INDEX_BYTES;
+    heapBytes += (1L + BATCH_COPY_COUNT) * bytes + INDEX_BYTES;
     if (blocks.isEmpty() || blockEnd + bytes > BlockPool.BLOCK_BYTES) {
       blocks.add(
           bytes <= BlockPool.BLOCK_BYTES

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,9 @@ public final class StreamHistory {
   /** {@code value} is null for a cursor that did not exist. */
   private record CursorValue(String name, @Nullable Long value) {}
 
-  /** What a transaction or an expiry has replaced. */
-  private record Values(List<CursorValue> cursors, boolean isClosed, StreamMetadata metadata) {}
+  /** What a transaction or an expiry has replaced. {@code metadata} is null if it has stayed. */
+  private record Values(
+      List<CursorValue> cursors, boolean isClosed, @Nullable StreamMetadata metadata) {}
 
   /** A delete or an expiry, and the stream's start offset before it. */
   private record Removal(boolean isDelete, long startOffset) {}
@@ -120,10 +122,12 @@ public final class StreamHistory {
   public void recordExpiry(Stream stream, long timestamp) {
     recordTimestamp(timestamp);
     removals.addChange(stream, timestamp, new Removal(false, stream.getStartOffset()), VALUE_BYTES);
-    if (isRecordingValues() && !stream.hasOmittedCursors()) {
-      addValues(stream, timestamp, stream.getCursors().keySet(), /* replacesMetadata= */ true);
-    } else {
+    if (!isRecordingValues()) {
       values.omitChange(timestamp);
+    } else if (stream.hasOmittedCursors() || stream.hasOmittedMetadata()) {
+      values.omitChange(stream, timestamp);
+    } else {
+      addValues(stream, timestamp, stream.getCursors().keySet(), /* replacesMetadata= */ true);
     }
   }
 
@@ -154,16 +158,14 @@ public final class StreamHistory {
       Stream stream, long timestamp, Collection<String> cursorNames, boolean replacesMetadata) {
     Map<String, Long> current = stream.getLoadedCursors();
     List<CursorValue> previousValues = new ArrayList<>(cursorNames.size());
-    int bytes = VALUE_BYTES + (replacesMetadata ? stream.getMetadata().getEncoded().length : 0);
+    StreamMetadata metadata = replacesMetadata ? stream.getMetadata() : null;
+    int bytes = VALUE_BYTES + (metadata == null ? 0 : metadata.getEncoded().length);
     for (String name : cursorNames) {
       previousValues.add(new CursorValue(name, current.get(name)));
       bytes += CURSOR_VALUE_BYTES + 2 * name.length();
     }
     values.addChange(
-        stream,
-        timestamp,
-        new Values(previousValues, stream.isClosed(), stream.getMetadata()),
-        bytes);
+        stream, timestamp, new Values(previousValues, stream.isClosed(), metadata), bytes);
   }
 
   /**
@@ -235,7 +237,7 @@ public final class StreamHistory {
       change.previousValue.cursors.forEach(
           cursor -> cursors.compute(cursor.name, (_, _) -> cursor.value));
       isClosed = change.previousValue.isClosed;
-      metadata = change.previousValue.metadata;
+      metadata = Objects.requireNonNullElse(change.previousValue.metadata, metadata);
     }
     return new StreamState(
         undoTrimsAfter(stream, current.firstOffset(), timestamp),

@@ -100,6 +100,11 @@ final class UndoLog<V> {
     horizonTimestamp = Math.max(horizonTimestamp, timestamp);
   }
 
+  /** Like {@link #omitChange(long)}, for a change of {@code stream}. */
+  void omitChange(StreamName stream, long timestamp) {
+    discarded.addTimestamp(stream.getBytes(), timestamp);
+  }
+
   /** Covers the streams from {@code firstName} to {@code lastName}, inclusive. */
   boolean hasAllChangesAfter(byte[] firstName, byte[] lastName, long timestamp) {
     return timestamp >= horizonTimestamp

@@ -209,6 +209,12 @@ public final class IdleIndex {
     return isAccepted[0];
   }
 
+  /** Returns the size of the stream's stored value, or 0 if it has none. */
+  int readStateBytes(StreamName name) {
+    byte[] stored = store.get(PartitionKeys.getStreamKey(partitionId, name));
+    return stored == null ? 0 : stored.length;
+  }
+
   /** Returns the first entries of {@code names} that follow {@code after}, up to {@code cutoff}. */
   List<Entry> listEntries(NameRange names, @Nullable Entry after, long cutoff, int maxCount) {
     IdleRange.Builder range = rangesByStart.get(names.start().getBytes());

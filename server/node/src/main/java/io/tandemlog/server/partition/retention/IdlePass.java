@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.retention;
 
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.StreamAttributes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -16,8 +17,11 @@ final class IdlePass {
 
   private record Range(NameRange names, long cutoff) {}
 
-  /** The stored values of {@code names} have had no change above {@code cutoff}. */
-  record Page(long cutoff, List<StreamName> names) {}
+  /** {@code stateBytes} is the size of the stored value, if the stream's row will keep that. */
+  record Candidate(StreamName name, int stateBytes) {}
+
+  /** The stored values of {@code candidates} have had no change above {@code cutoff}. */
+  record Page(long cutoff, List<Candidate> candidates) {}
 
   /** {@code cutoffs} is {@link RetainedPartition#getExpiredTimestamp}. */
   IdlePass(RetentionPolicy policy, LongUnaryOperator cutoffs) {
@@ -45,9 +49,16 @@ final class IdlePass {
         ranges.remove();
       }
       if (!entries.isEmpty()) {
-        return new Page(range.cutoff, entries.stream().map(IdleIndex.Entry::name).toList());
+        return new Page(
+            range.cutoff, entries.stream().map(entry -> createCandidate(index, entry)).toList());
       }
     }
     return new Page(0, List.of());
+  }
+
+  /** An expiry drops the state without loading it. An unknown activity only gets a timestamp. */
+  private static Candidate createCandidate(IdleIndex index, IdleIndex.Entry entry) {
+    boolean keepsState = entry.timestamp() == StreamAttributes.UNKNOWN_ACTIVITY;
+    return new Candidate(entry.name(), keepsState ? index.readStateBytes(entry.name()) : 0);
   }
 }

@@ -30,7 +30,7 @@ public interface RetainedPartition {
   void appendTrim(StreamName name, long firstOffset, RecordStamp stamp, int stateBytes);
 
   /** Logs the expiry of a stream, unless it has changed after {@code cutoff} or is changing. */
-  boolean tryAppendExpiry(StreamName name, long cutoff);
+  boolean tryAppendExpiry(StreamName name, long cutoff, int stateBytes);
 
   /** Appends an entry, and runs {@code callback} once that and all before it are applied. */
   void whenApplied(Runnable callback);

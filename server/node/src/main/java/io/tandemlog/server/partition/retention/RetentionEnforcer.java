@@ -7,7 +7,6 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -224,8 +223,9 @@ public final class RetentionEnforcer {
         return;
       }
       boolean hasRows = false;
-      for (StreamName name : page.names()) {
-        hasRows |= partition.tryAppendExpiry(name, page.cutoff());
+      for (IdlePass.Candidate candidate : page.candidates()) {
+        hasRows |=
+            partition.tryAppendExpiry(candidate.name(), page.cutoff(), candidate.stateBytes());
       }
       if (hasRows) {
         context.counters().increment("retention.expired");

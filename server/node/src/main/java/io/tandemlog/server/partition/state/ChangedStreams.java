@@ -1,9 +1,11 @@
 package io.tandemlog.server.partition.state;
 
+import com.google.protobuf.ByteString;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.StreamAttributes;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.index.TrimBoundary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -106,11 +108,14 @@ final class ChangedStreams {
   }
 
   /**
-   * Returns the value, without cursors, of a stream that got {@code records} since it was added.
+   * Returns the value of a stream that got {@code records} since it was added. {@code stored} is
+   * its previous value if {@link #hasOmittedState}.
    */
-  StreamValue.Builder createValue(int slot, RecentIndex.SlotGroups records) {
+  StreamValue createValue(int slot, RecentIndex.SlotGroups records, StreamValue stored) {
     StreamValue.Builder value =
         StreamValue.newBuilder()
+            .setCursors(encodeCursors(slot, stored))
+            .setMetadata(stored.getMetadata())
             .setFirstOffset(getFirstOffset(slot))
             .setNextOffset(getStartOffset(slot) + records.getRecordCount(slot));
     attributes.get(slot).writeFields(value);
@@ -128,7 +133,7 @@ final class ChangedStreams {
           .setLastOrdinal(lastStamp.ordinal())
           .setLastChecksum(lastStamp.checksum());
     }
-    return value;
+    return value.build();
   }
 
   long getFirstOffset(int slot) {
@@ -144,16 +149,22 @@ final class ChangedStreams {
     return attributes.get(slot).hasDeleteRow();
   }
 
-  /** Returns the stream's cursors, apart from the omitted ones. */
-  Map<String, Long> getCursors(int slot) {
+  /** Returns whether the stream has unchanged cursors or metadata that are only in the store. */
+  boolean hasOmittedState(int slot) {
     CursorMap slotCursors = cursors.get(slot);
-    return slotCursors == null ? Map.of() : slotCursors;
+    return (slotCursors != null && slotCursors.isPartial())
+        || attributes.get(slot).metadata() == null;
   }
 
-  /** Returns whether the stream has unchanged cursors that are only in the store. */
-  boolean hasOmittedCursors(int slot) {
-    CursorMap slotCursors = cursors.get(slot);
-    return slotCursors != null && slotCursors.isPartial();
+  private ByteString encodeCursors(int slot, StreamValue stored) {
+    CursorMap changed = cursors.get(slot);
+    if (changed == null || !changed.isPartial()) {
+      return StreamValueCodec.encodeCursors(changed == null ? Map.of() : changed);
+    }
+    return changed.hasNoEntries()
+        ? stored.getCursors()
+        : StreamValueCodec.encodeCursors(
+            changed.addAllStored(StreamValueCodec.decodeCursors(stored)));
   }
 
   private static int getCheckpointBytes(StreamAttributes attributes) {

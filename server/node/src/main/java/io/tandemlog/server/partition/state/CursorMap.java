@@ -2,18 +2,22 @@ package io.tandemlog.server.partition.state;
 
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.messages.operation.CursorChange;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's cursors, with an estimate of their heap use. It never changes once it is shared.
  *
  * <p>A <em>partial</em> map has only the cursors that transactions have named since the stream was
- * loaded, which include all that were set. For the others the store is up to date.
+ * loaded, which include all that were set, and a tombstone for each that was removed. For the
+ * others the store is up to date.
  */
 @SuppressWarnings("serial")
 final class CursorMap extends TreeMap<String, Long> {
@@ -34,6 +38,12 @@ final class CursorMap extends TreeMap<String, Long> {
 
   private static final int UNKNOWN_COUNT = -1;
 
+  /** A placeholder's size is rounded up to this many significant bits, so that few exist. */
+  private static final int PLACEHOLDER_SIZE_BITS = 4;
+
+  /** By their size. All streams share them, so omitted cursors take no heap. */
+  private static final Map<Integer, CursorMap> PLACEHOLDERS = new ConcurrentHashMap<>();
+
   private int heapBytes = MAP_BYTES;
 
   /** About the length of the stored state if this map is partial, and otherwise 0. */
@@ -42,33 +52,43 @@ final class CursorMap extends TreeMap<String, Long> {
   /** The number of cursors that are only in the store, or {@link #UNKNOWN_COUNT}. */
   private int omittedCount;
 
-  /** For a partial map, names that the store has no cursor for. Immutable. */
-  private Set<String> unstoredNames = Set.of();
+  /**
+   * For a partial map, the names that have no cursor unless this map has one, whatever the store
+   * has. Immutable.
+   */
+  private Set<String> tombstones = Set.of();
 
   private CursorMap() {}
 
   private CursorMap(CursorMap source) {
     super(source);
-    heapBytes = source.heapBytes;
+    heapBytes = Math.max(MAP_BYTES, source.heapBytes);
     omittedBytes = source.omittedBytes;
     omittedCount = source.omittedCount;
-    unstoredNames = source.unstoredNames;
+    tombstones = source.tombstones;
   }
 
   /** Returns a partial map of cursors that are only in the store, in about {@code storedBytes}. */
   static CursorMap createPlaceholder(int storedBytes) {
-    CursorMap placeholder = new CursorMap();
-    placeholder.omittedBytes = Math.clamp(storedBytes, 1, MAX_OMITTED_BYTES);
-    placeholder.omittedCount = UNKNOWN_COUNT;
-    return placeholder;
+    int bytes = Math.clamp(storedBytes, 1, MAX_OMITTED_BYTES);
+    int unitBytes = Math.max(1, Integer.highestOneBit(bytes) >> (PLACEHOLDER_SIZE_BITS - 1));
+    return PLACEHOLDERS.computeIfAbsent(
+        Math.ceilDiv(bytes, unitBytes) * unitBytes,
+        roundedBytes -> {
+          CursorMap placeholder = new CursorMap();
+          placeholder.heapBytes = 0;
+          placeholder.omittedBytes = roundedBytes;
+          placeholder.omittedCount = UNKNOWN_COUNT;
+          return placeholder;
+        });
   }
 
   /**
-   * Returns a copy of {@code source} with the sets among {@code changes}, or else {@code source}. A
-   * removal needs a whole map.
+   * Returns a copy of {@code source} with the sets among {@code changes}, or else {@code source}.
    */
   static @Nullable CursorMap applyChanges(@Nullable CursorMap source, List<CursorChange> changes) {
     CursorMap changed = null;
+    List<String> removedNames = null;
     for (CursorChange change : changes) {
       if (change.isSet()) {
         if (changed == null) {
@@ -79,10 +99,15 @@ final class CursorMap extends TreeMap<String, Long> {
         }
         if (change.isRemoval()) {
           changed.removeCursor(change.name());
+          removedNames = removedNames != null ? removedNames : new ArrayList<>();
+          removedNames.add(change.name());
         } else {
           changed.setCursor(change.name(), change.newValue());
         }
       }
+    }
+    if (changed != null && removedNames != null && changed.isPartial()) {
+      changed.addTombstones(removedNames);
     }
     return changed != null ? changed : source;
   }
@@ -94,6 +119,7 @@ final class CursorMap extends TreeMap<String, Long> {
     }
     CursorMap whole = new CursorMap();
     stored.forEach(whole::setCursor);
+    tombstones.forEach(whole::removeCursor);
     forEach(whole::setCursor);
     return whole;
   }
@@ -102,7 +128,7 @@ final class CursorMap extends TreeMap<String, Long> {
   CursorMap addStored(Map<String, Long> stored, int storedBytes, List<CursorChange> needed) {
     if (!isPartial() || needed.isEmpty()) {
       return this;
-    } else if (unstoredNames.size() > Limits.MAX_CURSORS_PER_STREAM) {
+    } else if (hasExcessTombstones()) {
       return addAllStored(stored);
     }
     Set<String> missingNames = new HashSet<>();
@@ -118,30 +144,33 @@ final class CursorMap extends TreeMap<String, Long> {
         (name, value) -> {
           if (missingNames.remove(name)) {
             extended.setCursor(name, value);
-          } else if (!containsKey(name)) {
+          } else if (!isKnown(name)) {
             extended.omittedCount++;
           }
         });
-    missingNames.forEach(name -> extended.heapBytes += estimateBytes(name));
-    missingNames.addAll(unstoredNames);
-    extended.unstoredNames = missingNames;
+    extended.addTombstones(missingNames);
     return extended;
+  }
+
+  /** Returns whether the whole map would have fewer entries than this one has tombstones. */
+  boolean hasExcessTombstones() {
+    return tombstones.size() > Limits.MAX_CURSORS_PER_STREAM;
+  }
+
+  /** Returns whether this partial map changes nothing in the stored cursors. */
+  boolean hasNoEntries() {
+    return isEmpty() && tombstones.isEmpty();
   }
 
   boolean isPartial() {
     return omittedBytes > 0;
   }
 
-  /**
-   * Returns whether {@link #get} is right for each of {@code changes}, the count is known, and they
-   * can be applied.
-   */
+  /** Returns whether {@link #get} is right for each of {@code changes}, and the count is known. */
   boolean canCheck(List<CursorChange> changes) {
     return !isPartial()
         || changes.stream()
-            .allMatch(
-                change ->
-                    !change.isRemoval() && omittedCount != UNKNOWN_COUNT && isKnown(change.name()));
+            .allMatch(change -> omittedCount != UNKNOWN_COUNT && isKnown(change.name()));
   }
 
   /** Returns the number of the stream's cursors, if {@link #canCheck} holds for any change. */
@@ -164,7 +193,7 @@ final class CursorMap extends TreeMap<String, Long> {
   }
 
   private boolean isKnown(String name) {
-    return !isPartial() || containsKey(name) || unstoredNames.contains(name);
+    return !isPartial() || containsKey(name) || tombstones.contains(name);
   }
 
   private void setCursor(String name, Long value) {
@@ -174,11 +203,15 @@ final class CursorMap extends TreeMap<String, Long> {
   }
 
   private void removeCursor(String name) {
-    if (isPartial()) {
-      throw new IllegalStateException("cursor \"" + name + "\" is removed from a partial map");
-    }
     if (remove(name) != null) {
       heapBytes -= estimateBytes(name);
+    }
+  }
+
+  private void addTombstones(Collection<String> names) {
+    if (!tombstones.containsAll(names)) {
+      tombstones = new HashSet<>(tombstones);
+      names.forEach(name -> heapBytes += tombstones.add(name) ? estimateBytes(name) : 0);
     }
   }
 

@@ -8,7 +8,6 @@ import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.StreamName;
-import io.tandemlog.server.messages.operation.CursorChange;
 import io.tandemlog.server.messages.operation.Dependency;
 import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
@@ -180,27 +179,15 @@ public final class EntryApplier {
         prefetchSink += stream.prefetchFields();
         streams.add(stream);
       } else if (rows.getType() <= Rows.LAST_STREAM_TYPE) {
-        int startIndex = rows.body.getIndex();
         Stream stream = findStream(rows.body);
         streams.add(stream);
-        boolean needsCursors =
-            !isPreload
-                && rows.getType() == Rows.PUBLISH
-                && stream.hasOmittedCursors()
-                && removesCursor(rows.body, startIndex);
+        boolean needsCursors = !isPreload && stream.hasExcessTombstones();
         if (!stream.isLoaded(needsCursors) && loadingStreams.add(stream)) {
           state.streams.loadForEntry(stream, needsCursors, isPreload, () -> onLoadFinished(stream));
         }
       }
     }
     return publicationCount;
-  }
-
-  private boolean removesCursor(ArrayReader input, int writeIndex) {
-    input.setIndex(writeIndex);
-    write.read(input);
-    WriteConditions conditions = write.getConditions();
-    return conditions != null && CursorChange.hasRemoval(conditions.cursors());
   }
 
   private Stream findStream(ArrayReader input) {

@@ -2,7 +2,6 @@ package io.tandemlog.server.partition.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.StreamValue;
 import io.tandemlog.server.partition.index.IndexChunk;
@@ -18,8 +17,6 @@ import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -98,8 +95,11 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
     IdleIndex idleIndex = new IdleIndex(store, partitionId);
     for (int slot : slots) {
       byte[] key = PartitionKeys.getStreamKey(partitionId, streams.get(slot));
-      StreamValue value =
-          changes.createValue(slot, records).setCursors(encodeCursors(slot, key)).build();
+      StreamValue stored =
+          changes.hasOmittedState(slot)
+              ? StreamValueCodec.decode(requireNonNull(store.get(key)))
+              : StreamValue.getDefaultInstance();
+      StreamValue value = changes.createValue(slot, records, stored);
       batch.put(key, StreamValueCodec.encode(value));
       idleIndex.updateStream(batch, streams.get(slot), value);
     }
@@ -114,22 +114,5 @@ public final class PartitionCheckpoint implements StateMachine.Checkpoint {
       retention.addStream(streams.get(slot), changes.getFirstOffset(slot), chunk);
     }
     retention.storeTotals();
-  }
-
-  /**
-   * Encodes the changed cursors of the stream in {@code slot}, over those stored at {@code key}.
-   */
-  private ByteString encodeCursors(int slot, byte[] key) {
-    Map<String, Long> changed = changes.getCursors(slot);
-    if (!changes.hasOmittedCursors(slot)) {
-      return StreamValueCodec.encodeCursors(changed);
-    }
-    StreamValue stored = StreamValueCodec.decode(requireNonNull(store.get(key)));
-    if (changed.isEmpty()) {
-      return stored.getCursors();
-    }
-    Map<String, Long> merged = new TreeMap<>(StreamValueCodec.decodeCursors(stored));
-    merged.putAll(changed);
-    return StreamValueCodec.encodeCursors(merged);
   }
 }

@@ -133,7 +133,13 @@ public final class PendingWrite {
 
   /** Returns whether the stream has all in memory that this write reads or changes. */
   public boolean isStreamLoaded() {
-    return stream.isLoadedFor(getCursorChanges());
+    return stream.isLoadedFor(getCursorChanges())
+        && !(setsMetadata() && stream.hasOmittedMetadata());
+  }
+
+  /** Such a write needs the previous metadata, for snapshots at an earlier timestamp. */
+  public boolean setsMetadata() {
+    return conditions != null && conditions.changes().metadata() != null;
   }
 
   /** Returns whether it appends or closes. */

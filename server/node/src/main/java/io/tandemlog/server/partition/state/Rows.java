@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.Dependency;
@@ -63,6 +64,17 @@ public final class Rows {
   /** No leader publishes above a committed {@code ceiling}, or proposes below an inherited one. */
   public static void writeHeader(ByteBuf output, long clock, long ceiling, int recoveryNumber) {
     output.writeByte(FORMAT).writeLong(clock).writeLong(ceiling).writeInt(recoveryNumber);
+  }
+
+  /** Returns how many of {@code rows}, which have no header, change a stream. */
+  public static int countStreamRows(ArrayWriter rows) {
+    int count = 0;
+    for (ArrayReader input = new ArrayReader(rows.getArray(), 0);
+        input.getIndex() < rows.getSize(); ) {
+      count += input.readByte() <= LAST_STREAM_TYPE ? 1 : 0;
+      input.skipBytes(input.readVarintAsInt());
+    }
+    return count;
   }
 
   /** A yes vote. Its records follow those of the entry's earlier PREPARE rows in the payload. */

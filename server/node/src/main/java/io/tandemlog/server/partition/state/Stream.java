@@ -1,7 +1,5 @@
 package io.tandemlog.server.partition.state;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
@@ -105,8 +103,18 @@ public final class Stream extends StreamName {
     return getPublishedAttributes().isClosed();
   }
 
+  /** The stream must be loaded whole, or for a write that sets the metadata. */
   public StreamMetadata getMetadata() {
-    return getPublishedAttributes().metadata();
+    StreamMetadata published = getPublishedAttributes().metadata();
+    StreamMetadata metadata = published != null ? published : attributes.metadata();
+    if (metadata == null) {
+      throw new IllegalStateException("the metadata of stream \"" + this + "\" is not loaded");
+    }
+    return metadata;
+  }
+
+  public boolean hasOmittedMetadata() {
+    return attributes.metadata() == null;
   }
 
   /** Only their close version and their metadata are certainly current. */
@@ -170,8 +178,13 @@ public final class Stream extends StreamName {
     return overlay == null ? null : overlay.peekWrite();
   }
 
+  /** With {@code needsCursors}, the metadata must be in memory too. */
   boolean isLoaded(boolean needsCursors) {
-    return isLoaded && !(needsCursors && hasOmittedCursors());
+    return isLoaded && !(needsCursors && (hasOmittedCursors() || hasOmittedMetadata()));
+  }
+
+  boolean hasExcessTombstones() {
+    return cursors != null && cursors.hasExcessTombstones();
   }
 
   public boolean hasOmittedCursors() {
@@ -226,11 +239,17 @@ public final class Stream extends StreamName {
 
   /** Returns an estimate of the heap that evicting this stream releases. */
   int getHeapBytes() {
-    return OVERHEAD_BYTES
-        + getBytes().length
-        + getCursorBytes()
-        + getTrimBoundaryBytes()
-        + attributes.getHeapBytes();
+    return OVERHEAD_BYTES + getBytes().length + getStateBytes();
+  }
+
+  /** Returns the heap of the objects that this stream refers to, apart from its name. */
+  int getStateBytes() {
+    return getCursorBytes() + getTrimBoundaryBytes() + attributes.getHeapBytes();
+  }
+
+  /** Returns the heap of the cursors and the metadata. */
+  int getOmittableBytes() {
+    return getCursorBytes() + attributes.getMetadataHeapBytes();
   }
 
   int getTrimBoundaryBytes() {
@@ -241,23 +260,24 @@ public final class Stream extends StreamName {
     cursors = CursorMap.applyChanges(cursors, changes);
   }
 
+  /** The result has no metadata either. */
   public StreamState getStateWithoutCursors() {
-    return createState(Map.of());
+    return createState(Map.of(), StreamMetadata.EMPTY);
   }
 
-  /** Returns the state that clients see. The cursors must be loaded. */
+  /** Returns the state that clients see. The cursors and the metadata must be loaded. */
   public StreamState getState() {
-    return createState(getCursors());
+    return createState(getCursors(), getMetadata());
   }
 
-  private StreamState createState(Map<String, Long> cursorValues) {
+  private StreamState createState(Map<String, Long> cursorValues, StreamMetadata metadata) {
     return new StreamState(
         getFirstOffset(),
         getNextOffset(),
         isDeleted(),
         cursorValues,
         isClosed(),
-        getMetadata(),
+        metadata,
         getStartOffset());
   }
 
@@ -267,14 +287,17 @@ public final class Stream extends StreamName {
 
   /**
    * Loads the parts that are missing; the others may be newer than {@code stored}. If that is
-   * longer than {@code maxBytes}, it omits all cursors but the {@code needed} ones.
+   * longer than {@code maxBytes} without its metadata, it omits all cursors but the {@code needed}
+   * ones. It omits metadata that is longer than {@code maxMetadataBytes}.
    */
-  void load(byte @Nullable [] stored, int maxBytes, List<CursorChange> needed) {
+  void load(
+      byte @Nullable [] stored, int maxBytes, List<CursorChange> needed, int maxMetadataBytes) {
     if (stored != null && !isLoaded(true)) {
       StreamValue value = StreamValueCodec.decode(stored);
       Map<String, Long> storedCursors = StreamValueCodec.decodeCursors(value);
+      int storedBytes = stored.length - value.getMetadata().size();
       if (!isLoaded) {
-        loadOtherFields(value);
+        loadOtherFields(value, maxMetadataBytes);
         nextOffset = value.getNextOffset();
         if (nextOffset > 0) {
           lastTimestamp =
@@ -282,12 +305,14 @@ public final class Stream extends StreamName {
           lastOrdinal = narrowOrdinal(value.getLastOrdinal());
           lastChecksum = value.getLastChecksum();
         }
-        cursors = storedCursors.isEmpty() ? null : CursorMap.createPlaceholder(stored.length);
+        cursors = storedCursors.isEmpty() ? null : CursorMap.createPlaceholder(storedBytes);
+      } else if (hasOmittedMetadata() && attributes.metadataBytes() <= maxMetadataBytes) {
+        attributes = attributes.withLoadedMetadata(StreamAttributes.decodeMetadata(value));
       }
       UnaryOperator<CursorMap> addStored =
           map ->
-              stored.length > maxBytes
-                  ? map.addStored(storedCursors, stored.length, needed)
+              storedBytes > maxBytes
+                  ? map.addStored(storedCursors, storedBytes, needed)
                   : map.addAllStored(storedCursors);
       if (cursors != null) {
         cursors = addStored.apply(cursors);
@@ -299,7 +324,7 @@ public final class Stream extends StreamName {
     isLoaded = true;
   }
 
-  /** Encodes the applied state for {@link #loadEvicted}. All cursors must be loaded. */
+  /** Encodes the applied state for {@link #loadEvicted}. The stream must be loaded whole. */
   ArrayWriter encodeEvicted() {
     StreamValue.Builder value =
         StreamValue.newBuilder()
@@ -324,7 +349,7 @@ public final class Stream extends StreamName {
     lastChecksum = input.readInt();
     if (input.isReadable()) {
       StreamValue value = Protos.parse(StreamValue.parser(), encoded, input.getIndex());
-      loadOtherFields(value);
+      loadOtherFields(value, Integer.MAX_VALUE);
       Map<String, Long> storedCursors = StreamValueCodec.decodeCursors(value);
       cursors =
           storedCursors.isEmpty()
@@ -335,41 +360,55 @@ public final class Stream extends StreamName {
   }
 
   /** Loads all but the cursors and the fields that an append changes. */
-  private void loadOtherFields(StreamValue value) {
+  private void loadOtherFields(StreamValue value, int maxMetadataBytes) {
     firstOffset = value.getFirstOffset();
-    attributes = StreamAttributes.readFields(value);
+    attributes = StreamAttributes.readFields(value, maxMetadataBytes);
     trimBoundary = TrimBoundary.readFields(value);
   }
 
-  /** The cursors after the applied rows, and after all publications. A change replaces a map. */
-  record CursorMaps(@Nullable CursorMap applied, @Nullable CursorMap published) {}
+  /**
+   * The objects that a load can replace. Every change of the stream replaces them too.
+   *
+   * @param applied the cursors after the applied rows
+   * @param published the cursors after all publications
+   */
+  record LoadedParts(
+      @Nullable CursorMap applied, @Nullable CursorMap published, StreamAttributes attributes) {}
 
-  CursorMaps getCursorMaps() {
-    return new CursorMaps(cursors, getOverlay().cursors);
+  LoadedParts getLoadedParts() {
+    return new LoadedParts(cursors, getOverlay().cursors, attributes);
   }
 
   /**
-   * Undoes the load that led from {@code previous} to {@code loaded}, unless the cursors have
-   * changed since. {@code previous} is null if the stream was not loaded.
+   * Undoes the load that led from {@code previous} to {@code loaded}, unless the stream has changed
+   * since. {@code previous} is null if the stream was not loaded.
    */
   @SuppressWarnings("ReferenceEquality")
-  void undoCursorLoad(@Nullable CursorMaps previous, CursorMaps loaded) {
-    if (cursors == null || cursors != loaded.applied || getOverlay().cursors != loaded.published) {
+  void undoLoad(@Nullable LoadedParts previous, LoadedParts loaded) {
+    if (cursors != loaded.applied
+        || getOverlay().cursors != loaded.published
+        || attributes != loaded.attributes) {
       return;
     }
     if (previous == null) {
-      omitCursors();
+      omitState();
       return;
     }
     cursors = previous.applied;
+    attributes = previous.attributes;
     if (overlay != null) {
       overlay.cursors = previous.published;
     }
   }
 
-  /** Drops the cursors, which must be in the store, until a load needs them. */
-  void omitCursors() {
-    cursors = CursorMap.createPlaceholder(requireNonNull(cursors).getEncodedBytes());
+  /** Drops the cursors and the metadata, which must be in the store, until a load needs them. */
+  void omitState() {
+    if (cursors != null) {
+      cursors = CursorMap.createPlaceholder(cursors.getEncodedBytes());
+    }
+    if (attributes.getMetadataHeapBytes() > 0) {
+      attributes = attributes.withLoadedMetadata(null);
+    }
   }
 
   void appendRecord(
@@ -401,7 +440,10 @@ public final class Stream extends StreamName {
     return firstSubscriber == 0 ? 0 : 1 + otherSubscribers.length;
   }
 
-  /** Returns an estimate of the heap that the subscribers keep in use, with this object. */
+  /**
+   * Returns the heap of the subscribers and of this object. The cache charges {@link
+   * #getStateBytes}.
+   */
   public int getSubscribedBytes() {
     int subscriberCount = getSubscriberCount();
     return subscriberCount == 0

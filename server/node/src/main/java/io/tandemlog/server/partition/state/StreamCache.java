@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A stream stays while it is pinned, subscribed, pending or changed since the last checkpoint.
  * Of the rest, written streams stay up to a capacity in bytes, and streams that were only read do
  * not. Which streams are here differs between replicas, and never affects the replicated state.
+ *
+ * <p>Every change of a stream's heap is charged here: to the capacity while the stream is cached,
+ * and otherwise to the budget of the subscriptions. A stream that is not cached omits its cursors
+ * and its metadata, unless they are small and that budget is mostly free.
  */
 public final class StreamCache {
   /** The number of passes that {@link #prefetchStream} needs. */
@@ -46,13 +51,18 @@ public final class StreamCache {
   private static final int LOAD_BYTES = 320;
 
   /**
-   * A load omits the cursors of a longer state that it does not need. A small cache lowers the
-   * limit.
+   * A load omits longer metadata, and the cursors of a longer state, unless it needs them. A small
+   * cache lowers the limit.
    */
   private static final int MAX_EAGER_STATE_BYTES = 128;
 
-  /** The cursors that a stream keeps while only its subscribers keep it in memory. */
-  private static final int MAX_SUBSCRIBED_CURSOR_BYTES = 512;
+  /** The heap of a stream's cursors and metadata up to which they count as small. */
+  private static final int MAX_SMALL_STATE_BYTES = 512;
+
+  /**
+   * Streams that are not cached keep a small state up to this part of {@code subscriptionBudget}.
+   */
+  private static final int SMALL_STATE_SHARE_DIVISOR = 4;
 
   /** A stream with a larger heap would not fit into an entry of {@link EvictedStreams}. */
   private static final int MAX_EVICTED_HEAP_BYTES = 2048;
@@ -61,6 +71,11 @@ public final class StreamCache {
   private final NodeLoop loop;
   private final KeyValueStore store;
   private final LongSupplier capacityBytes;
+
+  /** Has the {@link Stream#getStateBytes} of the streams that are in memory, but not cached. */
+  private final Budget uncachedBudget;
+
+  private final Budget subscriptionBudget;
 
   /** Has no stream that is in {@link #streams}, so its entries cannot become outdated. */
   private final EvictedStreams evictedStreams;
@@ -87,7 +102,7 @@ public final class StreamCache {
   private long cachedBytes;
 
   /**
-   * Streams with many cursors that were due for eviction, but changed. At the end of {@code
+   * Streams with a large state that were due for eviction, but changed. At the end of {@code
    * evictionOrder}, each would displace many newer streams.
    */
   private final ArrayDeque<Stream> overdueStreams = new ArrayDeque<>();
@@ -121,12 +136,13 @@ public final class StreamCache {
   /**
    * The callback of an optional load may run while its stream is still not loaded.
    *
-   * @param namedCursors the cursors that it loads even without {@code needsCursors}
+   * @param needsCursors whether it loads all cursors and the metadata
+   * @param write a write whose cursors and metadata it loads even without {@code needsCursors}
    */
   private record Load(
       Stream stream,
       boolean needsCursors,
-      List<CursorChange> namedCursors,
+      @Nullable PendingWrite write,
       boolean isOptional,
       Runnable callback) {}
 
@@ -136,7 +152,10 @@ public final class StreamCache {
       NodeLoop loop,
       KeyValueStore store,
       LongSupplier capacityBytes,
+      Budget subscriptionBudget,
       EvictedStreams evictedStreams) {
+    uncachedBudget = subscriptionBudget.createChild(/* minimumShareBytes= */ 0);
+    this.subscriptionBudget = subscriptionBudget;
     this.evictedStreams = evictedStreams;
     ownerId = evictedStreams.createOwnerId();
     this.partitionId = partitionId;
@@ -204,13 +223,13 @@ public final class StreamCache {
 
   /**
    * Runs {@code callback} once the pinned stream is loaded, at once if it is already. Its cursors
-   * may be omitted again when that returns.
+   * and its metadata may be omitted again when that returns.
    */
   public void whenLoaded(Stream stream, Runnable callback) {
     loadForRead(stream, true, callback);
   }
 
-  /** Like {@link #whenLoaded}, for a {@code callback} that reads no cursor. */
+  /** Like {@link #whenLoaded}, for a {@code callback} that reads no cursor and no metadata. */
   public void whenOffsetsLoaded(Stream stream, Runnable callback) {
     loadForRead(stream, false, callback);
   }
@@ -231,9 +250,9 @@ public final class StreamCache {
             callback.run();
             joined.forEach(Runnable::run);
           };
-      enqueueLoad(readLoads, new Load(stream, true, List.of(), false, completion));
+      enqueueLoad(readLoads, new Load(stream, true, null, false, completion));
     } else {
-      enqueueLoad(readLoads, new Load(stream, false, List.of(), false, callback));
+      enqueueLoad(readLoads, new Load(stream, false, null, false, callback));
     }
   }
 
@@ -265,11 +284,7 @@ public final class StreamCache {
   /** Loads what a leader's {@code write} needs, ahead of the loads for reads. */
   public void loadForWrite(PendingWrite write, Runnable callback) {
     enqueueWriteLoad(
-        write.stream,
-        /* needsCursors= */ CursorChange.hasRemoval(write.getCursorChanges()),
-        write.getCursorChanges(),
-        /* isOptional= */ false,
-        callback);
+        write.stream, /* needsCursors= */ false, write, /* isOptional= */ false, callback);
   }
 
   /**
@@ -279,7 +294,7 @@ public final class StreamCache {
   void loadForEntry(Stream stream, boolean needsCursors, boolean isOptional, Runnable callback) {
     hasWaitingEntry = true;
     hasPreloadedStreams = true;
-    enqueueWriteLoad(stream, needsCursors, List.of(), isOptional, callback);
+    enqueueWriteLoad(stream, needsCursors, null, isOptional, callback);
   }
 
   /** Loads a stream with its cursors on the calling worker, before the loop uses this cache. */
@@ -287,14 +302,14 @@ public final class StreamCache {
     loadStream(
         stream,
         /* needsCursors= */ true,
-        List.of(),
+        null,
         reader.get(PartitionKeys.getStreamKey(partitionId, stream)));
   }
 
   private void enqueueWriteLoad(
       Stream stream,
       boolean needsCursors,
-      List<CursorChange> namedCursors,
+      @Nullable PendingWrite write,
       boolean isOptional,
       Runnable callback) {
     pinForWrite(stream);
@@ -303,11 +318,12 @@ public final class StreamCache {
           unpinForWrite(stream);
           callback.run();
         };
-    enqueueLoad(writeLoads, new Load(stream, needsCursors, namedCursors, isOptional, completion));
+    enqueueLoad(writeLoads, new Load(stream, needsCursors, write, isOptional, completion));
   }
 
   private void addToCache(Stream stream) {
     if (!stream.isCached) {
+      chargeBytes(stream, -stream.getStateBytes());
       stream.isCached = true;
       cachedBytes += stream.getHeapBytes();
       evictionOrder.add(stream);
@@ -323,15 +339,56 @@ public final class StreamCache {
     if (stream.getSubscriberCount() == 0) {
       hasAllStreams &= stream.changeNumber < 0;
       // A sweep of subscriptions can pass an object that a newer one has replaced.
-      if (streams.remove(stream)
-          && usesEvictedStreams()
+      if (!streams.remove(stream)) {
+        return;
+      }
+      chargeBytes(stream, -stream.getStateBytes());
+      if (usesEvictedStreams()
           && stream.isLoaded(/* needsCursors= */ true)
           && stream.getHeapBytes() <= MAX_EVICTED_HEAP_BYTES) {
         evictedStreams.putState(ownerId, stream, stream.encodeEvicted());
       }
-    } else if (stream.getCursorBytes() > MAX_SUBSCRIBED_CURSOR_BYTES) {
-      stream.omitCursors();
+    } else {
+      omitUncachedState(stream);
     }
+  }
+
+  private void omitUncachedState(Stream stream) {
+    int omittableBytes = stream.getOmittableBytes();
+    if (omittableBytes > MAX_SMALL_STATE_BYTES
+        || (omittableBytes > 0
+            && subscriptionBudget.getUsedBytes()
+                > subscriptionBudget.getLimitBytes() / SMALL_STATE_SHARE_DIVISOR)) {
+      stream.omitState();
+      chargeBytes(stream, -omittableBytes);
+    }
+  }
+
+  /** Records that the heap of a stream in memory has changed by {@code bytes}. */
+  private void chargeBytes(Stream stream, int bytes) {
+    if (stream.isCached) {
+      cachedBytes += bytes;
+    } else if (bytes != 0 && !isClosed) {
+      uncachedBudget.chargeBytes(bytes);
+    }
+  }
+
+  /** Visits all streams in memory, and returns their heap. Throws unless the charges match it. */
+  public long measureHeap() {
+    long heapBytes = 0;
+    long unchargedCachedBytes = -cachedBytes;
+    long unchargedOtherBytes = -uncachedBudget.getUsedBytes();
+    for (Stream stream : copyStreams()) {
+      heapBytes += stream.getHeapBytes();
+      unchargedCachedBytes += stream.isCached ? stream.getHeapBytes() : 0;
+      unchargedOtherBytes += stream.isCached ? 0 : stream.getStateBytes();
+    }
+    if (unchargedCachedBytes != 0 || unchargedOtherBytes != 0) {
+      throw new IllegalStateException(
+          "partition %d has not charged %d bytes of cached streams and %d bytes of other streams"
+              .formatted(partitionId, unchargedCachedBytes, unchargedOtherBytes));
+    }
+    return heapBytes;
   }
 
   public long getCachedBytes() {
@@ -366,13 +423,14 @@ public final class StreamCache {
     for (int step = 0; step < maxSteps && cachedBytes > limitBytes; step++) {
       Stream stream = takeEvictionCandidate();
       boolean isChanged = stream.changeNumber >= oldestChanges.getFirstNumber();
-      if (isChanged && stream.getCursorBytes() > MAX_SUBSCRIBED_CURSOR_BYTES) {
+      if (isChanged && stream.getOmittableBytes() > MAX_SMALL_STATE_BYTES) {
         overdueStreams.add(stream);
-      } else if (isChanged || stream.hasUnappliedWrites()) {
+      } else if (isChanged || stream.hasUnappliedWrites() || stream.pinCount > 0) {
         evictionOrder.add(stream);
       } else {
         stream.isCached = false;
         cachedBytes -= stream.getHeapBytes();
+        chargeBytes(stream, stream.getStateBytes());
         evictIfUnused(stream);
       }
     }
@@ -412,7 +470,7 @@ public final class StreamCache {
   /** Gives a cached stream without records the state of a stored {@code value}. */
   void replaceValue(Stream stream, byte[] value) {
     stream.isLoaded = false;
-    loadStream(stream, /* needsCursors= */ true, List.of(), value);
+    loadStream(stream, /* needsCursors= */ true, null, value);
     markDirty(stream);
   }
 
@@ -482,6 +540,7 @@ public final class StreamCache {
 
   public void close() {
     isClosed = true;
+    uncachedBudget.releaseBytes(uncachedBudget.getUsedBytes());
   }
 
   private long getLimitBytes() {
@@ -493,15 +552,17 @@ public final class StreamCache {
   }
 
   private void loadStream(
-      Stream stream,
-      boolean needsCursors,
-      List<CursorChange> namedCursors,
-      byte @Nullable [] stored) {
-    int previousBytes = stream.getHeapBytes();
-    stream.load(stored, needsCursors ? Integer.MAX_VALUE : getMaxEagerBytes(), namedCursors);
+      Stream stream, boolean needsCursors, @Nullable PendingWrite write, byte @Nullable [] stored) {
+    int previousBytes = stream.getStateBytes();
+    int maxBytes = needsCursors ? Integer.MAX_VALUE : getMaxEagerBytes();
+    stream.load(
+        stored,
+        maxBytes,
+        write == null ? List.of() : write.getCursorChanges(),
+        write != null && write.setsMetadata() ? Integer.MAX_VALUE : maxBytes);
+    int addedBytes = stream.getStateBytes() - previousBytes;
+    chargeBytes(stream, addedBytes);
     if (stream.isCached) {
-      int addedBytes = stream.getHeapBytes() - previousBytes;
-      cachedBytes += addedBytes;
       extraEvictionSteps += 2 * addedBytes / Stream.OVERHEAD_BYTES;
     }
   }
@@ -514,6 +575,7 @@ public final class StreamCache {
       byte[] state = usesEvictedStreams() ? evictedStreams.takeState(ownerId, name) : null;
       if (state != null) {
         stream.loadEvicted(state);
+        chargeBytes(stream, stream.getStateBytes());
       }
       streams.add(stream);
     }
@@ -564,20 +626,25 @@ public final class StreamCache {
     return Arrays.copyOf(states, readCount);
   }
 
-  /** Eviction cannot release the cursors of a stream that is pinned, pending or changed. */
+  /** Eviction cannot release the state of a stream that is pinned, pending or changed. */
   private void finishCursorRead(Load load, byte @Nullable [] stored) {
     Stream stream = load.stream;
-    Stream.CursorMaps previous = stream.isLoaded ? stream.getCursorMaps() : null;
-    loadStream(stream, /* needsCursors= */ true, List.of(), stored);
-    Stream.CursorMaps loaded = stream.getCursorMaps();
+    Stream.LoadedParts previous = stream.isLoaded ? stream.getLoadedParts() : null;
+    loadStream(stream, /* needsCursors= */ true, null, stored);
+    Stream.LoadedParts loaded = stream.getLoadedParts();
+    stream.pinCount++;
     load.callback.run();
-    int cursorBytes = stream.getCursorBytes();
-    if (stored != null
+    if (!stream.isCached && stream.pinCount > 1) {
+      omitUncachedState(stream);
+    } else if (stream.isCached
+        && stored != null
         && stored.length > getMaxEagerBytes()
-        && (!stream.isCached || cachedBytes > getLimitBytes())) {
-      stream.undoCursorLoad(previous, loaded);
-      cachedBytes -= stream.isCached ? cursorBytes - stream.getCursorBytes() : 0;
+        && cachedBytes > getLimitBytes()) {
+      int loadedBytes = stream.getStateBytes();
+      stream.undoLoad(previous, loaded);
+      chargeBytes(stream, stream.getStateBytes() - loadedBytes);
     }
+    unpin(stream);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -599,7 +666,7 @@ public final class StreamCache {
         continue;
       }
       if (i < states.length) {
-        loadStream(load.stream, load.needsCursors, load.namedCursors, states[i]);
+        loadStream(load.stream, load.needsCursors, load.write, states[i]);
       }
       if (i < states.length || load.isOptional) {
         load.callback.run();

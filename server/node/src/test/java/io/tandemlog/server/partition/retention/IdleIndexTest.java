@@ -127,8 +127,8 @@ class IdleIndexTest {
     List<String> names = new ArrayList<>();
     while (!pass.isFinished()) {
       pass.selectStreams(new IdleIndex(store, PARTITION_ID))
-          .names()
-          .forEach(name -> names.add(name.toString()));
+          .candidates()
+          .forEach(candidate -> names.add(candidate.name().toString()));
     }
     return names.stream().sorted().toList();
   }

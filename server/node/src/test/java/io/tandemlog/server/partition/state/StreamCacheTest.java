@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -10,6 +11,9 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.messages.operation.CursorChange;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,10 +46,10 @@ class StreamCacheTest {
   @Test
   void repeatedOmissionsKeepTheStoredCursors() {
     Stream stream = new Stream(getStream("stream"));
-    stream.load(encodeStoredState(), 0, List.of());
+    stream.load(encodeStoredState(), 0, List.of(), 0);
     for (int count = 0; count < 110_000; count++) {
       stream.setCursors(LARGE_CHANGES);
-      stream.omitCursors();
+      stream.omitState();
       assertThat(stream.isLoaded(/* needsCursors= */ true)).isFalse();
     }
   }
@@ -55,12 +59,51 @@ class StreamCacheTest {
     Stream stream = new Stream(getStream("stream"));
     int[] checkpointBytes = new int[5];
     for (int index = 0; index < checkpointBytes.length; index++) {
-      stream.load(encodeStoredState(), 0, LARGE_CHANGES);
-      stream.omitCursors();
+      stream.load(encodeStoredState(), 0, LARGE_CHANGES, 0);
+      stream.omitState();
       checkpointBytes[index] = stream.getCheckpointBytes();
     }
 
     assertThat(checkpointBytes).containsOnly(checkpointBytes[0]);
+  }
+
+  @Test
+  void partialMapEqualsTheWholeMapAfterRandomSetsAndRemovals() {
+    Random random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      Map<String, Long> stored = new TreeMap<>();
+      random.ints(6, 0, 10).forEach(index -> stored.put("c" + index, -1L));
+      Map<String, Long> expected = new TreeMap<>(stored);
+      CursorMap partial = CursorMap.createPlaceholder(100);
+      for (long value = 0; value < 20; value++) {
+        String name = "c" + random.nextInt(10);
+        int flags = CursorChange.SET_FLAG | (random.nextBoolean() ? CursorChange.REMOVE_FLAG : 0);
+        List<CursorChange> changes = List.of(new CursorChange(name, flags, 0, value));
+        // A leader loads the cursors that a write names, and a follower does not.
+        if (random.nextBoolean()) {
+          partial = partial.canCheck(changes) ? partial : partial.addStored(stored, 100, changes);
+          assertThat(partial.get(name)).isEqualTo(expected.get(name));
+          assertThat(partial.getTotalCount()).isEqualTo(expected.size());
+        }
+        partial = requireNonNull(CursorMap.applyChanges(partial, changes));
+        expected.put(name, value);
+        if (changes.getFirst().isRemoval()) {
+          expected.remove(name);
+        }
+      }
+      assertThat(partial.isPartial()).isTrue();
+      assertThat(partial.addAllStored(stored)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void changeWithoutAChargeFailsTheCheck() {
+    cache.setCursors(getStream("charged"), LARGE_CHANGES);
+    cache.measureHeap();
+
+    getStream("uncharged").setCursors(LARGE_CHANGES);
+
+    assertThatThrownBy(cache::measureHeap).hasMessageContaining("has not charged");
   }
 
   private static byte[] encodeStoredState() {

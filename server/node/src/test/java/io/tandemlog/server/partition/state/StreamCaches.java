@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.state;
 
+import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.lang.reflect.Proxy;
@@ -18,7 +19,14 @@ public final class StreamCaches {
                   throw new AssertionError("unexpected call of " + method);
                 });
     MemoryStore store = new MemoryStore();
-    StreamCache cache = new StreamCache(0, loop, store, () -> capacityBytes, new EvictedStreams(0));
+    StreamCache cache =
+        new StreamCache(
+            0,
+            loop,
+            store,
+            () -> capacityBytes,
+            Budget.createRoot(1 << 20, 0),
+            new EvictedStreams(0));
     cache.inspectStore(store);
     return cache;
   }
