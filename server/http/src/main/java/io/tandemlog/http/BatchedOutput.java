@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.EventLoop;
 import io.tandemlog.http.bridge.Quota;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -16,17 +17,17 @@ import org.jspecify.annotations.Nullable;
  * the bridge while the budget for unsent output is full, and stalled callers are then closed.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The listeners handle a failure.
-final class BatchedOutput {
+final class BatchedOutput implements StalledBuffers.Holder {
   private static final int MAX_BATCH_BYTES = 48 << 10;
 
-  /** Unsent output up to this size is bounded by the read count, or by {@link UnsentOutputs}. */
+  /** Unsent output up to this size is bounded by the read count, or by {@link StalledBuffers}. */
   private static final int UNCHARGED_OUTPUT_BYTES = 512 << 10;
 
   private static final long STALL_TIMEOUT_SECONDS = 1;
 
   private final Channel channel;
   private final Quota quota;
-  private final @Nullable UnsentOutputs viewerOutputs;
+  private final @Nullable StalledBuffers viewerOutputs;
   private final Function<ByteBuf, Object> messageFactory;
   private @Nullable ByteBuf batch;
   private long unchargedBytes;
@@ -116,9 +117,9 @@ final class BatchedOutput {
     }
   }
 
-  /** May be called on any HTTP thread. */
-  void scheduleAbort() {
-    channel.eventLoop().execute(this::abortConnection);
+  @Override
+  public EventLoop getThread() {
+    return channel.eventLoop();
   }
 
   /** Closes the connection if it sends nothing for a while, and others wait for its memory. */
@@ -146,7 +147,8 @@ final class BatchedOutput {
   }
 
   /** Nothing may follow a dropped item, so the close bypasses TLS, which would delay it. */
-  private void abortConnection() {
+  @Override
+  public void abortConnection() {
     isAborted = true;
     if (channel.isOpen()) {
       channel.pipeline().firstContext().close();

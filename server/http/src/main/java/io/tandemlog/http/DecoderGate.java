@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps pipelined input from the decoder until the connection can handle it. Decoded headers and
- * chunks take up to 30 times the memory of their bytes.
+ * chunks take up to 30 times the memory of their bytes. It passes on copies, because a decoder that
+ * keeps one byte of a slice would keep the whole buffer of a read.
  */
 final class DecoderGate extends ChannelInboundHandlerAdapter {
   private static final int SLICE_BYTES = 4 << 10;
@@ -21,6 +22,7 @@ final class DecoderGate extends ChannelInboundHandlerAdapter {
   private final Queue<ByteBuf> buffers = new ArrayDeque<>(2);
   private @Nullable ChannelHandlerContext context;
   private boolean isForwarding;
+  private boolean isSlicing = true;
 
   DecoderGate(BooleanSupplier isOpen) {
     this.isOpen = isOpen;
@@ -48,19 +50,31 @@ final class DecoderGate extends ChannelInboundHandlerAdapter {
     context.fireChannelInactive();
   }
 
+  /** Passes on whole buffers from now on, for a decoder that keeps no input. */
+  void stopSlicing() {
+    isSlicing = false;
+  }
+
   void forwardInput() {
     if (isForwarding) {
       return;
     }
     isForwarding = true;
     while (!buffers.isEmpty() && isOpen.getAsBoolean()) {
-      ByteBuf first = buffers.element();
-      requireNonNull(context)
-          .fireChannelRead(
-              first.readableBytes() > SLICE_BYTES
-                  ? first.readRetainedSlice(SLICE_BYTES)
-                  : buffers.remove());
+      requireNonNull(context).fireChannelRead(takeSlice());
     }
     isForwarding = false;
+  }
+
+  private ByteBuf takeSlice() {
+    ByteBuf first = buffers.element();
+    if (!isSlicing || first.capacity() <= SLICE_BYTES) {
+      return buffers.remove();
+    }
+    ByteBuf copy = first.readBytes(Math.min(SLICE_BYTES, first.readableBytes()));
+    if (!first.isReadable()) {
+      buffers.remove().release();
+    }
+    return copy;
   }
 }

@@ -67,7 +67,7 @@ final class FollowSocket extends FollowEvents {
   static void start(HttpCall call) {
     FollowSocket socket = new FollowSocket(call);
     int maxMessageBytes = socket.getMaxMessageBytes();
-    WebSockets.acceptHandshake(call, maxMessageBytes);
+    WebSockets.acceptHandshake(call, WebSockets.createBufferingDecoder(maxMessageBytes));
     SocketInputMeter.install(call, socket::endResponse);
     call.channel
         .pipeline()

@@ -124,6 +124,10 @@ final class HttpCall {
     addEndListener(() -> shares.release(credential, 1));
   }
 
+  IdleConnections getIdleConnections() {
+    return connection.idleConnections;
+  }
+
   boolean isViewer() {
     return requireNonNull(route).clientUse() == Route.ClientUse.VIEWER;
   }

@@ -40,7 +40,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   final Channel channel;
   final HttpServices services;
   final ClientPool pool;
-  private final IdleConnections idleConnections;
+  final IdleConnections idleConnections;
   private final Queue<HttpObject> input = new ArrayDeque<>();
   private final DecoderGate gate = new DecoderGate(input::isEmpty);
   private @Nullable HttpCall call;

@@ -3,9 +3,12 @@ package io.tandemlog.http;
 import io.tandemlog.http.bridge.Quota;
 import io.tandemlog.http.metrics.NodeSampler;
 import io.tandemlog.server.kernel.MemoryPool;
+import io.tandemlog.server.kernel.security.Access;
+import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.server.node.runtime.DescriptorBudget;
 import io.tandemlog.server.node.runtime.Server;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What the connections of all HTTP threads share. */
 record HttpServices(
@@ -17,7 +20,8 @@ record HttpServices(
     PauseDetector pauses,
     Quota connections,
     TokenShares viewers,
-    UnsentOutputs viewerOutputs,
+    StalledBuffers viewerOutputs,
+    StalledBuffers tunnelInputs,
     Quota clients,
     TokenShares startedReads,
     Quota sharedClients,
@@ -44,6 +48,7 @@ record HttpServices(
         Math.min(
             settings.maxViewerCount(),
             connectionLimit - Math.min(connectionLimit / 8, settings.getMaxConnectionCount()));
+    Predicate<String> isToken = credential -> isToken(server, credential);
     return new HttpServices(
         server,
         settings,
@@ -52,15 +57,30 @@ record HttpServices(
         new SeenTimestamp(server),
         new PauseDetector(),
         new Quota("connections", connectionLimit),
-        new TokenShares(new Quota("viewers", viewerLimit, pool, VIEWER_HEAP_BYTES)),
-        new UnsentOutputs(new Quota("viewer_output_bytes", settings.getViewerOutputBudgetBytes())),
+        new TokenShares(new Quota("viewers", viewerLimit, pool, VIEWER_HEAP_BYTES), isToken),
+        new StalledBuffers(new Quota("viewer_output_bytes", settings.getViewerBufferBudgetBytes())),
+        new StalledBuffers(new Quota("tunnel_input_bytes", settings.getViewerBufferBudgetBytes())),
         new Quota("clients", settings.maxClientCount()),
-        new TokenShares(new Quota("reads", settings.maxClientCount())),
+        new TokenShares(new Quota("reads", settings.maxClientCount()), isToken),
         new Quota("shared_clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes(), pool, 1),
-        new TokenShares(new Quota("commit_bytes", settings.getRequestBudgetBytes(), pool, 2)),
+        new TokenShares(
+            new Quota("commit_bytes", settings.getRequestBudgetBytes(), pool, 2), isToken),
         new Quota("large_record_bytes", settings.getLargeRecordBudgetBytes()),
         new Quota("follows", settings.getMaxFollowCount(), pool, FOLLOW_HEAP_BYTES));
+  }
+
+  /** An operator's own token need not have the prefix. */
+  private static boolean isToken(Server server, String credential) {
+    if (credential.isEmpty() || credential.startsWith(Tokens.PREFIX)) {
+      return !credential.isEmpty();
+    }
+    Access access =
+        server
+            .getNode()
+            .getAuthenticator()
+            .authenticate(credential, /* hasNodeCertificate= */ false);
+    return access != null && access.isToken();
   }
 
   /** Counts an accepted connection. Viewers leave the limit on other connections untouched. */
@@ -74,6 +94,7 @@ record HttpServices(
         connections,
         viewers.quota,
         viewerOutputs.quota,
+        tunnelInputs.quota,
         clients,
         sharedClients,
         requestBytes,

@@ -31,7 +31,7 @@ public record HttpSettings(
   /** Holds the largest transaction in base64. A small heap lowers the limit. */
   static final int MAX_BODY_BYTES = 32 << 20;
 
-  /** What a connection may hold of one document or message without a charge to any budget. */
+  /** What a connection may hold of one document without a charge to any budget. */
   static final int UNCHARGED_BYTES = 64 << 10;
 
   public static HttpSettings createDefault(String listenAddress, long memoryBytes) {
@@ -60,7 +60,7 @@ public record HttpSettings(
     return new MemoryPlan(memoryBytes).getHttpLargeRecordBytes();
   }
 
-  long getViewerOutputBudgetBytes() {
+  long getViewerBufferBudgetBytes() {
     return new MemoryPlan(memoryBytes).getClientBufferBytes();
   }
 

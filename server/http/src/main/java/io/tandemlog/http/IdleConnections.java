@@ -5,7 +5,10 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** The connections that wait for a further request, longest idle first. Thread-safe. */
+/**
+ * The connections that wait for a further request or for a tunnel's HELLO, longest idle first.
+ * Thread-safe.
+ */
 final class IdleConnections {
   private final SequencedSet<Channel> channels = new LinkedHashSet<>();
 

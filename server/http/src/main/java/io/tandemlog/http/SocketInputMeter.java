@@ -12,9 +12,15 @@ import java.util.function.Consumer;
 
 /**
  * Charges the bytes that a WebSocket has received since its last complete message. The decoder and
- * the aggregator hold them, and a fragment holds the whole buffer that it arrived in.
+ * the aggregator hold them, in buffers that have spare capacity.
  */
 final class SocketInputMeter extends ChannelInboundHandlerAdapter {
+  /** The estimate of a viewer's memory covers this much input. */
+  private static final int UNCHARGED_BYTES = 4 << 10;
+
+  /** A buffer's capacity doubles as it grows. The spare part is charged up to this size. */
+  private static final int MAX_SPARE_BYTES = 64 << 10;
+
   private final Quota quota;
   private final Consumer<HttpError> overloadHandler;
   private long heldBytes;
@@ -39,9 +45,10 @@ final class SocketInputMeter extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
     heldBytes += bytes.readableBytes();
-    if (!isOverloaded && heldBytes > HttpSettings.UNCHARGED_BYTES) {
-      if (quota.tryAcquire(heldBytes - chargedBytes)) {
-        chargedBytes = heldBytes;
+    if (!isOverloaded && heldBytes > UNCHARGED_BYTES) {
+      long capacityBytes = heldBytes + Math.min(heldBytes, MAX_SPARE_BYTES);
+      if (quota.tryAcquire(capacityBytes - chargedBytes)) {
+        chargedBytes = capacityBytes;
       } else {
         isOverloaded = true;
         overloadHandler.accept(new HttpError(quota.createError()));

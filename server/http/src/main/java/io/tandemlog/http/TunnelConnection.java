@@ -23,7 +23,11 @@ final class TunnelConnection implements Connection {
   private final EventLoop loop;
   private final TunnelSocket socket;
   private final String remoteAddress;
+
+  /** Both threads use it and {@code isInputDiscarded}, under this object's lock. */
   private final Queue<ByteBuf> input = new ArrayDeque<>();
+
+  private boolean isInputDiscarded;
   private final OutputMeter output = new OutputMeter();
   private @Nullable FrameSplitter splitter;
   private boolean isReading = true;
@@ -41,12 +45,21 @@ final class TunnelConnection implements Connection {
   }
 
   /** Called on the socket's thread. */
-  void addInput(ByteBuf bytes) {
-    loop.execute(
-        () -> {
-          input.add(bytes);
-          drainInput();
-        });
+  synchronized void addInput(ByteBuf bytes) {
+    input.add(bytes);
+    if (isInputDiscarded) {
+      discardInput();
+    } else if (input.size() == 1) {
+      loop.execute(this::drainInput);
+    }
+  }
+
+  /** Releases the queued and all later input. Called on the socket's thread. */
+  synchronized void discardInput() {
+    isInputDiscarded = true;
+    for (ByteBuf bytes = takeInput(); bytes != null; bytes = takeInput()) {
+      bytes.release();
+    }
   }
 
   /** Called on the socket's thread. */
@@ -82,10 +95,10 @@ final class TunnelConnection implements Connection {
 
   @Override
   public void setReading(boolean isReading) {
-    this.isReading = isReading;
-    if (isReading && !input.isEmpty()) {
+    if (isReading && !this.isReading) {
       loop.execute(this::drainInput);
     }
+    this.isReading = isReading;
   }
 
   @Override
@@ -115,13 +128,28 @@ final class TunnelConnection implements Connection {
 
   /** A closed splitter only releases its input. */
   private void drainInput() {
-    while ((isReading || isClosed) && !input.isEmpty()) {
-      ByteBuf bytes = input.remove();
-      socket.onInputTaken(bytes.readableBytes());
-      if (!requireNonNull(splitter).feed(bytes)) {
+    // A fast sender can refill the queue, so the loop's other tasks run after this many buffers.
+    for (int count = getInputCount(); count > 0 && (isReading || isClosed); count--) {
+      ByteBuf bytes = takeInput();
+      if (bytes != null && !requireNonNull(splitter).feed(bytes)) {
         close();
       }
     }
+    if ((isReading || isClosed) && getInputCount() > 0) {
+      loop.execute(this::drainInput);
+    }
+  }
+
+  private synchronized int getInputCount() {
+    return input.size();
+  }
+
+  private synchronized @Nullable ByteBuf takeInput() {
+    ByteBuf bytes = input.poll();
+    if (bytes != null) {
+      socket.onInputTaken(bytes.readableBytes());
+    }
+    return bytes;
   }
 
   private void onOutputSent(int byteCount) {

@@ -4,7 +4,9 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 
@@ -16,8 +18,17 @@ final class WebSockets {
 
   private WebSockets() {}
 
+  /** Returns a decoder that passes on whole frames, and so needs a {@link SocketInputMeter}. */
+  static WebSocketFrameDecoder createBufferingDecoder(int maxFrameBytes) {
+    return new WebSocket13FrameDecoder(
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(maxFrameBytes)
+            .closeOnProtocolViolation(false)
+            .build());
+  }
+
   /** Answers the handshake of {@code call}, after which its channel carries WebSocket frames. */
-  static void acceptHandshake(HttpCall call, int maxFrameBytes) {
+  static void acceptHandshake(HttpCall call, WebSocketFrameDecoder decoder) {
     call.getQuery().checkNames();
     HttpRequest request = call.request;
     if (!request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)) {
@@ -26,13 +37,16 @@ final class WebSockets {
     DefaultFullHttpRequest handshake =
         new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
     handshake.headers().set(request.headers());
-    WebSocketDecoderConfig limits =
-        WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(maxFrameBytes)
-            .closeOnProtocolViolation(false)
-            .build();
+    WebSocketServerHandshaker13 handshaker =
+        new WebSocketServerHandshaker13(
+            "", SUBPROTOCOL, WebSocketDecoderConfig.newBuilder().build()) {
+          @Override
+          protected WebSocketFrameDecoder newWebsocketDecoder() {
+            return decoder;
+          }
+        };
     try {
-      new WebSocketServerHandshaker13("", SUBPROTOCOL, limits)
+      handshaker
           .handshake(call.channel, handshake)
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } catch (WebSocketHandshakeException e) {

@@ -198,6 +198,12 @@ class MemoryLimitTest {
   }
 
   @Test
+  void smallIncompleteWebSocketMessageIsChargedWithItsSpareCapacity() throws Exception {
+    sendFrame(openWebSocket(), 100_000, " ".repeat(60_000));
+    waitUntil(() -> getUsedAmount("request_bytes") >= 120_000);
+  }
+
+  @Test
   void oversizedWebSocketFrameGetsAClosedEvent() throws Exception {
     Socket socket = openWebSocket();
     // The frame exceeds the kernel's buffers, so the write fails unless the node reads all of it.

@@ -5,10 +5,18 @@ import static io.tandemlog.http.HttpCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.ClientIds;
+import io.tandemlog.protocol.FrameType;
+import io.tandemlog.protocol.Hello;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,6 +92,45 @@ class ViewerTest {
   }
 
   @Test
+  void tunnelsOfOneTokenLeaveViewersForOthers() throws Exception {
+    for (int index = 0; index < MAX_VIEWER_COUNT / 8 * 7; index++) {
+      assertThat(sendHello(openTunnel(), "tdm_first")).isEqualTo(FrameType.WELCOME);
+    }
+    assertThat(sendHello(openTunnel(), "tdm_first")).isEqualTo(FrameType.CONNECTION_ERROR);
+    assertThat(sendHello(openTunnel(), "tdm_second")).isEqualTo(FrameType.WELCOME);
+  }
+
+  @Test
+  void tunnelsWithoutHelloAreNoViewersAndGiveWayToNewConnections() throws Exception {
+    for (int index = 0;
+        index < 2 * cluster.getServices().settings().getMaxConnectionCount();
+        index++) {
+      openTunnel();
+    }
+    assertThat(getViewerCount()).isZero();
+    assertThat(sendHello(openTunnel(), "tdm_second")).isEqualTo(FrameType.WELCOME);
+  }
+
+  @Test
+  void inputThatTheGatewayDoesNotTakeSharesOneBudget() throws Exception {
+    var budget = cluster.getServices().tunnelInputs().quota;
+    List<Socket> tunnels = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      tunnels.add(openTunnel());
+    }
+    var resumption = cluster.pauseLoops();
+    try {
+      for (Socket tunnel : tunnels) {
+        sendBinary(tunnel, new byte[60_000]);
+      }
+      waitUntil(() -> budget.getRefusalCount() > 0 && budget.getUsedAmount() <= budget.getLimit());
+    } finally {
+      resumption.complete(null);
+    }
+    waitUntil(() -> budget.getUsedAmount() == 0);
+  }
+
+  @Test
   void stalledReadsOfOneTokenLeaveClientsForOthers() throws Exception {
     for (int index = 0; index < 4; index++) {
       cluster.append("long", Collections.nCopies(128, "x".repeat(8 << 10)).toArray(String[]::new));
@@ -109,6 +156,33 @@ class ViewerTest {
     }
     assertThat(budget.getRefusalCount()).isPositive();
     waitUntil(() -> budget.getUsedAmount() <= budget.getLimit());
+  }
+
+  private Socket openTunnel() throws IOException {
+    String headers =
+        "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+            + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+    assertThat(startCall("/v1/tunnel", headers)).contains(" 101 ");
+    return sockets.getLast();
+  }
+
+  /** Returns the type of the answer. */
+  private int sendHello(Socket tunnel, String token) throws IOException {
+    ByteBuf hello = Unpooled.buffer();
+    byte[] identity = ByteBuffer.allocate(ClientIds.IDENTITY_BYTES).putInt(sockets.size()).array();
+    Hello.ofClient(0, token, identity).writeFrame(hello);
+    sendBinary(tunnel, ByteBufUtil.getBytes(hello));
+    InputStream input = tunnel.getInputStream();
+    int extendedLengthBytes = input.readNBytes(2)[1] == 126 ? Short.BYTES : 0;
+    input.skipNBytes(extendedLengthBytes + (long) Integer.BYTES);
+    return input.read();
+  }
+
+  /** Sends a frame with a length of two bytes and a mask of 0. */
+  private static void sendBinary(Socket tunnel, byte[] payload) throws IOException {
+    ByteBuffer frame = ByteBuffer.allocate(8 + payload.length);
+    frame.putShort((short) 0x82FE).putShort((short) payload.length).putInt(0).put(payload);
+    tunnel.getOutputStream().write(frame.array());
   }
 
   private static long getViewerCount() {

@@ -24,6 +24,9 @@ final class InProcessConnection implements Connection {
   /** The input that passes in one step without room in {@code recordQuota}. */
   private static final int MAX_UNCHARGED_INPUT_BYTES = 64 << 10;
 
+  /** JSON writes a control character as six bytes. Input is charged so until it is encoded. */
+  private static final long MAX_ENCODING_FACTOR = 6;
+
   private static final long QUOTA_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop loop;
@@ -158,10 +161,10 @@ final class InProcessConnection implements Connection {
       if (quota == null || byteCount <= unchargedBytes) {
         unchargedBytes -= byteCount;
         feedFirstBuffer();
-      } else if (quota.tryAcquireBelowLimit(byteCount)) {
+      } else if (quota.tryAcquireBelowLimit(MAX_ENCODING_FACTOR * byteCount)) {
         feedFirstBuffer();
         // The handlers run before this task, and charge what they have written.
-        loop.execute(() -> quota.release(byteCount));
+        loop.execute(() -> quota.release(MAX_ENCODING_FACTOR * byteCount));
       } else {
         feedFrames(bytes.readRetainedSlice(Frames.getPrefixBytes(bytes, unchargedBytes)));
         schedulePoll();

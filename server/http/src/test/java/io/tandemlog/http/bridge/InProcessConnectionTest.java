@@ -65,6 +65,15 @@ class InProcessConnectionTest {
     assertThat(quota.getUsedAmount()).isZero();
   }
 
+  @Test
+  void largeRecordIsChargedAtItsLargestEncodingBeforeItIsPassedOn() {
+    gateway.writeFrames(100_000, FrameType.RECORD);
+    runTasks();
+
+    assertThat(client.usedQuotaAtLastFrame).isGreaterThanOrEqualTo(600_000);
+    assertThat(quota.getUsedAmount()).isZero();
+  }
+
   private void runTasks() {
     for (int step = 0; step < 10; step++) {
       scheduler.advanceTimeBy(1, TimeUnit.SECONDS);
@@ -72,9 +81,10 @@ class InProcessConnectionTest {
     }
   }
 
-  private static final class Endpoint implements ConnectionHandler {
+  private final class Endpoint implements ConnectionHandler {
     final List<Integer> frameTypes = new ArrayList<>();
     Connection connection;
+    long usedQuotaAtLastFrame;
 
     void writeFrames(int bodyBytes, int... types) {
       ByteBuf buffer = Unpooled.buffer();
@@ -94,6 +104,7 @@ class InProcessConnectionTest {
     @Override
     public void onFrame(int frameType, ByteBuf body) {
       frameTypes.add(frameType);
+      usedQuotaAtLastFrame = quota.getUsedAmount();
     }
 
     @Override

@@ -91,12 +91,17 @@ public final class ConnectionAcceptor {
 
   /** Returns the handler for one connection that is accepted on the loop {@code loopIndex}. */
   public ConnectionHandler createHandler(int loopIndex) {
-    return new FirstFrameHandler(loops.get(loopIndex), /* isInProcess= */ false);
+    return createHandler(loopIndex, _ -> null);
+  }
+
+  /** Like {@link #createHandler(int)}, for a connection that also counts against {@code limit}. */
+  public ConnectionHandler createHandler(int loopIndex, ClientLimit limit) {
+    return new FirstFrameHandler(loops.get(loopIndex), /* isInProcess= */ false, limit);
   }
 
   /** Returns the handler for a connection that counts only against its token's limit. */
   public ConnectionHandler createInProcessHandler(int loopIndex) {
-    return new FirstFrameHandler(loops.get(loopIndex), /* isInProcess= */ true);
+    return new FirstFrameHandler(loops.get(loopIndex), /* isInProcess= */ true, _ -> null);
   }
 
   /** Counts a connection against the limits of the node and the token, or returns the error. */
@@ -128,6 +133,12 @@ public final class ConnectionAcceptor {
     void acceptClient(int loopIndex, Connection connection, Hello hello, Access access);
   }
 
+  /** A limit of a connection's transport, which applies once the credential is accepted. */
+  public interface ClientLimit {
+    /** Counts the connection until it closes and returns null, or returns the refusal. */
+    @Nullable ErrorDetail countClient(String credential);
+  }
+
   /** One loop's unfinished handshakes. */
   private static final class ConnectionCount {
     int partialHelloBytes;
@@ -140,13 +151,15 @@ public final class ConnectionAcceptor {
     private final NodeLoop loop;
     private final ConnectionCount count;
     private final boolean isInProcess;
+    private final ClientLimit transportLimit;
     private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
     private @Nullable Connection connection;
     private int partialHelloBytes;
     private boolean isRefusalPending;
     private boolean hasDroppedFrame;
 
-    FirstFrameHandler(NodeLoop loop, boolean isInProcess) {
+    FirstFrameHandler(NodeLoop loop, boolean isInProcess, ClientLimit transportLimit) {
+      this.transportLimit = transportLimit;
       this.isInProcess = isInProcess;
       this.loop = loop;
       this.count = connectionCounts.get(loop.getIndex());
@@ -289,6 +302,11 @@ public final class ConnectionAcceptor {
     }
 
     private void admitClient(Hello hello, Access access) {
+      ErrorDetail transportError = transportLimit.countClient(hello.credential());
+      if (transportError != null) {
+        refuse(transportError);
+        return;
+      }
       AtomicInteger socketCount =
           hello.role() == Hello.ROLE_NODE_CALL && access.isNode() ? nodeCallCount : clientCount;
       AtomicInteger openCount = isInProcess ? new AtomicInteger() : socketCount;

@@ -232,6 +232,14 @@ public final class Node {
     return acceptor.createHandler(loopIndex);
   }
 
+  /**
+   * Like {@link #createConnectionHandler}, for a tunnel, which also counts against {@code limit}.
+   */
+  public ConnectionHandler createTunnelHandler(
+      int loopIndex, ConnectionAcceptor.ClientLimit limit) {
+    return acceptor.createHandler(loopIndex, limit);
+  }
+
   /** Like {@link #createConnectionHandler}, for a client whose owner limits their count itself. */
   public ConnectionHandler createInProcessHandler(int loopIndex) {
     return acceptor.createInProcessHandler(loopIndex);
