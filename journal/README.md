@@ -185,6 +185,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [One budget type, and bounds on follows and fetches](decisions/budgets.md) | Current |
 | [Budgets for client buffers](decisions/client-buffers.md) | Current |
 | [A partition's memory, in bytes](decisions/memory-in-bytes.md) | Current |
+| [A stream's metadata stays in the store](decisions/omitted-stream-state.md) | Current |
 | [The memory of catch-up, repair and snapshots](decisions/transfer-memory.md) | Current |
 | [Memory at both ends: 200 MB, and 3,000,000 streams](decisions/small-nodes.md) | Current |
 

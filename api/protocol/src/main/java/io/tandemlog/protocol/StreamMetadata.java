@@ -75,7 +75,7 @@ public final class StreamMetadata extends AbstractMap<String, String> {
 
   private static byte[] readText(ByteBuf input) {
     byte[] text = Wire.readBytes(input);
-    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) {
+    if (!Utf8.isValid(text, 0, text.length)) {
       throw new MalformedFrameException("the metadata is not valid UTF-8");
     }
     return text;

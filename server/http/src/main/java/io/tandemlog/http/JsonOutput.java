@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.json.StreamFormat;
-import io.tandemlog.json.Utf8;
+import io.tandemlog.protocol.Utf8;
 import io.tandemlog.protocol.Wire;
 import java.io.OutputStream;
 import java.util.function.Consumer;

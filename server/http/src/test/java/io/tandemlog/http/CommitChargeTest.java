@@ -26,7 +26,8 @@ class CommitChargeTest {
     channel.freezeTime();
     Quota quota = new Quota("commit_bytes", 1 << 20);
     CommitCharge charge =
-        new CommitCharge(new TokenShares(quota), "", createRecordingClient(), channel.eventLoop());
+        new CommitCharge(
+            new TokenShares(quota, _ -> false), "", createRecordingClient(), channel.eventLoop());
     Transaction transaction = Transaction.builder().append("a", "x").idempotencyKey("k").build();
     try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
         TandemClient owner =

@@ -93,9 +93,11 @@ class ViewerTest {
 
   @Test
   void tunnelsOfOneTokenLeaveViewersForOthers() throws Exception {
-    for (int index = 0; index < MAX_VIEWER_COUNT / 8 * 7; index++) {
-      assertThat(sendHello(openTunnel(), "tdm_first")).isEqualTo(FrameType.WELCOME);
+    // Tunnels alone would reach the node's limit on client connections first.
+    for (int index = 1; index < MAX_VIEWER_COUNT / 8 * 7; index++) {
+      assertThat(openViewer("idle", "Authorization: Bearer tdm_first\r\n")).contains(" 200 ");
     }
+    assertThat(sendHello(openTunnel(), "tdm_first")).isEqualTo(FrameType.WELCOME);
     assertThat(sendHello(openTunnel(), "tdm_first")).isEqualTo(FrameType.CONNECTION_ERROR);
     assertThat(sendHello(openTunnel(), "tdm_second")).isEqualTo(FrameType.WELCOME);
   }

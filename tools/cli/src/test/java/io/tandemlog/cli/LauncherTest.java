@@ -131,7 +131,13 @@ class LauncherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200m, true, true", "300m, true, true", "512m, false, true", "2g, false, false"})
+  @CsvSource({
+    "200m, true, true",
+    "300m, true, true",
+    "512m, false, true",
+    "2g, false, true",
+    "3g, false, false"
+  })
   void serverOptionsFollowTheMemorySize(String size, boolean hasSmallHeap, boolean returnsMemory)
       throws Exception {
     writeExecutable(

@@ -3,6 +3,7 @@ package io.tandemlog.json;
 import io.tandemlog.client.StreamLag;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.protocol.StreamState;
+import io.tandemlog.protocol.Utf8;
 import java.util.Base64;
 import java.util.Map;
 import tools.jackson.core.JsonGenerator;

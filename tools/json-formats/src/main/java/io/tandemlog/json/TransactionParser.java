@@ -6,6 +6,7 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.Utf8;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;

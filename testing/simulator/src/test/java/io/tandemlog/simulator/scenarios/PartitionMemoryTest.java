@@ -234,7 +234,8 @@ class PartitionMemoryTest {
 
     assertStreamHeapStaysBelow(3 * CACHE_BYTES, end);
 
-    assertThat(scenario.cluster.waitFor(client.stat(streams)))
+    // Only stored streams expire, and no checkpoint has the last ones.
+    assertThat(scenario.cluster.waitFor(client.stat(streams.subList(0, 400))))
         .allMatch(state -> state.startOffset() == 1 && state.metadata().isEmpty());
   }
 

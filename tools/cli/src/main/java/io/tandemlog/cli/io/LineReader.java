@@ -1,6 +1,6 @@
 package io.tandemlog.cli.io;
 
-import io.tandemlog.json.Utf8;
+import io.tandemlog.protocol.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;

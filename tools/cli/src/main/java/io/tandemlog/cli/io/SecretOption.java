@@ -2,8 +2,8 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.json.Utf8;
 import io.tandemlog.protocol.SecretFiles;
+import io.tandemlog.protocol.Utf8;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

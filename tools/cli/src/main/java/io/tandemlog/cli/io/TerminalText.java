@@ -2,7 +2,7 @@ package io.tandemlog.cli.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.json.Utf8;
+import io.tandemlog.protocol.Utf8;
 
 /** Escapes untrusted text, so that it cannot control a terminal or forge a line or a column. */
 public final class TerminalText {

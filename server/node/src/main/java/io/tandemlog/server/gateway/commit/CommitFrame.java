@@ -267,9 +267,10 @@ public final class CommitFrame {
 
   /** Returns whether the partition's PREPARE would delay the small ones behind it. */
   boolean hasLongPart(int partitionId) {
-    return payloadBytes >= Messenger.MIN_LONG_MESSAGE_BYTES
+    return payloadBytes + encodedWrites.getSize() >= Messenger.MIN_LONG_MESSAGE_BYTES
         && IntStream.range(findFirstPart(partitionId), findFirstPart(partitionId + 1))
-                .map(index -> getSortedPart(index).payloadBytes)
+                .mapToObj(this::getSortedPart)
+                .mapToInt(part -> part.payloadBytes + part.endIndex - part.startIndex)
                 .sum()
             >= Messenger.MIN_LONG_MESSAGE_BYTES;
   }

@@ -58,6 +58,9 @@ public final class ConnectionCommits implements HeldCommits.Owner {
 
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** From this size a frame is refused by its length, since parsing costs much of a commit. */
+  private static final int MIN_PRECHECKED_BYTES = 64 << 10;
+
   private final LoopContext context;
   private final CommitServices services;
   private final CommitScheduler scheduler;
@@ -123,6 +126,9 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     activeUntilNanos = nowNanos + ACTIVE_NANOS;
     int startIndex = body.readerIndex();
     try {
+      if (frameBytes >= MIN_PRECHECKED_BYTES) {
+        checkBudget(frameBytes);
+      }
       frame.parseBody(clientId, sequence, body, access);
       frameBytes += frame.getSavedBytes();
       watermark = frame.getWatermark();
@@ -144,9 +150,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
               nowNanos);
       checkRoutes(commit);
       checkDisks(commit);
-      if (!budget.canAdmitTransaction(usedBytes, chargedBytes)) {
-        throw new InvalidRequestException(services.createOverloadError(WHOLE_GATEWAY));
-      }
+      checkBudget(chargedBytes);
       if (isFarAhead(frame.getSubmitMicros())) {
         checkClusterTimeConfirmed();
         context.counters().increment("commit.submit_time_ahead");
@@ -386,6 +390,12 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       sampledChargedBytes -= sampledChargedBytes / 2;
     }
     return Math.max(1, (long) (windowBytes * ratio));
+  }
+
+  private void checkBudget(int transactionBytes) throws InvalidRequestException {
+    if (!budget.canAdmitTransaction(usedBytes, transactionBytes)) {
+      throw new InvalidRequestException(services.createOverloadError(WHOLE_GATEWAY));
+    }
   }
 
   private void checkRoutes(GatewayCommit commit) throws InvalidRequestException {

@@ -1,4 +1,4 @@
-package io.tandemlog.json;
+package io.tandemlog.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
