@@ -162,8 +162,12 @@ class ViewerTest {
 
   private Socket openTunnel() throws IOException {
     String headers =
-        "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
-            + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+        """
+        Connection: Upgrade\r
+        Upgrade: websocket\r
+        Sec-WebSocket-Version: 13\r
+        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+        """;
     assertThat(startCall("/v1/tunnel", headers)).contains(" 101 ");
     return sockets.getLast();
   }
