@@ -61,7 +61,7 @@ class MemoryLimitTest {
   }
 
   @Test
-  void cursorsAreChargedToStatAndRead() throws Exception {
+  void cursorsAreChargedToStatAndOmittedFromARead() throws Exception {
     StringBuilder query = new StringBuilder();
     for (int stream = 0; stream < 13; stream++) {
       Transaction.Builder transaction = Transaction.builder();
@@ -72,7 +72,7 @@ class MemoryLimitTest {
       query.append("&stream=c").append(stream);
     }
     assertThat(cluster.send("/v1/stat?" + query, null).statusCode()).isEqualTo(413);
-    assertThat(cluster.send("/v1/read?" + query, null).statusCode()).isEqualTo(413);
+    assertThat(cluster.send("/v1/read?" + query, null).statusCode()).isEqualTo(200);
     assertThat(HttpCluster.parseLines(cluster.send("/v1/stat?stream=c0&stream=c1", null).body()))
         .extracting(state -> state.path("cursors").size())
         .containsExactly(1024, 1024);
