@@ -96,7 +96,10 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Reserving a snapshot's space: tried and reverted](decisions/import-space.md) | Current, as the record of a reverted attempt |
 | [A backup is a logical snapshot that its command drives](decisions/online-backups.md) | Current |
 | [A running backup has a claim, and no lock](decisions/backup-claims.md) | Current |
-| [Archived records keep their index entries](decisions/tiering.md) | Current |
+| [Archived records keep their index entries](decisions/tiering.md) | Current, with the next three |
+| [The archive has an identity, and every replica reads an object whole](decisions/archive-verification.md) | Current |
+| [A new timeline waits before it deletes, and searches for missing records](decisions/archive-histories.md) | Current |
+| [A late fetch is refused, but its reads go on](decisions/archive-fetches.md) | Current |
 
 ### Damage
 
@@ -295,4 +298,4 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 
 ## Bugs
 
-Each file describes one bug, with its cause and its fix. They are sorted by area: [backups](bugs/backups/), [clients](bugs/clients/), [commands](bugs/commands/), [commits](bugs/commits/), [http](bugs/http/), [membership](bugs/membership/), [memory](bugs/memory/), [reads](bugs/reads/), [recovery](bugs/recovery/), [security](bugs/security/), [sessions](bugs/sessions/), [storage](bugs/storage/), [testing](bugs/testing/).
+Each file describes one bug, with its cause and its fix. They are sorted by area: [archive](bugs/archive/), [backups](bugs/backups/), [clients](bugs/clients/), [commands](bugs/commands/), [commits](bugs/commits/), [http](bugs/http/), [membership](bugs/membership/), [memory](bugs/memory/), [reads](bugs/reads/), [recovery](bugs/recovery/), [security](bugs/security/), [sessions](bugs/sessions/), [storage](bugs/storage/), [testing](bugs/testing/).
