@@ -58,7 +58,9 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Finding the streams with a prefix](decisions/name-watch.md) | Current |
 | [The gateway states where a watched stream starts](decisions/watch-states-starts.md) | Current |
 | [Reads by time and by prefix](decisions/reads-by-time-and-prefix.md) | Current |
-| [Consumer groups](decisions/consumer-groups.md) | Current |
+| [Consumer groups](decisions/consumer-groups.md) | Current, except for the counting of deaths |
+| [Only a death during an isolated attempt counts](decisions/group-suspects.md) | Current |
+| [A reply is bound to the connection that has confirmed its input](decisions/group-replies-and-restores.md) | Current |
 
 ### Replication and recovery
 

@@ -1,0 +1,15 @@
+# A group skips trimmed and expired inputs without a warning
+
+The testers of groups (GR9) and of leads (LD8) found this, and it is part of KN10.
+
+**How it showed.** Nine inputs were trimmed or expired while the group was stopped, and three expired during a slow handler. The hosts logged nothing.
+
+**Cause.** Only a claim warned, and only for a position above 0 and a later input. A failed condition after an expiry counted as expected.
+
+**Fix.** At `OFFSET_TRIMMED` the host warns, and moves the position. It remembers the lowest offset that it has received and not seen consumed, and warns if that is below `start_offset` or deleted. For an inbox that has expired before the host got it, it warns that inputs may have been lost.
+
+**Open.** An expiry removes the position. If no host runs then, and the name is not in use again when one starts, no client can know of the loss. A report would need the server to know which cursors are positions. Renewing the inbox during a long attempt was rejected, because a host does not know the rule's limit.
+
+**Tests.** `ConsumerGroupTest.positionMovesToTheInputsThatExist`, `test_position_is_moved_to_the_inputs_that_exist`, `groups/removed_inputs_without_warning.py` and `leads/busy_inbox_expires.py`.
+
+**Cost.** The last warning also appears for an inbox that was fully answered before its expiry.
