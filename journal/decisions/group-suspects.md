@@ -18,9 +18,11 @@ The numbers are estimates, unless they name a case.
 
 In `groups/poison_input_serializes_inboxes.py` with a Python host, 200 inputs beside a fatal one were answered in 73 s with 6 exits, on a saturated machine. Release 0.3.0 had answered 36 after 90 s.
 
-## Wrong guess
+## Wrong guesses
 
 We expected a paused host to take its count back in time when its period ends. `GroupDeadLetterTest.orderlyClosesAndPausesAreNoDeaths` pauses a host every 4 s, and two takeovers came within that period. A host now takes it back as soon as a heartbeat finds it removed.
+
+We let the isolated attempts of different levels take turns. With Java hosts on oversubscribed cores, one healthy input then waited through both of the fatal input's isolated attempts, and the case had 199 of 200 replies after 90 s. An isolated attempt now waits for the lower levels. Making every level wait would have added about 30 s by our estimate.
 
 ## Limits
 

@@ -32,7 +32,8 @@ def get_host_command(language):
         return ["node", SCRIPT_DIRECTORY / "host.mjs"]
     jars = max(glob.glob(".build/*/lib"), key=os.path.getmtime) + "/*"
     options = ["-Xmx300m", "--enable-native-access=ALL-UNNAMED", "-cp", jars]
-    return [get_java_command(), *options, SCRIPT_DIRECTORY / "Host.java"]
+    source = "GatedAgent.java" if language == "agent" else "Host.java"
+    return [get_java_command(), *options, SCRIPT_DIRECTORY / source]
 
 
 class Host:

@@ -79,19 +79,21 @@ class AttemptScheduler:
 
     def _admit_suspects(self, level: int) -> None:
         queue = self._queues[level]
-        if queue.is_gathering:
+        is_isolated = level >= _MIN_ISOLATED_LEVEL and queue.request_count <= _SUSPECTS_PER_SLOT
+        # The lower levels go first, because their inputs are less likely to kill the host.
+        if queue.is_gathering or (is_isolated and min(self._queues) < level):
             return
         while queue.waiters and queue.admitted_count * _SUSPECTS_PER_SLOT < queue.request_count:
             slot = queue.waiters.popleft()
             if not slot.is_released:
                 queue.admitted_count += 1
                 slot.queue = queue
-                slot.is_isolated = (
-                    level >= _MIN_ISOLATED_LEVEL and queue.request_count <= _SUSPECTS_PER_SLOT
-                )
+                slot.is_isolated = is_isolated
                 self._admit_slot(slot)
         if queue.admitted_count == 0:
             del self._queues[level]
+            if self._queues:
+                self._admit_suspects(min(self._queues))
 
     def _admit_slot(self, slot: AttemptSlot) -> None:
         if slot.is_released:

@@ -82,17 +82,26 @@ export class AttemptScheduler {
   }
 
   #admitSuspects(queue: SuspectQueue): void {
-    if (queue.isGathering) return;
+    const isIsolated = queue.level >= MIN_ISOLATED_LEVEL && queue.requestCount <= SUSPECTS_PER_SLOT;
+    // The lower levels go first, because their inputs are less likely to kill the host.
+    if (queue.isGathering || (isIsolated && this.#findLowestQueue() !== queue)) return;
     while (queue.admittedCount * SUSPECTS_PER_SLOT < queue.requestCount) {
       const slot = queue.waiters.takeItem();
       if (!slot) break;
       if (slot.isReleased) continue;
       queue.admittedCount++;
       slot.queue = queue;
-      slot.isIsolated = slot.level >= MIN_ISOLATED_LEVEL && queue.requestCount <= SUSPECTS_PER_SLOT;
+      slot.isIsolated = isIsolated;
       this.#admitSlot(slot);
     }
-    if (queue.admittedCount === 0) this.#queues.delete(queue.level);
+    if (queue.admittedCount > 0) return;
+    this.#queues.delete(queue.level);
+    const lowestQueue = this.#findLowestQueue();
+    if (lowestQueue) this.#admitSuspects(lowestQueue);
+  }
+
+  #findLowestQueue(): SuspectQueue | undefined {
+    return this.#queues.get(Math.min(...this.#queues.keys()));
   }
 
   #admitSlot(slot: AttemptSlot): void {

@@ -3,9 +3,8 @@ package io.tandemlog.client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ final class AttemptScheduler {
   private static final long WITHDRAWAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final GroupContext context;
-  private final Map<Long, SuspectQueue> queues = new HashMap<>();
+  private final TreeMap<Long, SuspectQueue> queues = new TreeMap<>();
   private int runningCount;
 
   /** While this slot waits for the running attempts or runs, the others are blocked. */
@@ -111,7 +110,10 @@ final class AttemptScheduler {
   }
 
   private void admitSuspects(SuspectQueue queue) {
-    if (queue.isGathering) {
+    boolean isIsolated =
+        queue.level >= MIN_ISOLATED_LEVEL && queue.requestCount <= SUSPECTS_PER_SLOT;
+    // The lower levels go first, because their inputs are less likely to kill the host.
+    if (queue.isGathering || (isIsolated && queues.firstKey() < queue.level)) {
       return;
     }
     while (!queue.waiters.isEmpty()
@@ -120,13 +122,15 @@ final class AttemptScheduler {
       if (!slot.isReleased) {
         queue.admittedCount++;
         slot.queue = queue;
-        slot.isIsolated =
-            slot.level >= MIN_ISOLATED_LEVEL && queue.requestCount <= SUSPECTS_PER_SLOT;
+        slot.isIsolated = isIsolated;
         admitSlot(slot);
       }
     }
     if (queue.admittedCount == 0) {
       queues.remove(queue.level);
+      if (!queues.isEmpty()) {
+        admitSuspects(queues.firstEntry().getValue());
+      }
     }
   }
 

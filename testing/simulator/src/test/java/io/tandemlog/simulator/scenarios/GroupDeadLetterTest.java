@@ -60,6 +60,23 @@ class GroupDeadLetterTest {
   }
 
   @Test
+  void suspectsOfALowerLevelRunAloneFirst() {
+    List<String> inboxes = List.of("inbox/a", "inbox/b", "inbox/fatal");
+    sendInput("sleep 100", "inbox/a", "inbox/b");
+    sendInput("crash 0", "inbox/fatal");
+    Transaction.Builder counts = Transaction.builder();
+    for (String inbox : inboxes) {
+      counts.setCursor(inbox, "hosts/owner", 7).setCursor(inbox, "hosts/counted", 1);
+      counts.setCursor(inbox, "hosts/suspect-attempts", inbox.equals("inbox/fatal") ? 3 : 2);
+    }
+    scenario.commit(client, counts);
+
+    restartHostsUntil(() -> crashCount > 0, 10);
+
+    assertThat(scenario.readTexts("caller")).hasSize(2);
+  }
+
+  @Test
   void slowInputIsNotBlamedForAFatalInputInEachNewHost() {
     sendInput("sleep 30000", "inbox/slow");
     for (int index = 0; index < 8; index++) {
