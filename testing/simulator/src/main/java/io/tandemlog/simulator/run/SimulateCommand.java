@@ -60,6 +60,11 @@ public final class SimulateCommand implements Callable<Integer> {
   private Set<Fault> excludedFaults = EnumSet.noneOf(Fault.class);
 
   @Option(
+      names = "--rollouts",
+      description = "Run an operator who stops and replaces nodes whenever one signal approves.")
+  private boolean isRollout;
+
+  @Option(
       names = "--trace",
       description = "Print faults, calls, counters and node logs as they happen.")
   private boolean isTracing;
@@ -127,13 +132,14 @@ public final class SimulateCommand implements Callable<Integer> {
             }
           });
     }
+    OptionalInt fixedNodeCount =
+        nodeCount == null ? OptionalInt.empty() : OptionalInt.of(nodeCount);
+    if (isRollout) {
+      return RolloutRun.runSeed(seed, scheduler, fixedNodeCount);
+    }
     Set<Fault> allowedFaults = EnumSet.allOf(Fault.class);
     allowedFaults.removeAll(excludedFaults);
-    return SeedRun.runSeed(
-        seed,
-        scheduler,
-        allowedFaults,
-        nodeCount == null ? OptionalInt.empty() : OptionalInt.of(nodeCount));
+    return SeedRun.runSeed(seed, scheduler, allowedFaults, fixedNodeCount);
   }
 
   private ParameterException createUsageError(String message) {

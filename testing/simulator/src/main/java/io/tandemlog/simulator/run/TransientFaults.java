@@ -23,6 +23,9 @@ final class TransientFaults {
   private final RandomGenerator random;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
 
+  /** A repair's timer has no effect once this has changed. */
+  private int holdCount;
+
   TransientFaults(SimulatedCluster cluster, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
@@ -33,6 +36,16 @@ final class TransientFaults {
   /** Ends every fault now. Clocks stay wrong. */
   void repairAll() {
     List.copyOf(pendingRepairs).forEach(this::runRepair);
+  }
+
+  /** Keeps the present faults until {@link #releaseRepairs}. */
+  void holdRepairs() {
+    holdCount++;
+  }
+
+  /** Lets each fault end after a new random duration. */
+  void releaseRepairs() {
+    pendingRepairs.forEach(this::startRepairTimer);
   }
 
   void crash(SimulatedNode node, boolean isPowerLoss) {
@@ -175,9 +188,20 @@ final class TransientFaults {
           action.run();
         };
     pendingRepairs.add(repair);
+    startRepairTimer(repair);
+  }
+
+  private void startRepairTimer(Runnable repair) {
+    int expectedHoldCount = holdCount;
     long maxDurationNanos =
         random.nextInt(4) == 0 ? 50 * MILLISECOND : (SECOND / 2) << random.nextInt(5);
-    scheduler.schedule(random.nextLong(MILLISECOND, maxDurationNanos), () -> runRepair(repair));
+    scheduler.schedule(
+        random.nextLong(MILLISECOND, maxDurationNanos),
+        () -> {
+          if (holdCount == expectedHoldCount) {
+            runRepair(repair);
+          }
+        });
   }
 
   private void runRepair(Runnable repair) {
