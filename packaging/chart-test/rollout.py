@@ -80,19 +80,18 @@ class Release:
             await pod.wait_for_probe("readinessProbe")
             assert await pod.check_probe("livenessProbe"), f"pod {pod.name} is not live"
 
-    async def assert_healthy(self) -> None:
-        options = [
-            "--secret-file",
-            self.directory / "secret",
-            "--tls-ca",
-            self.directory / "ca.pem",
+    def list_client_options(self) -> list[str]:
+        return [
+            f"--servers={SERVICE_NAME}:7400",
+            f"--secret-file={self.directory / 'secret'}",
+            f"--tls-ca={self.directory / 'ca.pem'}",
         ]
+
+    async def assert_healthy(self) -> None:
         async with asyncio.timeout(120):
             while True:
                 try:
-                    output = await run_tandem(
-                        "status", "--json", "--servers", f"{SERVICE_NAME}:7400", *options
-                    )
+                    output = await run_tandem("status", "--json", *self.list_client_options())
                 except subprocess.CalledProcessError as error:
                     output = error.output
                 status = json.loads(output)
@@ -155,7 +154,7 @@ async def install_release(release: Release) -> None:
         pod = release.start_node(ordinal)
         await pod.wait_for_probe("startupProbe")
         assert not await pod.check_probe("readinessProbe"), f"pod {pod.name} is ready before init"
-    await release.create_pod("init", release.manifests["Job"]).run_job()
+    await run_tandem("cluster", "init", "--expected-nodes", "3", *release.list_client_options())
     await release.wait_until_ready()
     restart_counts = [pod.restart_count for pod in release.pods.values()]
     assert not any(restart_counts), f"the founders' restart counts are {restart_counts}"

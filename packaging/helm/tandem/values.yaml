@@ -13,12 +13,13 @@ nodeCount: 3
 # A Secret with the keys secret, ca.pem, node.pem and node-key.pem. The default is the release's name.
 secretName: ""
 
-# If this is set, the chart forms no cluster, and the nodes accept only this one.
+# If this is set, the nodes accept only this cluster, and refuse "tandem cluster init".
 # Otherwise a node with an empty volume gets the id from the first three nodes.
 clusterId: ""
 
 # Further keys of docs/reference/configuration.md, with strings as values, such as key-window: 48h.
 settings: {}
+# JVM options of the nodes. Other commands in their pods do not get them.
 javaOptions: ""
 # Further host names of the HTTP interface, such as that of an Ingress.
 httpAllowedHosts: []
@@ -47,10 +48,12 @@ backup:
   claimName: ""
   schedule: "0 2 * * *"
   keep: 7
+  # A backup that has not finished after this time fails, and the next one continues it.
+  timeoutSeconds: 82800
   # Sources of AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.
   envFrom: []
 
-# For the containers that run "cluster init" and the backups.
+# For the containers that run the backups, and the check of nodeCount.
 jobResources:
   requests: { cpu: 500m, memory: 2Gi }
   limits: { memory: 2Gi }

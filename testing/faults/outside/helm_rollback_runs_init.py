@@ -1,29 +1,28 @@
-"""Only `helm install` may create the Job that runs `cluster init`.
+"""No manifest or hook of the chart may run `cluster init`, which forms a second cluster on emptied
+volumes.
 
-The case installs the chart into a real API server, upgrades it, and rolls back to the first
-revision. --control upgrades twice, and rolls back to the second revision.
+The case installs the chart into a real API server and upgrades it. It checks what a rollback to each
+revision would apply, and the output of `helm template`.
 """
 
+import re
+
 from kubernetes_rig import CHART, ControlPlane
-from outside_rig import IS_CONTROL, run_scenario
+from outside_rig import run_scenario
 
 ARGUMENTS = ["tandem", CHART, "--set", "image.repository=tandem"]
 
 
-def check_rollback():
+def check_manifests():
     kubernetes = ControlPlane()
-
-    def list_jobs():
-        jobs = kubernetes.send_request("/apis/batch/v1/namespaces/default/jobs")["items"]
-        return [job["metadata"]["name"] for job in jobs]
-
     kubernetes.run_helm("install", *ARGUMENTS)
-    assert list_jobs() == ["tandem-init"]
-    for hours in (12, 6)[: 1 + IS_CONTROL]:
-        kubernetes.run_helm("upgrade", *ARGUMENTS, "--set", f"settings.erase-deadline={hours}h")
-    assert list_jobs() == []
-    kubernetes.run_helm("rollback", "tandem")
-    return list_jobs(), f"the rollback has created the Jobs {list_jobs()}"
+    kubernetes.run_helm("upgrade", *ARGUMENTS, "--set", "settings.erase-deadline=12h")
+    texts = [kubernetes.run_helm("template", *ARGUMENTS)]
+    for revision in ("1", "2"):
+        for part in ("manifest", "hooks"):
+            texts.append(kubernetes.run_helm("get", part, "tandem", "--revision", revision))
+    commands = re.findall(r"^[^#\n]*cluster,? init.*", "\n".join(texts), re.MULTILINE)
+    return commands, f"the manifests have these commands of init: {commands}"
 
 
-run_scenario(check_rollback)
+run_scenario(check_manifests)

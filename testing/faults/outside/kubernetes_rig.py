@@ -65,7 +65,7 @@ class ControlPlane:
         self.start_program(
             "kube-controller-manager",
             f"--kubeconfig={self.config_file}",
-            "--controllers=statefulset,garbagecollector",
+            "--controllers=statefulset,garbagecollector,disruption,job",
             "--leader-elect=false",
             "--secure-port=0",
         )
@@ -95,15 +95,14 @@ class ControlPlane:
         except OSError:
             return None
 
+    def get_environment(self):
+        return os.environ | {"HOME": str(self.root), "KUBECONFIG": str(self.config_file)}
+
+    def run_program(self, *command):
+        return subprocess.run(command, env=self.get_environment(), capture_output=True, text=True)
+
     def run_helm(self, *arguments):
-        environment = {
-            "PATH": os.environ["PATH"],
-            "HOME": str(self.root),
-            "KUBECONFIG": str(self.config_file),
-        }
-        result = subprocess.run(
-            ["helm", *arguments], env=environment, capture_output=True, text=True
-        )
+        result = self.run_program("helm", *arguments)
         assert result.returncode == 0, f"helm {arguments} failed: {result.stderr}"
         return result.stdout
 

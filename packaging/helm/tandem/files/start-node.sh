@@ -1,12 +1,16 @@
 #!/usr/bin/env bash
 # Usage: start-node.sh CLUSTER_ID_FILE. Runs the node of one pod. CLUSTER_ID_FILE must outlast a
-# restart of the container.
+# restart of the container. SERVER_JAVA_OPTS has JVM options that the pod's other commands must not get.
 set -euo pipefail
 cluster_id_file=$1
 
+log_errors() {
+  sed "s|^|tandem: cannot get the cluster id from $1: |" >&2
+}
+
 # Prints the cluster id of the node at address $1, "null" if it has none, or nothing without an answer.
 get_cluster_id() {
-  tandem status --json --timeout 3s --servers "$1" 2>/dev/null |
+  TANDEM_JAVA_OPTS="" tandem status --json --timeout 3s --servers "$1" 2> >(log_errors "$1") |
     sed -nE 's/.*"cluster_id":"?([-0-9a-f]+|null)"?,.*/\1/p' || true
 }
 
@@ -54,4 +58,5 @@ if [ -z "${TANDEM_CLUSTER_ID:-}" ]; then
     wait_until_member &
   fi
 fi
+export TANDEM_JAVA_OPTS="${TANDEM_JAVA_OPTS:-} ${SERVER_JAVA_OPTS:-}"
 exec tandem server

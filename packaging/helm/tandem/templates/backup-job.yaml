@@ -24,6 +24,8 @@ spec:
   concurrencyPolicy: Forbid
   jobTemplate:
     spec:
+      # Until a Job ends, concurrencyPolicy suppresses all later ones.
+      activeDeadlineSeconds: {{ int $backup.timeoutSeconds }}
       template:
         spec:
           {{- include "tandem.podSettings" $ | nindent 10 }}

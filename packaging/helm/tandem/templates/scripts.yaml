@@ -2,4 +2,4 @@ apiVersion: v1
 kind: ConfigMap
 metadata:
   name: {{ .Release.Name }}-scripts
-data: {{- (.Files.Glob "files/*").AsConfig | nindent 2 }}
+data: {{- (.Files.Glob "files/start-node.sh").AsConfig | nindent 2 }}

@@ -10,8 +10,11 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.nodeCount }}
-  # No node is ready without most of the others. Updates still replace one pod at a time.
+  # No node is ready without most of the others.
   podManagementPolicy: Parallel
+  # A RollingUpdate ignores the disruption budget and unready pods with lower ordinals, and so can
+  # take a majority. packaging/helm/replace-pods replaces the pods instead.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: {{- include "tandem.nodeLabels" . | nindent 6 }}
   template:
@@ -60,8 +63,8 @@ spec:
             - { name: TANDEM_JOIN, value: {{ include "tandem.joinAddresses" . | quote }} }
             - { name: TANDEM_HTTP_ALLOWED_HOSTS, value: {{ concat $hosts .Values.httpAllowedHosts | join "," | quote }} }
             # By default the JVM would dial a replaced pod's old address for 30 s.
-            - name: TANDEM_JAVA_OPTS
-              value: {{ printf "-Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1 %s" .Values.javaOptions | quote }}
+            - { name: TANDEM_JAVA_OPTS, value: -Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1 }
+            - { name: SERVER_JAVA_OPTS, value: {{ quote .Values.javaOptions }} }
             {{- with .Values.clusterId }}
             - { name: TANDEM_CLUSTER_ID, value: {{ quote . }} }
             {{- end }}
@@ -78,7 +81,7 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
-          # /ready would let a rollout continue before this node's replicas vote again.
+          # /ready would let an eviction pass before this node's replicas vote again.
           readinessProbe:
             httpGet: { path: /rejoined, port: https, scheme: HTTPS }
             periodSeconds: 2
