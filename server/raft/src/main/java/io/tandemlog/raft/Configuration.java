@@ -146,7 +146,7 @@ public record Configuration(
         exclude(voters, memberId), concatenate(learners, List.of(memberId)), proofFloors);
   }
 
-  Configuration withVoter(int memberId) {
+  public Configuration withVoter(int memberId) {
     return new Configuration(
         concatenate(voters, List.of(memberId)), exclude(learners, memberId), proofFloors);
   }

@@ -4,12 +4,16 @@ import static io.tandemlog.simulator.cluster.ControlFixture.startCluster;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.server.kernel.FormatLevel;
+import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.session.SessionSettings;
+import io.tandemlog.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Compares {@code status} and {@code safe-to-stop} with the conditions that stop commits. */
@@ -177,15 +181,76 @@ class StatusAccuracyTest {
 
   @Test
   void minorityWithAllReplicasIsUnavailable() {
-    ControlFixture fixture = startCluster(1, 7, 7);
+    // At this level, drained nodes still count as members.
+    SimulatedCluster cluster =
+        new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(7, 7));
+    cluster.setMaxFormatLevel(FormatLevel.RELEASE_0_3_0);
+    cluster.initialize();
+    ControlFixture fixture = new ControlFixture(cluster);
+    fixture.waitUntilHealthy();
     List<SimulatedNode> drained = fixture.cluster.getNodes().subList(3, 7);
     for (SimulatedNode node : drained) {
       fixture.pollCommand(fixture.cluster.getNode(0), "drain", nameNode(node), "done");
     }
-    drained.forEach(SimulatedNode::kill);
+    drained.subList(0, 3).forEach(SimulatedNode::kill);
+    fixture.runFor(5 * SECOND);
+    assertThat(fixture.getStatus().path("summary").asString())
+        .contains(
+            "one more failure would stop all writes", "node remove", "Node 4 is at host3:7400.");
+
+    drained.getLast().kill();
     fixture.runFor(5 * SECOND);
 
     assertUnavailable(fixture, "only 3 of 7 members answer", "reconnect nodes 4, 5, 6, 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedNodesDoNotCountAgainstTheOthers(boolean isDrained) {
+    ControlFixture fixture =
+        startCluster(
+            1,
+            ClusterSettings.createDefault(3, 6)
+                .withPlacement(0, Duration.ofSeconds(isDrained ? 3600 : 5)));
+    for (SimulatedNode node : fixture.cluster.getNodes().subList(1, 3)) {
+      fixture.cluster.addNode().start();
+      fixture.runFor(5 * SECOND);
+      if (isDrained) {
+        fixture.pollCommand(fixture.cluster.getNode(0), "drain", nameNode(node), "done");
+      }
+      node.kill();
+      fixture.runFor(15 * SECOND);
+      fixture.waitUntilHealthy();
+    }
+    assertThat(getStopRisks(fixture, 4)).isEmpty();
+
+    fixture.cluster.getNode(4).kill();
+    fixture.runFor(5 * SECOND);
+    fixture.commitRecords();
+  }
+
+  @Test
+  void minorityWithTheControllerNeverMakesItselfTheMajority() {
+    ControlFixture fixture =
+        startCluster(
+            1, ClusterSettings.createDefault(7, 1).withPlacement(0, Duration.ofSeconds(5)));
+    List<SimulatedNode> side =
+        new ReplicaStatuses(fixture.cluster)
+            .getVoterNodes(MessageTargets.CONTROLLER_GROUP)
+            .subList(0, 3);
+    fixture.cluster.partition(side);
+    fixture.runFor(2 * SECOND);
+
+    assertThat(
+            fixture
+                .cluster
+                .getScheduler()
+                .runUntil(
+                    () ->
+                        side.stream()
+                            .anyMatch(node -> ControlFixture.getView(node).isAcceptingWrites()),
+                    30 * SECOND))
+        .isFalse();
   }
 
   @Test

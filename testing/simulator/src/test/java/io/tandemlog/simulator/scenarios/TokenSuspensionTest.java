@@ -108,6 +108,23 @@ class TokenSuspensionTest {
     assertThat(runCommand("status", "{}")).contains("2 suspended tokens");
   }
 
+  @Test
+  void expiredTokenNeedsNoConfirmation() {
+    runCommand(
+        "token.create",
+        "{\"name\":\"brief\",\"sha256\":\"%s\",\"grants\":[\"read:\"],\"expires_in_ms\":1000}"
+            .formatted(Tokens.hashToken(Tokens.PREFIX + "brief")));
+    scenario.runFor(2 * SECOND);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.setIdentity(cluster.getIdentity());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntil("the suspension", () -> runCommand("status", "{}").contains("suspended"));
+
+    runCommand("token.confirm", "{\"names\":[\"kept\",\"leaked\"]}");
+    cluster.waitUntil(
+        "a healthy status", () -> runCommand("status", "{}").contains("\"state\":\"healthy\""));
+  }
+
   private void assertSuspendedAndConfirm() {
     for (var commit : startCommits("leaked")) {
       assertThat(scenario.awaitError(commit)).hasMessageContaining("tandem token confirm");

@@ -84,10 +84,7 @@ public final class ClusterClock {
 
   public void onMetadataChanged(ClusterMetadata metadata) {
     memberIds.clear();
-    metadata
-        .nodes()
-        .values()
-        .forEach(node -> memberIds.set(node.id(), node.state().isExpectedUp()));
+    metadata.nodes().values().forEach(node -> memberIds.set(node.id(), node.isCounted()));
     samples.retainNodes(memberIds::get);
     if (!isConfirmed) {
       tryStartStep();

@@ -8,6 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Collects problems, merges those that differ only in their node or partition, and derives {@code
@@ -16,6 +19,9 @@ import java.util.Map;
  */
 public final class ProblemList {
   private static final int MAX_SHOWN_ID_COUNT = 8;
+
+  /** Matches the results of {@link #formatIds} for nodes. */
+  private static final Pattern NODE_IDS = Pattern.compile("\\bnodes? (\\d{1,9}(?:, \\d{1,9})*)");
 
   private final Map<Key, List<Integer>> idsByKey = new LinkedHashMap<>();
   private final List<String> warnings = new ArrayList<>();
@@ -48,16 +54,24 @@ public final class ProblemList {
    * Sets {@code healthy}, {@code state}, {@code summary}, {@code problems} and {@code warnings}.
    */
   public JsonObject writeTo(JsonObject document) {
+    return writeTo(document, Map.of());
+  }
+
+  /**
+   * The summary ends with the address of each node that it names, because ids follow no host name.
+   */
+  public JsonObject writeTo(JsonObject document, Map<Integer, String> addressesByNode) {
     List<Problem> problems = new ArrayList<>();
     idsByKey.forEach((key, ids) -> problems.add(mergeIds(key, ids)));
     problems.sort(Comparator.comparing(Problem::severity).reversed());
     boolean isHealthy = problems.isEmpty();
+    String summary = isHealthy ? formatHealthySummary() : formatSummary(problems.getFirst());
     return document
         .put("healthy", isHealthy)
         .put(
             "state",
             isHealthy ? "healthy" : problems.getFirst().severity().name().toLowerCase(Locale.ROOT))
-        .put("summary", isHealthy ? formatHealthySummary() : formatSummary(problems.getFirst()))
+        .put("summary", summary + formatAddresses(summary, addressesByNode))
         .put("problems", problems.stream().map(Problem::cause).toList())
         .put("warnings", warnings);
   }
@@ -71,6 +85,18 @@ public final class ProblemList {
             ids.size() == 1 ? "" : "s",
             String.join(", ", shown),
             ids.size() > shown.size() ? " and " + (ids.size() - shown.size()) + " more" : "");
+  }
+
+  private static String formatAddresses(String text, Map<Integer, String> addressesByNode) {
+    return NODE_IDS
+        .matcher(text)
+        .results()
+        .flatMap(match -> Stream.of(match.group(1).split(", ", -1)))
+        .map(Integer::valueOf)
+        .distinct()
+        .filter(addressesByNode::containsKey)
+        .map(id -> " Node %d is at %s.".formatted(id, addressesByNode.get(id)))
+        .collect(Collectors.joining());
   }
 
   private List<Integer> getIds(Problem problem, String noun) {

@@ -48,6 +48,7 @@ final class Plan {
     byte[] deltaWithoutMoves = encodeChanges(inputs.base(), editor.getResult());
     Rebalancer.planMoves(editor, inputs.health());
     editor.deleteDrainedNodes();
+    editor.updateCountedNodes(inputs.health()::isUp);
     return new Plan(
         inputs.health(), encodeChanges(inputs.base(), editor.getResult()), deltaWithoutMoves);
   }

@@ -98,6 +98,13 @@ public record ClusterMetadata(
     return containsGroup(groupId) && getPlacement(groupId).isHostedBy(nodeId);
   }
 
+  /** Returns the ids of the nodes that any placement names. */
+  public BitSet findHostIds() {
+    BitSet hostIds = new BitSet();
+    placements.forEach(placement -> placement.streamHosts().forEach(hostIds::set));
+    return hostIds;
+  }
+
   /**
    * Returns this version as it will be once the controller has finished the pending splits that
    * match {@code isCommitted}. Their children serve before then.

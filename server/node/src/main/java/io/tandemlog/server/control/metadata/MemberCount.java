@@ -2,13 +2,13 @@ package io.tandemlog.server.control.metadata;
 
 import java.util.function.IntPredicate;
 
-/** The minority rule: how many of the members that are expected to run are on one side. */
+/** The minority rule: how many of the members that are counted are on one side. */
 public record MemberCount(int sideCount, int totalCount) {
   public static MemberCount countMembers(ClusterMetadata metadata, IntPredicate isOnSide) {
     int sideCount = 0;
     int totalCount = 0;
     for (NodeRecord node : metadata.nodes().values()) {
-      if (node.state().isExpectedUp()) {
+      if (node.isCounted()) {
         totalCount++;
         sideCount += isOnSide.test(node.id()) ? 1 : 0;
       }
@@ -19,6 +19,11 @@ public record MemberCount(int sideCount, int totalCount) {
   /** Returns whether the side refuses writes. */
   public boolean isMinority() {
     return sideCount == 0 || 2 * sideCount < totalCount;
+  }
+
+  /** Returns the count after one more node of this side has failed. */
+  public MemberCount withoutOneNode() {
+    return new MemberCount(sideCount - 1, totalCount);
   }
 
   public double getFraction() {

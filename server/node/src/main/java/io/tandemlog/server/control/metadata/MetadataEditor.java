@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.kernel.ArchiveId;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Builds the next version of the metadata. */
 public final class MetadataEditor {
@@ -302,8 +304,7 @@ public final class MetadataEditor {
    * them. All their groups have then committed their removal.
    */
   public void deleteDrainedNodes() {
-    BitSet hostIds = new BitSet();
-    placements.forEach(placement -> placement.streamHosts().forEach(hostIds::set));
+    BitSet hostIds = getResult().findHostIds();
     isChanged |=
         nodes
             .values()
@@ -311,6 +312,34 @@ public final class MetadataEditor {
                 node ->
                     (node.state() == NodeState.REMOVING || node.state().isDiskLost())
                         && !hostIds.get(node.id()));
+  }
+
+  /**
+   * Takes drained and long-down nodes without a placement out of the {@link MemberCount}, and puts
+   * the others back. A controller on a minority side takes none out, because that side would make
+   * itself the majority. Nodes of release 0.3.0 count every member.
+   */
+  public void updateCountedNodes(IntPredicate isUp) {
+    boolean mayShrink =
+        formatLevel >= FormatLevel.RELEASE_0_3_1
+            && !MemberCount.countMembers(getResult(), isUp).isMinority();
+    BitSet hostIds = getResult().findHostIds();
+    for (NodeRecord node : List.copyOf(nodes.values())) {
+      boolean isUncounted =
+          (mayShrink || node.isUncounted())
+              && !hostIds.get(node.id())
+              && (node.state() == NodeState.DRAINING || node.presence() == Presence.LONG_DOWN);
+      if (isUncounted != node.isUncounted()) {
+        putNode(
+            new NodeRecord(
+                node.id(),
+                version,
+                node.assignedState(),
+                node.presence(),
+                node.description(),
+                isUncounted));
+      }
+    }
   }
 
   private boolean isUnsplit(int partitionId) {
@@ -359,8 +388,19 @@ public final class MetadataEditor {
 
   private void putNode(
       int nodeId, NodeState state, Presence presence, NodeDescription description) {
-    NodeRecord node = new NodeRecord(nodeId, version, state, presence, description);
-    nodes.put(nodeId, node);
+    NodeRecord earlier = nodes.get(nodeId);
+    putNode(
+        new NodeRecord(
+            nodeId,
+            version,
+            state,
+            presence,
+            description,
+            earlier != null && earlier.isUncounted()));
+  }
+
+  private void putNode(NodeRecord node) {
+    nodes.put(node.id(), node);
     if (!node.state().isDiskLost()) {
       lostAddresses.values().removeIf(node.getAddress()::equals);
     }

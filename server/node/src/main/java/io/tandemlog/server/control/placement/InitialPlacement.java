@@ -67,7 +67,15 @@ public final class InitialPlacement {
     TreeMap<Integer, NodeRecord> nodes = new TreeMap<>();
     for (NodeDescription initialNode : initialNodes) {
       int nodeId = nodes.size() + 1;
-      nodes.put(nodeId, new NodeRecord(nodeId, 1, NodeState.ACTIVE, Presence.PRESENT, initialNode));
+      nodes.put(
+          nodeId,
+          new NodeRecord(
+              nodeId,
+              1,
+              NodeState.ACTIVE,
+              Presence.PRESENT,
+              initialNode,
+              /* isUncounted= */ false));
     }
     int[] ring = buildRing(nodes.values());
     int replicaCount = Math.min(replicationFactor, ring.length);

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.status;
 
+import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.NodeState;
@@ -11,6 +12,7 @@ import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.replication.api.RebuildState;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -261,6 +263,17 @@ public final class ClusterStatus {
   /** Returns the ids of the nodes whose reports match {@code predicate}, in ascending order. */
   List<Integer> findNodes(Predicate<NodeReport> predicate) {
     return reports.keySet().stream().filter(id -> hasReport(id, predicate)).toList();
+  }
+
+  /** Returns the clock with the median offset, or null if no node knows the time. */
+  @Nullable ClockReport findMedianClock() {
+    List<ClockReport> clocks =
+        reports.values().stream()
+            .map(NodeReport::clock)
+            .filter(ClockReport::isTimeKnown)
+            .sorted(Comparator.comparingLong(ClockReport::getOffsetMillis))
+            .toList();
+    return clocks.isEmpty() ? null : clocks.get(clocks.size() / 2);
   }
 
   LinkGraph createLinkGraph() {

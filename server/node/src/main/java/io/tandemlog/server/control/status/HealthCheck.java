@@ -1,10 +1,12 @@
 package io.tandemlog.server.control.status;
 
 import io.tandemlog.raft.Configuration;
+import io.tandemlog.server.control.clock.ClockReport;
 import io.tandemlog.server.control.command.Problem;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MemberCount;
+import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.NodeState;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
@@ -101,7 +103,11 @@ final class HealthCheck {
   }
 
   private void addTokenProblems(ProblemList problems) {
-    int count = metadata.tokens().listSuspendedTokens().size();
+    ClockReport clock = status.findMedianClock();
+    long count =
+        metadata.tokens().listSuspendedTokens().stream()
+            .filter(token -> clock == null || !token.lifetime().isExpiredAt(clock.clusterMicros()))
+            .count();
     if (count > 0) {
       problems.add(
           Problem.ofUnavailable(
@@ -265,6 +271,8 @@ final class HealthCheck {
           Problem.ofUnavailable(
               "only " + answering.formatRatio() + " members answer, and a minority refuses writes",
               restartStep));
+    } else if (answering.sideCount() > 1 && answering.withoutOneNode().isMinority()) {
+      addIdleMemberProblem(problems, answering);
     }
     LinkGraph links = status.createLinkGraph();
     String step = "check their network";
@@ -276,6 +284,24 @@ final class HealthCheck {
       problems.addWarning(
           "a link is down, and a third node relays its traffic: %s; %s"
               .formatted(ProblemList.formatIds("node", relayedIds), step));
+    }
+  }
+
+  /** A silent member with a replica is already a problem of that replica's group. */
+  private void addIdleMemberProblem(ProblemList problems, MemberCount answering) {
+    BitSet hostIds = metadata.findHostIds();
+    List<Integer> idleIds =
+        metadata.nodes().values().stream()
+            .filter(node -> node.isCounted() && !hasAnswered(node.id()) && !hostIds.get(node.id()))
+            .map(NodeRecord::id)
+            .toList();
+    if (!idleIds.isEmpty()) {
+      problems.add(
+          Problem.ofDegraded(
+              "only %s members answer, so one more failure would stop all writes"
+                  .formatted(answering.formatRatio()),
+              "start %s, or run \"tandem node remove\" for each"
+                  .formatted(ProblemList.formatIds("node", idleIds))));
     }
   }
 

@@ -81,6 +81,11 @@ public record ReplicaReport(
     return rebuildState == RebuildState.HALTED;
   }
 
+  /** See {@link ReplicaStatus#isIntact}. */
+  boolean isIntact() {
+    return hasProof && !lacksEntries && !isHalted();
+  }
+
   public EntryId getLastEntry() {
     return voterState.lastEntry();
   }

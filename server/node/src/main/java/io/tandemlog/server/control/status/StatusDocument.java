@@ -15,10 +15,10 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.ScrubStatus;
 import io.tandemlog.storage.DiskUsage;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,22 +66,22 @@ public final class StatusDocument {
     int[] leaderCounts = status.countLeaders();
     LinkGraph links = status.createLinkGraph();
     List<JsonObject> nodes = new ArrayList<>();
+    Map<Integer, String> addresses = new HashMap<>();
     for (NodeRecord node : metadata.nodes().values()) {
       NodeReport report = status.getReport(node.id());
+      String address = report == null ? node.getAddress() : addressFinder.apply(node);
+      addresses.put(node.id(), address);
       JsonObject description =
           describeNode(
               node.id(),
               formatState(node.state(), report != null),
-              new NodeDescription(
-                  node.description().diskId(),
-                  report == null ? node.getAddress() : addressFinder.apply(node),
-                  node.getZone()),
+              new NodeDescription(node.description().diskId(), address, node.getZone()),
               leaderCounts[node.id()],
               replicaCounts[node.id()]);
       description.put("broken_links", links.countBrokenLinks(node.id()));
       nodes.add(addReport(description, report, includesCounters));
     }
-    ClockReport clock = findMedianClock(status);
+    ClockReport clock = status.findMedianClock();
     ProblemList problems = new ProblemList();
     if (metadata.isRetired(localNodeId)) {
       // A removed node has no sessions, so it would report the whole cluster as down.
@@ -95,7 +95,10 @@ public final class StatusDocument {
       health.addProblems(problems);
     }
     return problems
-        .writeTo(new JsonObject().put("cluster_id", cluster.toString()).put("node_id", localNodeId))
+        .writeTo(
+            new JsonObject().put("cluster_id", cluster.toString()).put("node_id", localNodeId),
+            addresses)
+        .put("removed", metadata.isRetired(localNodeId))
         .put("verified", status.isVerified())
         .put("metadata_version", metadata.version())
         .put("format_level", metadata.formatLevel())
@@ -112,18 +115,6 @@ public final class StatusDocument {
         .put("in_doubt", inDoubtCount)
         .put("nodes", nodes)
         .put("partitions", partitions);
-  }
-
-  private static @Nullable ClockReport findMedianClock(ClusterStatus status) {
-    List<ClockReport> clocks =
-        status.getMetadata().nodes().keySet().stream()
-            .map(status::getReport)
-            .filter(Objects::nonNull)
-            .map(NodeReport::clock)
-            .filter(ClockReport::isTimeKnown)
-            .sorted(Comparator.comparingLong(ClockReport::getOffsetMillis))
-            .toList();
-    return clocks.isEmpty() ? null : clocks.get(clocks.size() / 2);
   }
 
   private static JsonObject describeNode(

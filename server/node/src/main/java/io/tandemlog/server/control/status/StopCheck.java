@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.status;
 
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MemberCount;
@@ -8,6 +9,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Decides {@code safe-to-stop}. A replica counts only if it and its leader both vouch for it. */
 public final class StopCheck {
@@ -30,6 +32,9 @@ public final class StopCheck {
 
   private List<String> findRisks() {
     ClusterMetadata metadata = status.getMetadata();
+    if (!status.isMetadataCurrent()) {
+      return List.of("the node that answered lacks the latest placements; ask again");
+    }
     if (losesQuorum(metadata.getPlacement(MessageTargets.CONTROLLER_GROUP))) {
       risks.add("the controller would have no majority of caught-up voters");
     }
@@ -82,18 +87,29 @@ public final class StopCheck {
     if (leader == null) {
       return placement.isHostedBy(stoppedId);
     }
-    return (placement.isHostedBy(stoppedId) || leader.configuration().isVoter(stoppedId))
-        && !leader.configuration().hasQuorum(id -> isCounted(id, leaderId, leader));
+    Configuration configuration = leader.configuration();
+    if (!placement.isHostedBy(stoppedId) && !configuration.isMember(stoppedId)) {
+      return false;
+    }
+    IntPredicate isCounted = id -> isCounted(id, leaderId, leader);
+    // A move goes on during the stop. Its destination becomes a voter only once it has caught up.
+    IntPredicate willBeCounted =
+        id -> configuration.isVoter(id) ? isCounted.test(id) : id != stoppedId;
+    return !configuration.hasQuorum(isCounted)
+        || (!configuration.isVoter(stoppedId)
+            && placement.target().contains(stoppedId)
+            && !configuration.withVoter(stoppedId).hasQuorum(isCounted))
+        || (placement.target().contains(stoppedId)
+            && !new Configuration(placement.target(), List.of()).hasQuorum(willBeCounted));
   }
 
   private boolean isCounted(int nodeId, int leaderId, ReplicaReport leader) {
+    ReplicaReport replica = status.getReplica(leader.groupId(), nodeId);
     // A leader's flag is about its followers; its own log is always complete.
-    boolean isCaughtUp =
-        nodeId == leaderId
-            || (status.isCaughtUp(leader.groupId(), nodeId)
-                && !leader.laggingIds().contains(nodeId));
     return nodeId != stoppedId
-        && isCaughtUp
+        && replica != null
+        && replica.isIntact()
+        && (nodeId == leaderId || (replica.isCaughtUp() && !leader.laggingIds().contains(nodeId)))
         && status.hasReport(nodeId, report -> report.findExclusions().isEmpty());
   }
 
