@@ -18,6 +18,8 @@ create_aot_cache() {
 # Creates the AOT cache of the unpacked archive in $1, once. The cache is specific to the JDK, so the
 # archive cannot contain it. Runs in a subshell.
 create_archive_aot_cache() (
+  # Other users of the installation read the cache, whatever the caller's umask is.
+  umask 022
   exec 9<"$1/lib"
   if flock --nonblock 9 && [ ! -e "$1/client-$2.aot" ]; then
     echo "tandem: creating the AOT cache, once" >&2

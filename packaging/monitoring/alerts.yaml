@@ -3,11 +3,17 @@ groups:
   - name: tandem
     rules:
       - alert: TandemPartitionWithoutLeader
-        expr: max by (job, partition) (tandem_partition_leader) == 0
+        expr: min by (job) (tandem_partitions_without_leader and tandem_ready == 1) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: Partition {{ $labels.partition }} of {{ $labels.job }} has no leader. Run tandem status.
+          summary: In {{ $labels.job }}, {{ $value }} partitions have no leader. Run tandem status.
+      - alert: TandemPartitionNotServing
+        expr: sum by (job) (tandem_blocked_leaders) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: In {{ $labels.job }}, {{ $value }} partitions have a leader but refuse requests. Run tandem status.
       # A node that reaches under half of its cluster refuses scrapes, so the rule above cannot fire.
       - alert: TandemMajorityDown
         expr: avg by (job) (up{job=~".*tandem.*"}) <= 0.5
@@ -21,6 +27,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Node {{ $labels.instance }} is down, cut off or in no cluster.
+      - alert: TandemNodeNotVoting
+        expr: tandem_rejoined == 0 and tandem_ready == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.instance }} has a stalled disk, or a replica that has halted, lags or is being rebuilt. Stop no other node.
       - alert: TandemCommitLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tandem_commit_latency_seconds_bucket[5m]))) > 0.25
         for: 10m
@@ -41,10 +53,9 @@ groups:
           summary: The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. Tighten retention or add nodes.
       - alert: TandemDiskNearlyFull
         expr: tandem_disk_used_bytes / (tandem_disk_used_bytes + tandem_disk_free_bytes) > 0.95
-        for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full, so writes can get DISK_FULL.
+          summary: The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. At 100%, writes get DISK_FULL.
       - alert: TandemRecordsDamaged
         expr: tandem_scrub_damaged_records > 0
         for: 15m

@@ -124,6 +124,11 @@ def test_splits_frames_at_any_chunk_boundary(chunk_bytes):
     assert [frame for chunk in chunks for frame in splitter.split_chunk(chunk)] == frames
 
 
+def test_http_response_is_named() -> None:
+    with pytest.raises(wire.MalformedFrameError, match="the port speaks HTTP"):
+        list(wire.FrameSplitter().split_chunk(b"HTTP/1.1 400 Bad Request"))
+
+
 @parametrize_vectors("histories")
 def test_history(vector):
     history = parse_history(vector["text"])

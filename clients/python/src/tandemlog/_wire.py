@@ -218,6 +218,10 @@ class FrameSplitter:
         while end_index <= data_length:
             length, frame_type = FRAME_HEADER.unpack_from(data, index)
             if not 1 <= length <= MAX_FRAME_BYTES:
+                if data.startswith(b"HTTP", index):
+                    raise MalformedFrameError(
+                        "the port speaks HTTP; use the node's listen port, 7400 by default"
+                    )
                 raise MalformedFrameError(f"frame length {length} is not 1 to {MAX_FRAME_BYTES}")
             end_index = index + 4 + length
             if end_index > data_length:

@@ -128,6 +128,16 @@ final class HttpCall {
     return connection.idleConnections;
   }
 
+  /**
+   * Keeps a new connection from replacing this one until the call ends, or throws {@link
+   * HttpError}.
+   */
+  private void keepConnection() {
+    services.checkProbeReserve();
+    connection.markBusy();
+    addEndListener(connection::markIdle);
+  }
+
   boolean isViewer() {
     return requireNonNull(route).clientUse() == Route.ClientUse.VIEWER;
   }
@@ -153,6 +163,10 @@ final class HttpCall {
                   if (error != null) {
                     throw new HttpError(error);
                   }
+                  if (!isViewer()) {
+                    countCall(services.requests(), caller.credential());
+                  }
+                  keepConnection();
                   admit();
                 }));
   }

@@ -66,6 +66,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             .setTrailersFactory(BoundedHeaders.FACTORY);
     channel.pipeline().addLast(connection.gate, new HttpServerCodec(limits), connection);
     connection.restartTimeout();
+    connection.markIdle();
+  }
+
+  /** Lets a new connection replace this one, after all that are idle already. */
+  void markIdle() {
+    if (channel.isActive()) {
+      idleConnections.addChannel(channel);
+    }
+  }
+
+  void markBusy() {
+    idleConnections.removeChannel(channel);
   }
 
   @Override
@@ -150,16 +162,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       isDraining = false;
     }
-    if (call != null && call.isComplete() && channel.isActive()) {
-      idleConnections.addChannel(channel);
-    }
     gate.forwardInput();
     channel.config().setAutoRead(input.isEmpty());
   }
 
   private void handlePart(HttpObject part) {
     if (part instanceof HttpRequest request) {
-      idleConnections.removeChannel(channel);
+      markIdle();
       call = new HttpCall(this, request);
     }
     HttpCall current = requireNonNull(call);

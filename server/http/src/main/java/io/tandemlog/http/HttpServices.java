@@ -19,6 +19,7 @@ record HttpServices(
     SeenTimestamp seenTimestamp,
     PauseDetector pauses,
     Quota connections,
+    TokenShares requests,
     TokenShares viewers,
     StalledBuffers viewerOutputs,
     StalledBuffers tunnelInputs,
@@ -34,6 +35,9 @@ record HttpServices(
 
   /** The heap of an idle event stream or WebSocket, in this server and in the gateway. */
   private static final int VIEWER_HEAP_BYTES = 16 << 10;
+
+  /** The connections that requests and viewers cannot take, so that probes and scrapes get one. */
+  private static final int PROBE_CONNECTION_COUNT = 16;
 
   static HttpServices create(Server server, HttpSettings settings) {
     MemoryPool pool = server.getNode().getMemoryPool();
@@ -57,6 +61,9 @@ record HttpServices(
         new SeenTimestamp(server),
         new PauseDetector(),
         new Quota("connections", connectionLimit),
+        new TokenShares(
+            new Quota("requests", settings.getMaxConnectionCount() - PROBE_CONNECTION_COUNT),
+            isToken),
         new TokenShares(new Quota("viewers", viewerLimit, pool, VIEWER_HEAP_BYTES), isToken),
         new StalledBuffers(new Quota("viewer_output_bytes", settings.getViewerBufferBudgetBytes())),
         new StalledBuffers(new Quota("tunnel_input_bytes", settings.getViewerBufferBudgetBytes())),
@@ -89,9 +96,22 @@ record HttpServices(
         1, settings.getMaxConnectionCount() + viewers.quota.getUsedAmount());
   }
 
+  /**
+   * Where descriptors are short, the limits on requests and viewers together exceed the
+   * connections.
+   */
+  void checkProbeReserve() {
+    long busyCount = requests.quota.getUsedAmount() + viewers.quota.getUsedAmount();
+    if (busyCount
+        > connections.getLimit() - Math.min(PROBE_CONNECTION_COUNT, connections.getLimit() / 16)) {
+      throw new HttpError(connections.createError());
+    }
+  }
+
   List<Quota> listQuotas() {
     return List.of(
         connections,
+        requests.quota,
         viewers.quota,
         viewerOutputs.quota,
         tunnelInputs.quota,

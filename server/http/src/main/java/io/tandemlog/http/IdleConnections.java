@@ -6,14 +6,14 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections that wait for a further request or for a tunnel's HELLO, longest idle first.
- * Thread-safe.
+ * The connections that a new one may replace, longest idle first: all but those with a running call
+ * whose credential was accepted. Thread-safe.
  */
 final class IdleConnections {
   private final SequencedSet<Channel> channels = new LinkedHashSet<>();
 
   synchronized void addChannel(Channel channel) {
-    channels.add(channel);
+    channels.addLast(channel);
   }
 
   synchronized void removeChannel(Channel channel) {

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a request makes a node hold is charged to a budget, or is small. */
 @Timeout(120)
@@ -186,6 +188,24 @@ class MemoryLimitTest {
       assertThat(readUntil(sockets.getLast(), "}\n")).contains(" 200 ");
     }
     assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "GET /live HT",
+        "POST /unknown HTTP/1.1\r\nContent-Length: 9\r\n\r\n",
+        "POST /v1/commit HTTP/1.1\r\nContent-Length: 9\r\n\r\n"
+      })
+  void probeIsAnsweredBesideUnfinishedRequests(String requestStart) throws Exception {
+    long limit = cluster.getServices().settings().getMaxConnectionCount();
+    for (int index = 0; index < limit + 20; index++) {
+      sockets.add(cluster.sendRaw(requestStart));
+      // A probe's answer shows that the node has read the earlier connections.
+      assertThat(cluster.exchangeRaw("GET /live HTTP/1.1\r\nConnection: close\r\n\r\n"))
+          .contains(" 200 ");
+    }
   }
 
   @Test

@@ -6,7 +6,7 @@ import java.util.List;
  * A sample of a node's disk usage.
  *
  * @param usedBytes the size of the log's live segments and of the store
- * @param freeBytes the space that the log can still use, including its reserve
+ * @param freeBytes the space above the reserve, which is 0 once writes are refused
  * @param writtenBytes the bytes written to the log since it was opened, including padding
  * @param syncCount the group commits since the log was opened
  * @param retainedCopies the paths in the data directory of the quarantined contents, the damaged

@@ -81,6 +81,13 @@ class ClusterCommandsTest {
     assertThat(runAuthenticated(3, "status", "--json").parseJson().get("nodes"))
         .extracting(node -> node.get("address").asString())
         .containsExactlyInAnyOrder(nodes.getAddress(1), nodes.getAddress(2), nodes.getAddress(3));
+    for (int attempt = 0; attempt < 8; attempt++) {
+      String servers = nodes.getAddress(0) + "," + nodes.getAddress(3);
+      assertThat(
+              CommandResult.runCommand("status", "--servers", servers, "--secret-file", secretFile)
+                  .output())
+          .doesNotContain("was removed");
+    }
     Path settingsFile = directory.resolve("cluster.json");
     Path previousFile = Files.createLink(directory.resolve("previous.json"), settingsFile);
     assertThat(startCluster(4).assertExitCode(0).error()).contains("starting 0 of 4 nodes");

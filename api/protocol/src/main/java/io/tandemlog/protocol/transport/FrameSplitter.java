@@ -15,6 +15,9 @@ public final class FrameSplitter {
 
   private static final int LENGTH_BYTES = Integer.BYTES;
 
+  /** The text "HTTP" as a length field. */
+  private static final int HTTP_RESPONSE_START = 0x48545450;
+
   private final ByteBufAllocator allocator;
   private ConnectionHandler handler;
   private int maxFrameBytes = HANDSHAKE_FRAME_BYTES;
@@ -85,11 +88,13 @@ public final class FrameSplitter {
     }
     if (lengthFieldByteCount == LENGTH_BYTES && (lengthField < 1 || lengthField > maxFrameBytes)) {
       throw new MalformedFrameException(
-          "frame length is "
-              + Integer.toUnsignedString(lengthField)
-              + ", expected 1 to "
-              + maxFrameBytes
-              + " bytes");
+          lengthField == HTTP_RESPONSE_START
+              ? "the port speaks HTTP; use the node's listen port, 7400 by default"
+              : "frame length is "
+                  + Integer.toUnsignedString(lengthField)
+                  + ", expected 1 to "
+                  + maxFrameBytes
+                  + " bytes");
     }
   }
 

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -48,6 +49,13 @@ class FrameSplitterTest implements ConnectionHandler {
     assertThat(allocator.metric().usedHeapMemory()).isBetween(100L, 1000L);
     splitter.close();
     assertThat(allocator.metric().usedHeapMemory()).isZero();
+  }
+
+  @Test
+  void httpResponseIsNamed() {
+    assertThat(splitter.feed(Unpooled.copiedBuffer("HTTP/1.1 400", StandardCharsets.US_ASCII)))
+        .isFalse();
+    assertThat(events).singleElement().asString().contains("the port speaks HTTP");
   }
 
   @Test

@@ -14,11 +14,14 @@ import tools.jackson.core.JsonGenerator;
  * The figures of one node at about one moment.
  *
  * @param nodeId 0 while the node belongs to no cluster
+ * @param leaderlessCount the cluster's partitions for which this node knows no leader
  * @param events the counts of recoveries and refusals, by name
  */
 public record NodeSample(
     int nodeId,
     boolean isReady,
+    boolean hasRejoined,
+    int leaderlessCount,
     int directSessionCount,
     int relayedSessionCount,
     DiskUsage disk,
@@ -32,9 +35,15 @@ public record NodeSample(
    * One partition's replica on this node.
    *
    * @param lag on a leader, how many committed entries its slowest member lacks
+   * @param isBlocked whether it leads, but waits for a comparison of timelines or for a restore
    */
   public record Partition(
-      int id, boolean isLeader, long lag, int inDoubtCount, long publishedCount) {}
+      int id,
+      boolean isLeader,
+      boolean isBlocked,
+      long lag,
+      int inDoubtCount,
+      long publishedCount) {}
 
   public long countLeaders() {
     return partitions.stream().filter(Partition::isLeader).count();

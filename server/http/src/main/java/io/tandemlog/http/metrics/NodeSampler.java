@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.TimelineStatus;
 import io.tandemlog.server.node.DataPlane;
 import io.tandemlog.server.node.Node;
 import io.tandemlog.server.node.runtime.Server;
@@ -40,6 +41,7 @@ public final class NodeSampler {
       int nodeId,
       boolean isReady,
       boolean hasRejoined,
+      int leaderlessCount,
       int directSessionCount,
       int relayedSessionCount,
       ScrubStatus scrub,
@@ -83,6 +85,8 @@ public final class NodeSampler {
     return new NodeSample(
         control.nodeId,
         control.isReady,
+        control.hasRejoined,
+        control.leaderlessCount,
         control.directSessionCount,
         control.relayedSessionCount,
         server.getNode().getDiskUsage(),
@@ -108,12 +112,23 @@ public final class NodeSampler {
                       node.getNodeId(),
                       isReady,
                       node.hasRejoined(),
+                      cluster == null ? 0 : countLeaderless(cluster),
                       node.countSessions(false),
                       node.countSessions(true),
                       node.getScrubStatus(),
                       node.getErasureStatus()));
             });
     return result;
+  }
+
+  private static int countLeaderless(ClusterView cluster) {
+    return (int)
+        cluster
+            .getPartitions()
+            .getIds()
+            .intStream()
+            .filter(id -> cluster.getLeader(id) == ClusterView.NO_NODE)
+            .count();
   }
 
   private CompletableFuture<LoopSample> sampleLoop(NodeLoop loop) {
@@ -130,6 +145,9 @@ public final class NodeSampler {
                   new Partition(
                       id,
                       replica.isActiveLeader(),
+                      replica.isActiveLeader()
+                          && (dataPlane.getTimelineStatus(id) != TimelineStatus.VERIFIED
+                              || dataPlane.isRestoring(id)),
                       replica.computeLag(),
                       dataPlane.getInDoubtCount(id),
                       dataPlane.getLeaderRecordCount(id)));

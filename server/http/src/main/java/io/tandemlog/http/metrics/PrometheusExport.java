@@ -83,6 +83,18 @@ public final class PrometheusExport {
         "ready",
         "1 if the node serves and reaches most of the cluster",
         withoutLabel(sample.isReady() ? 1 : 0));
+    addGauge(
+        "rejoined",
+        "1 if every voter that the node must supply counts",
+        withoutLabel(sample.hasRejoined() ? 1 : 0));
+    addGauge(
+        "partitions_without_leader",
+        "Partitions of the cluster for which this node knows no leader",
+        withoutLabel(sample.leaderlessCount()));
+    addGauge(
+        "blocked_leaders",
+        "Partitions led here that do not serve after a restore or a reboot",
+        withoutLabel(sample.partitions().stream().filter(Partition::isBlocked).count()));
     addGauge("leaders", "Partitions led by this node", withoutLabel(sample.countLeaders()));
     addGauge(
         "replicas", "Partition replicas on this node", withoutLabel(sample.partitions().size()));
@@ -98,7 +110,10 @@ public final class PrometheusExport {
             Labels.of("route", "relayed"), (long) sample.relayedSessionCount()));
     DiskUsage disk = sample.disk();
     addGauge("disk_used_bytes", "Size of the log and the store", withoutLabel(disk.usedBytes()));
-    addGauge("disk_free_bytes", "Space that the log can still use", withoutLabel(disk.freeBytes()));
+    addGauge(
+        "disk_free_bytes",
+        "Space that remains until writes are refused",
+        withoutLabel(disk.freeBytes()));
     addCounter("log_written_bytes", "Bytes written to the log", withoutLabel(disk.writtenBytes()));
     addCounter("log_syncs", "Group commits of the log", withoutLabel(disk.syncCount()));
     addScrub(sample.scrub());

@@ -520,8 +520,7 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   public DiskUsage getDiskUsage() {
     long writtenBytes = Math.max(0, writtenPosition - files.getManifest().generationStart());
-    return new DiskUsage(
-        files.getAllocatedBytes(), files.getUnallocatedBytes(), writtenBytes, syncCount);
+    return new DiskUsage(files.getAllocatedBytes(), getHeadroomBytes(), writtenBytes, syncCount);
   }
 
   /** See {@link NodeStorage#getSyncDelayNanos}. */

@@ -59,7 +59,7 @@ public final class SimulatedDisk {
     storage.setCapacityBytes(CAPACITY_BYTES);
     long freeBytes = storage.getDiskUsage().freeBytes();
     if (freeBytes > 0) {
-      storage.setCapacityBytes(CAPACITY_BYTES - freeBytes + maxFreeBytes);
+      storage.setCapacityBytes(CAPACITY_BYTES - freeBytes - reserveBytes + maxFreeBytes);
     }
   }
 

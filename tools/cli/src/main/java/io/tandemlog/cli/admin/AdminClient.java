@@ -1,8 +1,12 @@
 package io.tandemlog.cli.admin;
 
 import io.tandemlog.cli.io.ClientOptions;
+import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.TandemClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import tools.jackson.databind.JsonNode;
@@ -16,7 +20,30 @@ final class AdminClient implements AutoCloseable {
   private final TandemClient client;
 
   AdminClient(ClientOptions options) {
-    client = options.createBuilder().build();
+    this(options.createBuilder());
+  }
+
+  AdminClient(ClientBuilder builder) {
+    client = builder.build();
+  }
+
+  /**
+   * Returns the status. A removed node reaches no member, so the other addresses are asked instead.
+   */
+  static JsonNode fetchStatus(ClientOptions options, ObjectNode arguments) {
+    List<String> addresses = new ArrayList<>(options.getServers());
+    ClientBuilder builder = options.createBuilder();
+    while (true) {
+      try (AdminClient admin = new AdminClient(builder)) {
+        JsonNode status = admin.execute("status", arguments);
+        if (!status.path("removed").asBoolean(false)
+            || !addresses.removeAll(Collections.singleton(admin.client.getGatewayAddress()))
+            || addresses.isEmpty()) {
+          return status;
+        }
+      }
+      builder = options.createBuilder().servers(addresses);
+    }
   }
 
   static ObjectNode createArguments() {

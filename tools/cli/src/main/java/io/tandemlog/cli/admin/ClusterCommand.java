@@ -103,7 +103,10 @@ public final class ClusterCommand {
     /** A node waits a few seconds for the others to start, and a large cluster takes longer. */
     private JsonNode initializeCluster(ObjectNode arguments) {
       long deadlineNanos = System.nanoTime() + clientOptions.getTimeout().toNanos();
-      try (AdminClient admin = new AdminClient(clientOptions)) {
+      // The nodes may still be starting, so the first connection gets the whole timeout.
+      try (AdminClient admin =
+          new AdminClient(
+              clientOptions.createBuilder().connectTimeout(clientOptions.getTimeout()))) {
         ObjectNode result = (ObjectNode) admin.execute("init", arguments);
         while (result.path("created").asBoolean(false)
             && !result.path(STARTING_NODES).isEmpty()

@@ -43,7 +43,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ObjectNode arguments = AdminClient.createArguments().put("counters", showsCounters);
-    JsonNode status = AdminClient.executeOnce(clientOptions, "status", arguments);
+    JsonNode status = AdminClient.fetchStatus(clientOptions, arguments);
     try (ResultWriter writer = new ResultWriter(console)) {
       if (isJson) {
         writer.writeLine(status.toString());

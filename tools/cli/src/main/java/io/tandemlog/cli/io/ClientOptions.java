@@ -4,6 +4,8 @@ import io.tandemlog.client.ClientBuilder;
 import io.tandemlog.client.Compression;
 import io.tandemlog.client.TandemClient;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +36,10 @@ public final class ClientOptions {
   private @Nullable String placementKey;
 
   @Mixin private final CredentialOptions credentialOptions = new CredentialOptions();
+
+  public List<String> getServers() {
+    return Stream.of(servers.split(",", -1)).map(String::strip).toList();
+  }
 
   public Duration getTimeout() {
     return timeout;
