@@ -1,8 +1,8 @@
 """No manifest or hook of the chart may run `cluster init`, which forms a second cluster on emptied
 volumes.
 
-The case installs the chart into a real API server and upgrades it. It checks what a rollback to each
-revision would apply, and the output of `helm template`.
+The case installs the chart into a real API server and upgrades it. It checks what a rollback to
+each revision would apply, and the output of `helm template`.
 """
 
 import re
