@@ -7,6 +7,7 @@ import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,8 +45,20 @@ final class RolloutLoad {
   /** Runs until a new client has committed to all of {@code streams}, or throws. */
   void awaitCommit(List<String> streams) {
     try (TandemClient client = cluster.addClient().client()) {
-      cluster.waitUntil(
-          "a commit to " + streams, () -> cluster.waitFor(startCommit(client, streams)));
+      List<String> remaining = new ArrayList<>(streams);
+      cluster.waitUntilNoProblem(
+          () -> {
+            List<CompletableFuture<Boolean>> commits =
+                List.copyOf(remaining).stream()
+                    .map(
+                        stream ->
+                            startCommit(client, stream)
+                                .thenApply(
+                                    isAcknowledged -> isAcknowledged && remaining.remove(stream)))
+                    .toList();
+            commits.forEach(cluster::waitFor);
+            return remaining.isEmpty() ? null : "a commit to " + remaining;
+          });
     }
   }
 
@@ -67,7 +80,7 @@ final class RolloutLoad {
   private void commitRepeatedly(TandemClient client, String stream) {
     if (!isStopped) {
       var _ =
-          startCommit(client, List.of(stream))
+          startCommit(client, stream)
               .thenRun(
                   () ->
                       cluster
@@ -77,18 +90,10 @@ final class RolloutLoad {
   }
 
   /** The result is whether the commit was acknowledged. */
-  private CompletableFuture<Boolean> startCommit(TandemClient client, List<String> streams) {
-    String suffix = "/" + commitCount++;
-    Transaction.Builder transaction = Transaction.builder().sender(streams.getFirst());
-    streams.forEach(stream -> transaction.append(stream, (stream + suffix).getBytes(UTF_8)));
+  private CompletableFuture<Boolean> startCommit(TandemClient client, String stream) {
+    String text = stream + "/" + commitCount++;
     return client
-        .commit(transaction.build())
-        .handle(
-            (_, failure) -> {
-              if (failure == null) {
-                streams.forEach(stream -> acknowledgedRecords.add(stream + suffix));
-              }
-              return failure == null;
-            });
+        .commit(Transaction.builder().sender(stream).append(stream, text.getBytes(UTF_8)).build())
+        .handle((_, failure) -> failure == null && acknowledgedRecords.add(text));
   }
 }
