@@ -66,6 +66,7 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           createScriptEntry("chart.js"),
           createScriptEntry("cluster.js"),
           createScriptEntry("streams.js"),
+          createScriptEntry("lags.js"),
           createScriptEntry("live.js"),
           Map.entry("/openapi.yaml", createFileRoute("openapi.yaml", "application/yaml")));
 

@@ -92,6 +92,10 @@ final class Browser implements AutoCloseable {
                 .contains(expectedText));
   }
 
+  String getText(String selector) throws InterruptedException {
+    return evaluate("document.querySelector('" + selector + "').innerText").asString();
+  }
+
   void submitForm(String inputSelector, String value) throws InterruptedException {
     evaluate(
         "{ const input = document.querySelector('"

@@ -112,6 +112,7 @@ class StatusPageTest {
     browser.waitForText("#problems", "Writes are unavailable");
     assertThat(getText("#problems")).contains("under half").doesNotContain("--");
     assertThat(getText("#nodes-up")).isEqualTo("unknown");
+    assertThat(getText("#nodes").lines()).hasSize(3).allMatch(row -> row.contains("\tunknown\t"));
     browser.saveScreenshot("cut-off");
 
     browser.evaluate("document.querySelector('#change-token').click()");
@@ -119,6 +120,7 @@ class StatusPageTest {
     browser.submitForm("#token", HttpCluster.SECRET);
     browser.waitForText("#partitions-available.bad", "0 of 4");
     assertThat(getText("#nodes-up")).isEqualTo("1 of 3");
+    assertThat(getText("#summary")).startsWith("All writes are refused");
     browser.saveScreenshot("two-nodes-down");
   }
 
@@ -287,7 +289,7 @@ class StatusPageTest {
   }
 
   private String getText(String selector) throws InterruptedException {
-    return browser.evaluate("document.querySelector('" + selector + "').innerText").asString();
+    return browser.getText(selector);
   }
 
   private boolean isVisible(String selector) throws InterruptedException {

@@ -17,8 +17,8 @@ export const isAborted = (error) => error.name === "AbortError";
 /** A header value has one character for each byte, and the node decodes those as UTF-8. */
 const encodeToken = () => String.fromCharCode(...new TextEncoder().encode(token));
 
-/** Returns the JSON lines of the response. An error response throws, with its `status`. */
-export async function fetchLines(path, { query = {}, body, timeoutMs = 15_000 } = {}) {
+/** Returns the body of the response. An error response throws, with its `status`. */
+export async function fetchText(path, { query = {}, body, timeoutMs = 15_000 } = {}) {
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
@@ -31,6 +31,12 @@ export async function fetchLines(path, { query = {}, body, timeoutMs = 15_000 } 
     const message = (isJson && JSON.parse(text).message) || `HTTP status ${response.status}`;
     throw Object.assign(new Error(message), { status: response.status });
   }
+  return text;
+}
+
+/** Like `fetchText`, but returns the decoded JSON lines. */
+export async function fetchLines(path, options) {
+  const text = await fetchText(path, options);
   return text.split("\n").filter((line) => line !== "").map((line) => JSON.parse(line));
 }
 

@@ -40,13 +40,15 @@ export class Chart {
     this.timeLabels = createSpans(3);
     this.paths = series.map((_, index) => createSvgElement("path", { class: `series-${index}` }));
     this.marker = createSvgElement("path", { class: "marker" });
+    this.incompleteArea = createSvgElement("path", { class: "incomplete" });
     const title = panel.querySelector("h2").textContent;
     const svg = createSvgElement("svg", {
       viewBox: `0 0 ${SIZE} ${SIZE}`, preserveAspectRatio: "none", tabindex: 0, role: "img",
       "aria-label": `${title}. The left and right arrow keys select a time.`,
     });
     const gridPath = [0, SIZE / 2, SIZE].map((y) => `M0 ${y}H${SIZE}`).join("");
-    svg.append(createSvgElement("path", { class: "grid", d: gridPath }), this.marker, ...this.paths.toReversed());
+    svg.append(this.incompleteArea, createSvgElement("path", { class: "grid", d: gridPath }), this.marker,
+      ...this.paths.toReversed());
     panel.append(
       createContainer("legend", [...this.labels, this.timeLabel]),
       createContainer("chart", [
@@ -76,6 +78,8 @@ export class Chart {
     const limit = roundUpLimit(Math.max(this.minLimit, ...values));
     this.series.forEach(({ field }, index) => this.paths[index].setAttribute("d", this.#formatPath(field, limit)));
     const { startMs, spanMs } = this.#getTimeRange();
+    this.incompleteArea.setAttribute("d", points.filter((point) => !point.complete).map((point) =>
+      `M${this.#computeX(point)} 0V${SIZE}H${Math.max(0, this.#computeX(point) - SIZE * intervalMs / spanMs)}V0Z`).join(""));
     [0, 0.5, 1].forEach((fraction, index) => {
       setText(this.valueLabels[index], this.formatAxisValue(limit * (1 - fraction)));
       setText(this.timeLabels[index], points.length > 0 ? formatTime(startMs + spanMs * fraction) : "");
@@ -111,7 +115,8 @@ export class Chart {
     const point = this.#points[this.#findSelectedIndex()];
     this.series.forEach(({ field, formatLabel }, index) =>
       setText(this.labels[index], point ? `● ${formatLabel(point[field])}` : ""));
-    setText(this.timeLabel, point ? `at ${formatTime(point.time_ms)}` : "no measurement yet");
+    const areaNote = this.#points.some(({ complete }) => !complete) ? "; shaded times lack a node's traffic" : "";
+    setText(this.timeLabel, point ? `at ${formatTime(point.time_ms)}${areaNote}` : "no measurement yet");
     this.marker.setAttribute("d", point && timeMs !== null ? `M${this.#computeX(point)} 0V${SIZE}` : "");
   }
 }

@@ -2,8 +2,8 @@
 
 import { Chart, HISTORY_SECONDS } from "./chart.js";
 import {
-  createNumberCell, formatBytes, formatCount, formatLatency, formatRate, getElement, resizeChildren, setText,
-  updateTable,
+  createNumberCell, formatBytes, formatCount, formatCountOf, formatLatency, formatRate, getElement, resizeChildren,
+  setText, updateTable,
 } from "./dom.js";
 
 const MAX_TABLE_ROWS = 100;
@@ -31,6 +31,7 @@ const charts = [
 
 let history = [];
 let shownStatus = null;
+let isStale = false;
 let progressByPartition = new Map();
 
 const compareSeverity = (first, second) => SEVERITIES.indexOf(first.severity) - SEVERITIES.indexOf(second.severity);
@@ -44,8 +45,14 @@ function showShare(id, count, totalCount, severity) {
 }
 
 function showTraffic(activity) {
-  // Earlier points are kept as they are, because a node that has since failed has counted in them.
-  const pointsByTime = new Map([...activity?.history ?? [], ...history].map((point) => [point.time_ms, point]));
+  const pointsByTime = new Map(history.map((point) => [point.time_ms, point]));
+  for (const point of activity?.history ?? []) {
+    // An earlier point can include a node that has since failed, or lack one that has since answered.
+    const earlier = pointsByTime.get(point.time_ms);
+    if (!earlier || point.complete || (!earlier.complete && point.commits_per_s > earlier.commits_per_s)) {
+      pointsByTime.set(point.time_ms, point);
+    }
+  }
   history = [...pointsByTime.values()].sort((first, second) => first.time_ms - second.time_ms);
   history = history.filter((point) => history.at(-1).time_ms - point.time_ms < 1000 * HISTORY_SECONDS);
   charts.forEach((chart) => chart.showPoints(history, 1000 * activity?.interval_s));
@@ -58,7 +65,9 @@ function showTraffic(activity) {
 }
 
 function describeNodeState(node) {
-  if (node.state !== "up") {
+  if (isStale) {
+    return { label: "unknown", severity: "muted" };
+  } else if (node.state !== "up") {
     return { label: node.state, severity: { down: "bad", replaced: "muted" }[node.state] ?? "warning" };
   } else if (node.disk !== "ok") {
     return { label: `disk ${node.disk.replace("_", " ")}`, severity: "bad" };
@@ -138,7 +147,7 @@ function showPartitions({ partitions, in_doubt: inDoubtCount = 0 }) {
   const degradedCount = partitions.filter((partition) => partition.available && !partition.healthy).length;
   showShare("partitions-available", availableCount, partitions.length, availableCount < partitions.length ? "bad" : "");
   setText(getElement("partitions-note"),
-    degradedCount > 0 ? `${formatCount(degradedCount)} degraded, but serving` : `${formatCount(inDoubtCount)} transactions in doubt`,
+    degradedCount > 0 ? `${formatCount(degradedCount)} degraded, but serving` : `${formatCountOf(inDoubtCount, "transaction")} in doubt`,
     degradedCount > 0 ? "note warning" : "note");
 
   const listed = partitions.map((partition) => ({ partition, ...describePartitionState(partition) }))
@@ -188,6 +197,7 @@ function showTasks({ backups = [], splits = [] } = {}) {
 export function showCluster(status) {
   if (status.cluster_id !== shownStatus?.cluster_id) history = [];
   shownStatus = status;
+  isStale = false;
   showTraffic(status.activity);
   showNodeTile(status);
   showNodeTable();
@@ -195,8 +205,10 @@ export function showCluster(status) {
   showTasks(status.activity);
 }
 
-/** The tiles claim the current state, so they must not keep old values. */
-export function clearTiles() {
+/** The tiles and the nodes' states claim to be current, so they must not keep old values. */
+export function clearCurrentState() {
+  isStale = true;
+  if (shownStatus) showNodeTable();
   document.querySelectorAll(".tiles dd").forEach((element) =>
     element.matches(".note") ? setText(element, "") : setText(element, "unknown", "muted"));
 }

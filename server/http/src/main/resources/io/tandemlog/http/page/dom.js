@@ -5,6 +5,7 @@ const SHORT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 
 
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (value) => INTEGER_FORMAT.format(value);
+export const formatCountOf = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatRate = (value) => (value < 10 ? SHORT_FORMAT : INTEGER_FORMAT).format(value);
 export const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");
 
@@ -55,7 +56,7 @@ function updateCell(element, cell) {
 
 /**
  * Shows `rows`, each an array of a unique key and its cells. While the table is in use its rows keep
- * their order, and only their cells change.
+ * their order, and new ones go to its end.
  */
 export function updateTable(id, rows) {
   const body = getElement(id);
@@ -68,6 +69,14 @@ export function updateTable(id, rows) {
       if (body.children[index] !== row) body.insertBefore(row, body.children[index] ?? null);
     });
     resizeChildren(body, "tr", rows);
+  } else {
+    // The removal of an earlier row would move the one that is in use.
+    const laterRows = [...body.children].slice([...body.children].findLastIndex(isInUse) + 1);
+    laterRows.filter((row) => !cellsByKey.has(row.dataset.key)).forEach((row) => row.remove());
+    const shownKeys = new Set([...body.children].map((row) => row.dataset.key));
+    for (const key of cellsByKey.keys()) {
+      if (!shownKeys.has(key)) body.appendChild(createElement("tr")).dataset.key = key;
+    }
   }
   for (const row of body.children) {
     const cells = cellsByKey.get(row.dataset.key);

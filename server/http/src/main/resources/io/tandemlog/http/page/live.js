@@ -7,6 +7,8 @@ const MAX_RECORD_COUNT = 50;
 const MAX_MATCH_COUNT = 12;
 const PREVIEW_GRAPHEME_COUNT = 200;
 const CREDIT_INTERVAL_MS = 100;
+const LAG_CHECK_INTERVAL_MS = 1000;
+const MAX_LAG_RECORD_COUNT = 4 * MAX_RECORD_COUNT;
 const RECONNECT_DELAY_MS = 2000;
 const TYPING_DELAY_MS = 250;
 
@@ -16,6 +18,10 @@ let liveSocket = null;
 let state = { text: "", className: "" };
 let isNodeSilent = false;
 let typingTimer;
+let searchNumber = 0;
+
+/** The latest records that have arrived while the reader uses a shown one. */
+let heldRecords = [];
 
 function showState(text = state.text, className = state.className) {
   state = { text, className };
@@ -59,11 +65,19 @@ function createRecordElement(record) {
   return details;
 }
 
-function showRecord(record) {
+/** A new record would push an open one out of view, so it waits until that is closed. */
+function showHeldRecords() {
   const records = getElement("records");
-  records.prepend(createRecordElement(record));
-  [...records.children].slice(MAX_RECORD_COUNT)
-    .filter((element) => !element.open && !isInUse(element)).forEach((element) => element.remove());
+  const isHolding = records.querySelector("details[open]") !== null;
+  getElement("hold-note").hidden = !isHolding || heldRecords.length === 0;
+  if (isHolding) return;
+  heldRecords.splice(0).forEach((record) => records.prepend(createRecordElement(record)));
+  [...records.children].slice(MAX_RECORD_COUNT).filter((element) => !isInUse(element)).forEach((element) => element.remove());
+}
+
+function showRecord(record) {
+  heldRecords = [...heldRecords, record].slice(-MAX_RECORD_COUNT);
+  showHeldRecords();
 }
 
 function stopFollow(text, className) {
@@ -74,11 +88,34 @@ function stopFollow(text, className) {
   showState(text, className);
 }
 
-/** Follows a stream, and resumes at the next offset after a lost connection. */
-function followStream(stream, from) {
+/**
+ * Follows a stream, and resumes at the next offset after a lost connection. The credit bounds the
+ * page's work, so the view skips to the latest records of a faster stream.
+ */
+function followStream(stream, from, hasSkipped = false) {
   const socket = openSocket();
   const sendMessage = (message) => socket.send(JSON.stringify({ streams: [stream], ...message }));
   let isEmpty = false;
+  let nextOffset = 0;
+  let checkedOffset = 0;
+  const showFollowing = () => hasSkipped
+    ? showState("showing the latest records; the stream is too fast for all", "warning") : showState("following", "good");
+  const checkLag = async () => {
+    // A view that has used little of its credit is at the tail.
+    const mayLag = nextOffset - checkedOffset >= MAX_RECORD_COUNT;
+    checkedOffset = nextOffset;
+    const [tail] = mayLag ? await fetchLines("v1/stat", { body: { streams: [stream] } }).catch(() => []) : [];
+    if (liveSocket !== socket || socket.readyState > WebSocket.OPEN) return;
+    if (tail?.next_offset - nextOffset > MAX_LAG_RECORD_COUNT) {
+      followStream(stream, `last:${MAX_RECORD_COUNT}`, true);
+      socket.close();
+    } else {
+      if (hasSkipped && !mayLag) showState("following", "good");
+      hasSkipped &&= mayLag;
+      setTimeout(checkLag, LAG_CHECK_INTERVAL_MS);
+    }
+  };
+  setTimeout(checkLag, LAG_CHECK_INTERVAL_MS);
   liveSocket = socket;
   getElement("stop").disabled = false;
 
@@ -89,13 +126,16 @@ function followStream(stream, from) {
       if (event.type === "opened") {
         from = `${event.offset}@${event.history}`;
         isEmpty = event.offset === 0;
-        if (!isEmpty) showState("following", "good");
+        nextOffset = checkedOffset = event.offset;
+        if (!isEmpty) showFollowing();
       } else if (event.type === "record") {
         from = event.next_position;
+        if (isEmpty) clearMatches();
         isEmpty = false;
+        nextOffset = event.offset + 1;
         recordCount++;
         showRecord(event);
-        showState("following", "good");
+        showFollowing();
       } else if (event.type === "caught_up" && isEmpty) {
         showState("no such stream; waiting for its first record", "warning");
         showMatches();
@@ -103,7 +143,6 @@ function followStream(stream, from) {
         stopFollow(event.message, event.error === "STREAM_CLOSED" ? "muted" : "bad");
       }
     }
-    // The delay bounds the page's work; on a faster stream the view falls behind.
     if (recordCount > 0) {
       setTimeout(() => socket.readyState === WebSocket.OPEN && sendMessage({ type: "credit", credit: recordCount }),
         CREDIT_INTERVAL_MS);
@@ -116,7 +155,13 @@ function followStream(stream, from) {
   };
 }
 
+function clearMatches() {
+  searchNumber++;
+  getElement("matches").replaceChildren();
+}
+
 async function showMatches() {
+  const number = ++searchNumber;
   const prefix = input.value;
   let elements = [];
   try {
@@ -132,14 +177,16 @@ async function showMatches() {
     if (isAborted(error)) return;
     elements = [createElement("span", `The search failed: ${error.message}`, "note bad")];
   }
-  if (prefix === input.value) getElement("matches").replaceChildren(...elements);
+  if (number === searchNumber && prefix === input.value) getElement("matches").replaceChildren(...elements);
 }
 
 function clearView(text) {
   clearTimeout(typingTimer);
   stopFollow(text, "muted");
   getElement("records").replaceChildren();
-  getElement("matches").replaceChildren();
+  heldRecords = [];
+  showHeldRecords();
+  clearMatches();
 }
 
 function startFollow(stream) {
@@ -161,6 +208,9 @@ getElement("follow-form").onsubmit = (event) => {
   event.preventDefault();
   startFollow(input.value);
 };
+
+// The event does not bubble.
+getElement("records").addEventListener("toggle", showHeldRecords, { capture: true });
 
 getElement("stop").onclick = () => stopFollow("stopped", "muted");
 

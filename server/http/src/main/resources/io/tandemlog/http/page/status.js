@@ -1,8 +1,8 @@
 // Polls the status, shows the cluster's health, and handles the token.
 
-import { fetchLines, hasToken, isAborted, setToken } from "./api.js";
+import { fetchLines, fetchText, hasToken, isAborted, setToken } from "./api.js";
 import { HISTORY_SECONDS } from "./chart.js";
-import { clearTiles, showCluster } from "./cluster.js";
+import { clearCurrentState, showCluster } from "./cluster.js";
 import { formatCount, getElement, resizeChildren, setText } from "./dom.js";
 import { resetLiveView, setNodeSilent } from "./live.js";
 import { resetStreams, showStreams } from "./streams.js";
@@ -22,6 +22,7 @@ let pollTimer;
 let pollNumber = 0;
 let updateTimeMs = null;
 let answeredRequestTimeMs = 0;
+let answeredNodeCount = Infinity;
 let isChangingToken = false;
 
 function showHealth(label, severity, summary = "", details = []) {
@@ -40,11 +41,15 @@ function showAge() {
   setText(getElement("age"), updateTimeMs !== null && isOld ? `figures are ${formatCount(ageMs / 1000)} s old` : "");
 }
 
+function markStale() {
+  getElement("content").className = "stale";
+  clearCurrentState();
+  showAge();
+}
+
 function showFailure(label, summary, details) {
   showHealth(label, "bad", summary, details);
-  getElement("content").className = "stale";
-  clearTiles();
-  showAge();
+  markStale();
 }
 
 function showSilence(cause) {
@@ -117,9 +122,12 @@ async function fetchAndShowStatus() {
   const silenceTimer = setTimeout(showSilence, SILENCE_TIMEOUT_MS, "It may be paused, overloaded or unreachable.");
   const result = await fetchLines("v1/status", { query }).catch((error) => error);
   clearTimeout(silenceTimer);
-  if (isAborted(result)) return;
+  if (isAborted(result) || document.hidden) return;
   if (Array.isArray(result)) {
-    answeredRequestTimeMs = requestTimeMs;
+    // A node that answers again brings the traffic that earlier points have lacked.
+    const nodeCount = result[0].activity?.nodes.length ?? 0;
+    answeredRequestTimeMs = nodeCount > answeredNodeCount ? 0 : requestTimeMs;
+    answeredNodeCount = nodeCount;
     showStatus(result[0]);
   } else if (result.status === undefined) {
     return showSilence(`The request failed: ${result.message}.`);
@@ -173,6 +181,25 @@ getElement("change-token").onclick = () => {
 };
 
 getElement("sign-out").onclick = () => switchToken("");
+
+// A link cannot send the token.
+getElement("metrics-link").onclick = async (event) => {
+  if (!hasToken()) return;
+  event.preventDefault();
+  setText(getElement("metrics"), await fetchText("metrics").catch((error) => `The request failed: ${error.message}`));
+  getElement("metrics-dialog").showModal();
+};
+
+getElement("metrics-dialog").onclose = () => setText(getElement("metrics"), "");
+
+// A hidden page does not poll, so it does not know the state when it becomes visible.
+document.onvisibilitychange = () => {
+  if (updateTimeMs !== null) {
+    showHealth("updating", "muted");
+    markStale();
+  }
+  pollStatus();
+};
 
 setInterval(showAge, 500);
 pollStatus();

@@ -1,12 +1,12 @@
 // The tables of busy streams, slow follows and agents that are behind their cursors.
 
-import { fetchLines, isAborted } from "./api.js";
+import { isAborted } from "./api.js";
 import {
   createNumberCell, formatBytes, formatCount, formatRate, formatTime, getElement, resizeChildren, setText, updateTable,
 } from "./dom.js";
+import { fetchStates, listPositionCursors, rankLags } from "./lags.js";
 
 const LAG_ROW_COUNT = 10;
-const SCAN_TIMEOUT_MS = 600_000;
 
 /** A scan reads every stream with the prefix, so it repeats by itself only below this count. */
 const MAX_AUTOMATIC_STREAM_COUNT = 2000;
@@ -55,42 +55,23 @@ function showFollows({ count, stalled, behind, slowest }) {
     `Follows on all nodes: ${formatCount(count)} open, ${formatCount(stalled)} stalled, ${formatCount(behind)} catching up.`);
 }
 
-/** Returns the names of the cursors on `streams`, the most frequent first. */
-async function findCursorNames(streams) {
-  const states = await fetchLines("v1/stat", { body: { streams } });
-  const groups = Map.groupBy(states.flatMap((state) => Object.keys(state.cursors)), (name) => name);
-  return [...groups.keys()].sort((first, second) =>
-    groups.get(second).length - groups.get(first).length || first.length - second.length);
-}
-
-/** Lists the streams to which a scan applies, and selects their most frequent cursor if none is selected. */
-async function prepareScan(query) {
-  const streams = await fetchLines("v1/streams", { query: { prefix: query.prefix, limit: MAX_AUTOMATIC_STREAM_COUNT } });
-  if (streams.length > 0 && !query.cursor) {
-    const names = (await findCursorNames(streams.map(({ stream }) => stream))).slice(0, LAG_ROW_COUNT);
-    resizeChildren(getElement("cursor-names"), "option", names).forEach((option, index) => option.value = names[index]);
-    query.cursor = names[0] ?? "";
-    if (document.activeElement !== getElement("lag-cursor")) getElement("lag-cursor").value ||= query.cursor;
-  }
-  return streams.length;
-}
-
 /** Returns the lagging streams, a note on them, and whether the scan may repeat by itself. */
-async function scanLags(query, isRequested) {
-  const streamCount = await prepareScan(query);
-  const isRepeated = streamCount < MAX_AUTOMATIC_STREAM_COUNT;
-  const createResult = (note, lags = []) => ({ lags, note, isRepeated });
-  if (streamCount === 0) {
-    return createResult(`There is no readable stream${query.prefix ? " with this prefix" : ""}.`);
-  } else if (!isRepeated && !isRequested) {
-    return createResult(`There are ${formatCount(streamCount)} streams or more. A scan reads the state of each, so it runs only on request.`);
-  } else if (!query.cursor) {
-    return createResult("No stream has a cursor.");
+async function scanLags({ prefix, cursor: selectedCursor }, isRequested) {
+  const { states, isComplete } = await fetchStates(prefix, isRequested ? Infinity : MAX_AUTOMATIC_STREAM_COUNT);
+  const names = listPositionCursors(states).slice(0, LAG_ROW_COUNT);
+  const isRepeated = states.length < MAX_AUTOMATIC_STREAM_COUNT;
+  const createResult = (note, lags = []) => ({ lags, note, isRepeated, names });
+  const cursor = selectedCursor || names[0];
+  if (states.length === 0) {
+    return createResult(`There is no readable stream${prefix ? " with this prefix" : ""}.`);
+  } else if (!isComplete) {
+    return createResult(`There are ${formatCount(states.length)} streams or more. A scan reads the state of each, so it runs only on request.`);
+  } else if (!cursor) {
+    return createResult("No stream has a cursor that could be a position, so their lags are unknown.");
   }
-  const lines = await fetchLines("v1/lag", { query: { ...query, limit: LAG_ROW_COUNT }, timeoutMs: SCAN_TIMEOUT_MS });
-  const lags = lines.filter(({ lag }) => lag > 0);
-  const explanation = lags.length > 0 ? "A stream without this cursor counts all its records." : "No stream is behind.";
-  return createResult(`Scanned at ${formatTime(Date.now())}. ${explanation}`, lags);
+  const { lags, note } = rankLags(states, cursor);
+  const choice = selectedCursor || names.length === 1 ? "" : ` Other cursors: ${names.slice(1).join(", ")}.`;
+  return createResult(`Scanned at ${formatTime(Date.now())}. ${note}${choice}`, lags.slice(0, LAG_ROW_COUNT));
 }
 
 function showLags(lags, note, className = "note") {
@@ -105,12 +86,15 @@ async function runScan(isRequested) {
   nextScanMs = Infinity;
   if (isRequested || !getElement("lag-note").textContent) showLags([], "Scanning…");
   try {
-    const { lags, note, isRepeated } = await scanLags(lagQuery, isRequested);
+    const { lags, note, isRepeated, names } = await scanLags(lagQuery, isRequested);
     if (number !== scanNumber) return;
+    resizeChildren(getElement("cursor-names"), "option", names).forEach((option, index) => option.value = names[index]);
+    getElement("lag-cursor").placeholder = names[0] ?? "";
     showLags(lags, note);
     if (isRepeated) nextScanMs = performance.now() + scanIntervalMs;
   } catch (error) {
     if (number !== scanNumber || isAborted(error)) return;
+    if (error.status === 403) return showLags([], "The scan needs a token with the read right on these streams.");
     showLags([], `The scan failed: ${error.message}`, "note bad");
     nextScanMs = performance.now() + scanIntervalMs;
   }
@@ -128,8 +112,10 @@ export function showStreams({ activity, partitions }) {
 export function resetStreams() {
   ["busiest", "slow-follows", "lags", "cursor-names", "lag-note"].forEach((id) => getElement(id).replaceChildren());
   lagForm.reset();
+  getElement("lag-cursor").placeholder = "";
   lagQuery = { prefix: "", cursor: "" };
   nextScanMs = 0;
+  scanNumber++;
 }
 
 lagForm.onsubmit = (event) => {

@@ -25,6 +25,7 @@ public final class ProblemList {
 
   private final Map<Key, List<Integer>> idsByKey = new LinkedHashMap<>();
   private final List<String> warnings = new ArrayList<>();
+  private boolean areAllWritesRefused;
 
   private record Key(Problem problem, String noun) {}
 
@@ -43,6 +44,11 @@ public final class ProblemList {
     } else {
       getIds(problem, "partition").add(groupId);
     }
+  }
+
+  /** Notes that the problems leave no partition that accepts writes. */
+  public void markAllWritesRefused() {
+    areAllWritesRefused = true;
   }
 
   /** Adds a risk that no restart or wait ends, and so leaves the cluster healthy. */
@@ -118,11 +124,12 @@ public final class ProblemList {
         .formatted(warnings.isEmpty() ? "; no action is needed" : ", but " + warnings.getFirst());
   }
 
-  private static String formatSummary(Problem problem) {
+  private String formatSummary(Problem problem) {
     String effect =
         switch (problem.severity()) {
           case DEGRADED -> "Reads and writes go on despite a problem";
-          case UNAVAILABLE -> "Some reads or writes are refused";
+          case UNAVAILABLE ->
+              areAllWritesRefused ? "All writes are refused" : "Some reads or writes are refused";
         };
     return "%s (%s); %s.".formatted(effect, problem.cause(), problem.nextStep());
   }

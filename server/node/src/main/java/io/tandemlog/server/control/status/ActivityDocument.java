@@ -54,6 +54,7 @@ public final class ActivityDocument {
     ActivityReport sum = ActivityReports.sumReports(measured, scope.streamCount()).build();
     long endNumber = sum.getCurrentInterval();
     long intervalCount = Math.min(scope.intervalCount(), sum.getElapsedIntervalCount());
+    long firstCompleteNumber = endNumber - countCompleteIntervals(reports);
     return new JsonObject()
         .put("complete", !sum.getIsIncomplete())
         .put("interval_s", TrafficHistory.INTERVAL_SECONDS)
@@ -63,7 +64,11 @@ public final class ActivityDocument {
                 .mapToObj(
                     number ->
                         addTraffic(
-                            new JsonObject().put("time_ms", getEndMillis(number)), sum, number))
+                            new JsonObject()
+                                .put("time_ms", getEndMillis(number))
+                                .put("complete", number >= firstCompleteNumber),
+                            sum,
+                            number))
                 .toList())
         .put(
             "busiest_streams",
@@ -91,6 +96,22 @@ public final class ActivityDocument {
             reports.entrySet().stream()
                 .map(entry -> describeNode(entry.getKey(), entry.getValue(), endNumber - 1))
                 .toList());
+  }
+
+  /**
+   * Returns how many of the latest finished intervals every node that should run has measured
+   * whole.
+   */
+  private long countCompleteIntervals(Map<Integer, ActivityReport> reports) {
+    return metadata.nodes().values().stream()
+        .filter(
+            node ->
+                reports.containsKey(node.id()) || (node.isCounted() && !metadata.isLost(node.id())))
+        .map(node -> reports.getOrDefault(node.id(), ActivityReport.getDefaultInstance()))
+        // The elapsed count is rounded up, and includes the running interval.
+        .mapToLong(report -> report.getElapsedIntervalCount() - 2)
+        .min()
+        .orElse(0);
   }
 
   private static long getEndMillis(long intervalNumber) {

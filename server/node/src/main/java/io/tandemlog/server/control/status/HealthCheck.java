@@ -267,6 +267,7 @@ final class HealthCheck {
   private void addNetworkProblems(ProblemList problems) {
     MemberCount answering = MemberCount.countMembers(metadata, this::hasAnswered);
     if (answering.isMinority()) {
+      problems.markAllWritesRefused();
       problems.add(
           Problem.ofUnavailable(
               "only " + answering.formatRatio() + " members answer, and a minority refuses writes",

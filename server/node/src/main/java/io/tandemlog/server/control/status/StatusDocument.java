@@ -93,6 +93,9 @@ public final class StatusDocument {
       problems.add(ownProblem);
     } else {
       health.addProblems(problems);
+      if (partitions.stream().noneMatch(partition -> partition.getBoolean("available"))) {
+        problems.markAllWritesRefused();
+      }
     }
     return problems
         .writeTo(
