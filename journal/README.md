@@ -240,7 +240,8 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [The launcher and the JVM options](decisions/launcher.md) | Current |
 | [Settings and name lists that silently meant something else](decisions/settings-syntax.md) | Current |
 | [Packaging: one launcher for a checkout and an archive](decisions/packaging.md) | Current |
-| [Running on Kubernetes](decisions/kubernetes.md) | Current |
+| [Running on Kubernetes](decisions/kubernetes.md) | Partly current. Its Job of `init` and its rolling update are superseded by [stop-signals](decisions/stop-signals.md). |
+| [When a node may stop](decisions/stop-signals.md) | Current |
 
 ### Tests and benchmarks
 

@@ -4,6 +4,7 @@ Helm, `replace-pods` and Kubernetes' own controllers run an installation, a bad 
 rollback, an upgrade beside a failed machine, a replaced volume, and changes of size. Needs kubectl.
 """
 
+import json
 import os
 import shutil
 import subprocess
@@ -115,8 +116,11 @@ def replace_volumes(release):
 def change_size(release):
     assert release.run_upgrade("nodeCount=4")
     release.wait_until_ready(4)
+    history = json.loads(release.kubernetes.run_helm("history", "tandem", "--output", "json"))
     require(not release.run_upgrade("nodeCount=3"), "an upgrade has deleted a member")
     require(not release.run_rollback("1"), "a rollback has deleted a member")
+    # Helm leaves a refused rollback pending.
+    require(release.run_rollback(str(history[-1]["revision"])), "the release stays pending")
     require("tandem-3" in release.kubelet.pods_by_name, "the pod of a member is gone")
     assert release.run_tandem("node", "remove", f"tandem-3.{NODE_DOMAIN}:7400").returncode == 0
     require(release.run_upgrade("nodeCount=3"), "the upgrade after the removal failed")

@@ -32,6 +32,15 @@ def get_settled_status(servers, running_nodes):
     return status if is_settled else None
 
 
+def get_steady_status(servers):
+    """A replica that lags for a moment must not pass as the report of the risk."""
+    for _ in range(20):
+        if (status := servers.get_status(GATEWAY))["healthy"]:
+            break
+        time.sleep(0.5)
+    return status
+
+
 def run_node_command(servers, command, node):
     """Repeats the command, because a drain is refused until the new node has joined."""
     arguments = ["node", command, servers.get_address(node)]
@@ -57,7 +66,7 @@ def check_single_crash():
             run_node_command(servers, "remove", old_node)
         servers.wait_healthy(GATEWAY, 30)
         assert len(servers.commit_exchanges(GATEWAY, f"before-{new_node}", 20, STREAMS)) == 40
-    status = servers.get_status(GATEWAY)
+    status = get_steady_status(servers)
     probe_codes = [servers.call_http(node, "GET", "/rejoined")[0] for node in running_nodes]
     log_step(status["summary"], "warnings:", status["warnings"], "/rejoined:", probe_codes)
     if not status["healthy"] or status["warnings"]:

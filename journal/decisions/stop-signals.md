@@ -1,0 +1,55 @@
+# When a node may stop
+
+## The problem
+
+Three signals told an operator to go on, and each had its own rule. `safe-to-stop` was right in the testers' runs. `/rejoined` approved steps that lost up to 733 of 4,000 records, `healthy` approved a cluster that one crash stopped, and the chart's rolling update waited for neither.
+
+## The probe
+
+Kubernetes uses one probe both for the disruption budget and for the Service. It must therefore fail on some node whenever a stop would harm, and on no healthy node.
+
+| Option | Result |
+|---|---|
+| The probe runs `safe-to-stop` for its node | One failed pod makes the two healthy ones unready. Each probe without a credential would also ask every node. |
+| Set the flag later | It fixes the replaced volume, but not a disk that stalls afterwards. |
+| Fail for every replica that is not a caught-up voter | A partition without a majority takes its surviving node out of the Service, and a rebuild takes out all its destinations. |
+| **Each node answers for the voters that it must supply** | Every missing voter is blamed on exactly one address: its own, or that of the move's source. If all members pass, every group is whole. |
+
+A replica without a leader cannot know its lag, so it keeps its last result while it has proof. That needs no timer, and a restarted node starts with "no".
+
+The flag remains only for the leaderships that return after a start, which concern latency and not safety.
+
+Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses.
+
+## Who counts as a member
+
+The minority rule protects no data, because each group has its own majority. But it is a promise, so the change was modelled before it was built.
+
+| Option | Result |
+|---|---|
+| Only report the risk | The runbook's "needs no action" stays false. This remains for format level 1, where nodes of 0.3.0 count every member. |
+| Derive the count from "long down and without a placement" | This was the suggested fix, and it is wrong. Three of seven nodes can hold the controller's majority. They mark the other four as long down, and one of those without a placement makes it 3 of 6. |
+| Let a minority mark no node as long down | It would no longer rebuild the partitions that it still has. |
+| **A separate mark, which only a controller with half of the members sets** | A side cannot change its own verdict. `MemberCountTest` checks that for every cut of up to 8 nodes. |
+
+## The chart
+
+| Option | Result |
+|---|---|
+| A hook that requires `healthy` | It misses `rollout restart` and a pod that fails during the rollout. It also blocks the rollback that would repair the cluster. |
+| `OrderedReady` | No first pod becomes ready alone. |
+| `maxUnavailable` of the StatefulSet | It needs a feature gate. |
+| A preStop hook that waits for `safe-to-stop` | The waiting pod has already left the Service, the wait ends with the grace period, and two pods can pass at once. It would also hold up an uninstallation. |
+| **`OnDelete`, and a script that evicts** | The budget serializes it with drains of machines. It costs one more command. |
+
+Once all volumes are empty, nothing in the cluster remembers that it existed, and a rollback or a GitOps tool applies old manifests again. No Job of `init` can tell that from an installation, so the chart has none.
+
+Two things showed only with the real programs. Server-side apply cannot remove the defaulted `rollingUpdate`, so the first upgrade needs a patch. And Helm leaves a rollback pending when its hook fails.
+
+## The simulated operator
+
+`bin/simulate --rollouts` picks one signal for each seed. It crashes, pauses, slows and isolates nodes, hangs disks, and adds, drains, removes and splits. After 5 s, in which the faults can be detected, they end at random times, and the operator acts at the first approval. The faults then stay as they are, and every group that had a leader must commit without the stopped node.
+
+Its first 9 failures in 500 seeds were mistakes of the test: its transactions spanned partitions, so one that the faults had stopped kept the other streams in doubt.
+
+It has no damaged, old or full disks and no wrong clocks. It cuts single links only for `safe-to-stop`, and reboots no other node while a replaced disk is rebuilt.
