@@ -17,6 +17,8 @@ Kubernetes uses one probe both for the disruption budget and for the Service. It
 
 A replica without a leader cannot know its lag, so it keeps its last result while it has proof. That needs no timer, and a restarted node starts with "no".
 
+That was not enough. The simulated operator found a node whose disk had hung for the rebuild delay, and which passed 110 ms after the disk's return: it had not yet learned that its groups had demoted it. A waiting time would only make that rarer. `RejoinCheck` instead asks the node's peers for their reports after each absence, and applies the rule of `safe-to-stop` to them.
+
 The flag remains only for the leaderships that return after a start, which concern latency and not safety.
 
 Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses.
@@ -50,6 +52,6 @@ Two things showed only with the real programs. Server-side apply cannot remove t
 
 `bin/simulate --rollouts` picks one signal for each seed. It crashes, pauses, slows and isolates nodes, hangs disks, and adds, drains, removes and splits. After 5 s, in which the faults can be detected, they end at random times, and the operator acts at the first approval. The faults then stay as they are, and every group that had a leader must commit without the stopped node.
 
-Its first 9 failures in 500 seeds were mistakes of the test: its transactions spanned partitions, so one that the faults had stopped kept the other streams in doubt.
+Most of its first 9 failures in 500 seeds were mistakes of the test: its transactions spanned partitions, so one that the faults had stopped kept the other streams in doubt.
 
 It has no damaged, old or full disks and no wrong clocks. It cuts single links only for `safe-to-stop`, and reboots no other node while a replaced disk is rebuilt.

@@ -56,6 +56,7 @@ import io.tandemlog.server.control.status.DelayReport;
 import io.tandemlog.server.control.status.LinkReport;
 import io.tandemlog.server.control.status.NodeExclusion;
 import io.tandemlog.server.control.status.NodeReport;
+import io.tandemlog.server.control.status.RejoinCheck;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.ZoneWarnings;
 import io.tandemlog.server.kernel.ClusterView;
@@ -116,6 +117,7 @@ public final class ControlPlane {
   private final RestoredTokenVerifier tokenVerifier;
   private final LocalReplicas replicas;
   private final StatusCollector collector;
+  private final RejoinCheck rejoinCheck;
   private final MemberCommands commands;
   private final Map<Integer, String> addresses = new TreeMap<>();
   private final AddressSampler addressSampler;
@@ -219,6 +221,7 @@ public final class ControlPlane {
     tokenVerifier = new RestoredTokenVerifier(context, services, metadata, controller, freshness);
     replicas = new LocalReplicas(services, probes, requester, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
+    rejoinCheck = new RejoinCheck(context, collector);
     TokenCommands tokens =
         new TokenCommands(context, services.authenticator(), metadata, controller, collector);
     commands =
@@ -331,13 +334,18 @@ public final class ControlPlane {
    * node has led again since its start.
    */
   public boolean hasRejoined() {
-    return NodeExclusion.findExclusions(
-                services.scrubStatus().get().isStoreUnverified(),
-                progress.isDiskStalled(),
-                isAcceptingWrites && !isStopping)
-            .isEmpty()
+    return !isExcluded()
         && !requester.isVoterMissing()
+        && rejoinCheck.isConfirmed()
         && requester.hasRejoined();
+  }
+
+  private boolean isExcluded() {
+    return !NodeExclusion.findExclusions(
+            services.scrubStatus().get().isStoreUnverified(),
+            progress.isDiskStalled(),
+            isAcceptingWrites && !isStopping)
+        .isEmpty();
   }
 
   public boolean isCatchingUp() {
@@ -442,6 +450,7 @@ public final class ControlPlane {
       onReachabilityChanged();
     }
     updateOwnState();
+    rejoinCheck.onTick(isExcluded(), requester.isVoterMissing(), peerIds);
     if (hasBecomeSlow) {
       replicas.startTransfers();
     }

@@ -6,8 +6,11 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.replication.api.ReplicaStatus;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@code /rejoined} with the voters that the groups have. */
 class RejoinedProbeTest {
@@ -39,6 +42,27 @@ class RejoinedProbeTest {
 
     node.getDisk().setHung(false);
     fixture.measureUntil(() -> listFailingNodes(fixture).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatWasDemotedInItsAbsenceFailsUntilItVotes(boolean isPaused) {
+    ControlFixture fixture =
+        startCluster(
+            1, ClusterSettings.createDefault(3, 2).withPlacement(0, Duration.ofSeconds(2)));
+    fixture.measureUntil(() -> listFailingNodes(fixture).isEmpty());
+    SimulatedNode node = fixture.cluster.getNode(2);
+    if (isPaused) {
+      node.getProcess().pause();
+    } else {
+      fixture.cluster.partition(List.of(node));
+    }
+    fixture.runFor(10 * SECOND);
+    node.getProcess().resume();
+    fixture.cluster.getNetwork().heal();
+    fixture.measureUntil(() -> node.getNode().hasRejoined());
+
+    assertThat(new ReplicaStatuses(fixture.cluster).getVoterNodes(0)).contains(node);
   }
 
   @Test

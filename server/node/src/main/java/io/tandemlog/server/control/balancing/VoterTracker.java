@@ -78,14 +78,8 @@ final class VoterTracker {
                     metadata.placements().stream().anyMatch(each -> each.isHostedBy(node.id())));
   }
 
-  /** The source of a move is required until its destination votes. */
   private boolean isVoteRequired(Placement placement, @Nullable ReplicaStatus status) {
-    Configuration configuration = status == null ? Configuration.EMPTY : status.configuration();
-    if (placement.target().contains(nodeId)) {
-      return configuration.isVoter(nodeId) || !placement.addingReplicas().contains(nodeId);
-    }
-    return placement.removingReplicas().contains(nodeId)
-        && (configuration.isVoter(nodeId)
-            || !configuration.voters().containsAll(placement.target()));
+    return placement.requiresVoteOf(
+        nodeId, status == null ? Configuration.EMPTY : status.configuration());
   }
 }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.metadata;
 
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -34,6 +35,18 @@ public record Placement(
   /** Returns whether the node must keep a replica of the group. */
   public boolean isHostedBy(int nodeId) {
     return target.contains(nodeId) || removingReplicas.contains(nodeId);
+  }
+
+  /**
+   * Returns whether the group lacks a voter unless the node votes. The source of a move is required
+   * until its destination votes.
+   */
+  public boolean requiresVoteOf(int nodeId, Configuration configuration) {
+    if (target.contains(nodeId)) {
+      return configuration.isVoter(nodeId) || !addingReplicas.contains(nodeId);
+    }
+    return removingReplicas.contains(nodeId)
+        && (configuration.isVoter(nodeId) || !configuration.voters().containsAll(target));
   }
 
   /** Returns the nodes that keep a replica of the group. */

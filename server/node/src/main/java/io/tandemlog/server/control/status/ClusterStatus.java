@@ -280,6 +280,20 @@ public final class ClusterStatus {
     return new LinkGraph(reports);
   }
 
+  /**
+   * Returns whether the node is a voter of {@code leader}'s group, for which both of them vouch.
+   */
+  boolean isCountedVoter(ReplicaReport leader, int nodeId) {
+    ReplicaReport replica = getReplica(leader.groupId(), nodeId);
+    // A leader's flag is about its followers; its own log is always complete.
+    return replica != null
+        && leader.configuration().isVoter(nodeId)
+        && replica.isIntact()
+        && (replica.equals(leader)
+            || (replica.isCaughtUp() && !leader.laggingIds().contains(nodeId)))
+        && hasReport(nodeId, report -> report.findExclusions().isEmpty());
+  }
+
   boolean isCaughtUp(int groupId, int nodeId) {
     ReplicaReport replica = getReplica(groupId, nodeId);
     return replica != null && replica.isCaughtUp();

@@ -7,6 +7,7 @@ import io.tandemlog.server.control.liveness.ProbeService;
 import io.tandemlog.server.control.metadata.MetadataService;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.activity.ActivityScope;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -63,6 +64,15 @@ public final class StatusCollector {
     }
     nextRound.addCaller(reply, scope, query);
     startRound();
+  }
+
+  /** Passes the status of only {@code nodeIds} to {@code consumer}, outside the shared rounds. */
+  void collectPartialStatus(Collection<Integer> nodeIds, Consumer<ClusterStatus> consumer) {
+    poller.pollReports(
+        nodeIds,
+        ReportScope.BASIC,
+        ROUND_TIMEOUT_NANOS,
+        reports -> consumer.accept(new ClusterStatus(metadata.getLatestMetadata(), reports)));
   }
 
   public void onSessionLost(int nodeId) {

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Decides {@code safe-to-stop}. A replica counts only if it and its leader both vouch for it. */
+/** Decides {@code safe-to-stop}. */
 public final class StopCheck {
   private final ClusterStatus status;
   private final int stoppedId;
@@ -91,7 +91,7 @@ public final class StopCheck {
     if (!placement.isHostedBy(stoppedId) && !configuration.isMember(stoppedId)) {
       return false;
     }
-    IntPredicate isCounted = id -> isCounted(id, leaderId, leader);
+    IntPredicate isCounted = id -> id != stoppedId && status.isCountedVoter(leader, id);
     // A move goes on during the stop. Its destination becomes a voter only once it has caught up.
     IntPredicate willBeCounted =
         id -> configuration.isVoter(id) ? isCounted.test(id) : id != stoppedId;
@@ -101,16 +101,6 @@ public final class StopCheck {
             && !configuration.withVoter(stoppedId).hasQuorum(isCounted))
         || (placement.target().contains(stoppedId)
             && !new Configuration(placement.target(), List.of()).hasQuorum(willBeCounted));
-  }
-
-  private boolean isCounted(int nodeId, int leaderId, ReplicaReport leader) {
-    ReplicaReport replica = status.getReplica(leader.groupId(), nodeId);
-    // A leader's flag is about its followers; its own log is always complete.
-    return nodeId != stoppedId
-        && replica != null
-        && replica.isIntact()
-        && (nodeId == leaderId || (replica.isCaughtUp() && !leader.laggingIds().contains(nodeId)))
-        && status.hasReport(nodeId, report -> report.findExclusions().isEmpty());
   }
 
   private void addRisk(String risk, String noun, List<Integer> ids) {
