@@ -33,7 +33,7 @@ public final class RejoinCheck {
   public RejoinCheck(ControlContext context, StatusCollector collector) {
     this.context = context;
     this.collector = collector;
-    lastTickNanos = context.getNanos();
+    lastTickNanos = context.loop().readClockNanos();
     nextPollNanos = lastTickNanos;
   }
 
@@ -51,7 +51,7 @@ public final class RejoinCheck {
       isConfirmed = false;
       absenceCount++;
     }
-    lastTickNanos = context.getNanos();
+    lastTickNanos = context.loop().readClockNanos();
     if (!isConfirmed
         && !isExcluded
         && !isVoterMissing
@@ -63,7 +63,7 @@ public final class RejoinCheck {
   }
 
   private boolean hasPaused() {
-    return context.getNanos() - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
+    return context.loop().readClockNanos() - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
   }
 
   private void pollPeers(List<Integer> nodeIds) {
@@ -73,7 +73,7 @@ public final class RejoinCheck {
         nodeIds,
         status -> {
           isPolling = false;
-          nextPollNanos = context.getNanos() + RETRY_INTERVAL_NANOS;
+          nextPollNanos = lastTickNanos + RETRY_INTERVAL_NANOS;
           isConfirmed =
               absenceCount == expectedAbsenceCount
                   && status.isMetadataCurrent()
