@@ -83,7 +83,10 @@ public final class RejoinCheck {
         });
   }
 
-  /** A group without a leader is not this node's fault, unless it has demoted this node. */
+  /**
+   * Only a majority's reports are certain to show a demotion. A missing leader is no fault of this
+   * node.
+   */
   private boolean isVoteSupplied(ClusterStatus status, Placement placement) {
     int groupId = placement.groupId();
     int nodeId = context.nodeId();
@@ -92,7 +95,10 @@ public final class RejoinCheck {
         leader == null
             ? Electability.findLatestConfiguration(status.getReplicas(groupId))
             : leader.configuration();
-    return !placement.requiresVoteOf(nodeId, configuration)
-        || (leader == null ? configuration.isVoter(nodeId) : status.isCountedVoter(leader, nodeId));
+    if (!placement.requiresVoteOf(nodeId, configuration)) {
+      return true;
+    }
+    return configuration.hasQuorum(id -> status.getReplica(groupId, id) != null)
+        && (leader == null ? configuration.isVoter(nodeId) : status.isCountedVoter(leader, nodeId));
   }
 }
