@@ -19,6 +19,10 @@ A replica without a leader cannot know its lag, so it keeps its last result whil
 
 That was not enough. The simulated operator found a node whose disk had hung for the rebuild delay, and which passed 110 ms after the disk's return: it had not yet learned that its groups had demoted it. A waiting time would only make that rarer. `RejoinCheck` instead asks the node's peers for their reports after each absence, and applies the rule of `safe-to-stop` to them.
 
+Its first version accepted the node's own report when no peer had answered yet, so it now needs a majority of each group.
+
+The operator also found that a node whose round trips take over 500 ms passed the probe, although no election with it ended in 90 s. A slow node with a delay above 400 ms therefore counts for no signal.
+
 The flag remains only for the leaderships that return after a start, which concern latency and not safety.
 
 Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses.

@@ -344,6 +344,7 @@ public final class ControlPlane {
     return !NodeExclusion.findExclusions(
             services.scrubStatus().get().isStoreUnverified(),
             progress.isDiskStalled(),
+            createDelayReport(),
             isAcceptingWrites && !isStopping)
         .isEmpty();
   }
@@ -585,6 +586,14 @@ public final class ControlPlane {
             });
   }
 
+  private DelayReport createDelayReport() {
+    return new DelayReport(
+        slowNodeDetector.getOwnDelay().delayMicros(),
+        slowNodeDetector.getOwnDelay().cpuWaitPercent(),
+        slowNodeDetector.isSlow(),
+        requester.hasRejoined());
+  }
+
   private void collectReport(ActivityScope scope, Consumer<NodeReport> consumer) {
     replicas.collectActivity(scope, activity -> completeReport(activity, consumer));
   }
@@ -624,11 +633,7 @@ public final class ControlPlane {
                         sessions.isRelayEnabled()),
                     windows.getSettings(),
                     services.authenticator().getTokenVersions().isUnverified(),
-                    new DelayReport(
-                        slowNodeDetector.getOwnDelay().delayMicros(),
-                        slowNodeDetector.getOwnDelay().cpuWaitPercent(),
-                        slowNodeDetector.isSlow(),
-                        requester.hasRejoined()),
+                    createDelayReport(),
                     Release.VERSION,
                     activity)));
   }

@@ -66,6 +66,20 @@ class RejoinedProbeTest {
   }
 
   @Test
+  void onlyTheNodeThatIsTooSlowForElectionsFails() {
+    ControlFixture fixture = startCluster(1, 3, 6);
+    fixture.measureUntil(() -> listFailingNodes(fixture).isEmpty());
+    SimulatedNode node = fixture.cluster.getNode(2);
+    fixture.cluster.getNetwork().setExtraDelay(node.getHost(), 256 * MILLISECOND);
+    fixture.runFor(5 * SECOND);
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(listFailingNodes(fixture)).containsExactly(node);
+      fixture.runFor(100 * MILLISECOND);
+    }
+  }
+
+  @Test
   void leavingVoterWithoutProofFails() {
     ControlFixture fixture = startCluster(1, 4, 8);
     fixture.commitRecords();

@@ -10,6 +10,14 @@ import io.tandemlog.protocol.Wire;
  */
 public record DelayReport(
     int delayMicros, int cpuWaitPercent, boolean isSlow, boolean hasRejoined) {
+  /** About half of the default {@code peer-timeout}, above which peers keep losing the node. */
+  private static final int MAX_VOTER_DELAY_MICROS = 400_000;
+
+  /** Only a slow node qualifies, so that an overload of all nodes excludes none. */
+  boolean isExcessive() {
+    return isSlow && delayMicros > MAX_VOTER_DELAY_MICROS;
+  }
+
   static DelayReport read(ByteBuf input) {
     return new DelayReport(
         Wire.readVarintAsInt(input),

@@ -340,6 +340,9 @@ final class HealthCheck {
           "a leader that refuses writes (starting, stopping or cut off)", CHECK_NODE_STEP);
     } else if (report.isDiskStalled()) {
       return Problem.ofDegraded("a stalled disk", "check or replace the device");
+    } else if (report.delay().isExcessive()) {
+      return Problem.ofDegraded(
+          "a delay that is too long for elections", "check the CPU, the network and the disk");
     } else if (report.continuity().isMemoryFull()) {
       return Problem.ofDegraded(
           "no room for new partitions in continuity-dir", "free space on that file system");

@@ -11,6 +11,7 @@ import java.util.Set;
 public enum NodeExclusion {
   UNVERIFIED_STORE("an unverified store"),
   STALLED_DISK("a stalled disk"),
+  EXCESSIVE_DELAY("a node that is too slow for elections"),
   REFUSED_WRITES("a node that is starting, stopping or cut off");
 
   final String description;
@@ -20,13 +21,19 @@ public enum NodeExclusion {
   }
 
   public static Set<NodeExclusion> findExclusions(
-      boolean isStoreUnverified, boolean isDiskStalled, boolean isAcceptingWrites) {
+      boolean isStoreUnverified,
+      boolean isDiskStalled,
+      DelayReport delay,
+      boolean isAcceptingWrites) {
     Set<NodeExclusion> exclusions = EnumSet.noneOf(NodeExclusion.class);
     if (isStoreUnverified) {
       exclusions.add(UNVERIFIED_STORE);
     }
     if (isDiskStalled) {
       exclusions.add(STALLED_DISK);
+    }
+    if (delay.isExcessive()) {
+      exclusions.add(EXCESSIVE_DELAY);
     }
     if (!isAcceptingWrites) {
       exclusions.add(REFUSED_WRITES);

@@ -84,7 +84,7 @@ public record NodeReport(
 
   Set<NodeExclusion> findExclusions() {
     return NodeExclusion.findExclusions(
-        scrub.isStoreUnverified(), isDiskStalled(), isAcceptingWrites);
+        scrub.isStoreUnverified(), isDiskStalled(), delay, isAcceptingWrites);
   }
 
   boolean isDiskNearlyFull() {

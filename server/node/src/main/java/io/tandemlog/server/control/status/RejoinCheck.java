@@ -42,6 +42,8 @@ public final class RejoinCheck {
   }
 
   /**
+   * Starts a confirmation if one is due.
+   *
    * @param isExcluded whether a {@link NodeExclusion} applies to this node
    * @param isVoterMissing whether this node knows itself that it is not ready
    * @param peerIds the other members of this node's groups
