@@ -99,8 +99,8 @@ class StreamCommandsTest {
                 .runSuccessfully("lag", "--prefix", "timed/", "--cursor", "c", "--json")
                 .getLines())
         .containsExactly(
-            "{\"stream\":\"timed/b\",\"next_offset\":2,\"cursor\":0,\"lag\":2}",
-            "{\"stream\":\"timed/a\",\"next_offset\":1,\"cursor\":0,\"lag\":1}");
+            "{\"stream\":\"timed/b\",\"next_offset\":2,\"cursor\":0,\"lag\":2,\"first_offset\":0}",
+            "{\"stream\":\"timed/a\",\"next_offset\":1,\"cursor\":0,\"lag\":1,\"first_offset\":0}");
   }
 
   @Test

@@ -201,6 +201,9 @@ public final class SeedRun {
             cluster,
             () -> {
               workload.stopIssuing();
+              if (prefixReads != null) {
+                prefixReads.stop();
+              }
               if (backups != null) {
                 backups.stop();
               }
