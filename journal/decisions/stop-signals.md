@@ -23,6 +23,8 @@ Its first version accepted the node's own report when no peer had answered yet, 
 
 The operator also found that a node whose round trips take over 500 ms passed the probe, although no election with it ended in 90 s. A slow node with a delay above 400 ms therefore counts for no signal.
 
+It found one fault in `safe-to-stop` too. With one member lost, that approved the destination of a drain, which was promoted during its graceful stop. The source was then demoted, and one of two voters was gone. The check now covers the configurations that a running move will pass through.
+
 The flag remains only for the leaderships that return after a start, which concern latency and not safety.
 
 Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses.

@@ -100,7 +100,23 @@ public final class StopCheck {
             && placement.target().contains(stoppedId)
             && !configuration.withVoter(stoppedId).hasQuorum(isCounted))
         || (placement.target().contains(stoppedId)
-            && !new Configuration(placement.target(), List.of()).hasQuorum(willBeCounted));
+            && !predictConfiguration(placement, configuration).hasQuorum(willBeCounted));
+  }
+
+  /**
+   * Returns the voters at the end of the move, which does not wait for a lost node of the target.
+   */
+  private Configuration predictConfiguration(Placement placement, Configuration configuration) {
+    return Configuration.ofVoters(
+        placement
+            .target()
+            .intStream()
+            .filter(
+                id ->
+                    configuration.isVoter(id)
+                        || placement.addingReplicas().contains(id)
+                        || !status.getMetadata().isLost(id))
+            .toArray());
   }
 
   private void addRisk(String risk, String noun, List<Integer> ids) {
