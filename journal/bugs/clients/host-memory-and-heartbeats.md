@@ -13,3 +13,11 @@ One budget for all inputs would let slow handlers of large inputs stop the small
 **Tests.** A test of large and small inputs in each language, `credit.test.ts`, `GroupDeadLetterTest.outageDuringAHandlerOrAReplyStopsNoOtherInbox`, and the cases `limits/group_host_memory.py`, `leads/backlog_exhausts_hosts.py`, `groups/waiting_replies_stop_host.py` and `user/join_times_out_python_hosts.py`.
 
 **Cost.** An input that finds its budget used up is fetched twice. Handlers that hang with 32 MiB of inputs stop the other inputs of their size class, with a warning.
+
+All the changes to groups together cost this CPU time, for 40,000 inputs of 200 bytes in 2,000 inboxes with a trivial handler. The releases ran alternately on a saturated machine.
+
+| Host | Runs | 0.3.0 | 0.3.1 |
+|---|---|---|---|
+| Python | 6 | 4.2 to 4.8 s | 5.0 to 6.5 s |
+| TypeScript | 3 | 4.9 to 5.6 s | 5.9 to 6.3 s |
+| Java | 3 | 9.2 to 11.2 s | 10.5 to 10.9 s |

@@ -12,7 +12,7 @@ from ._input_follow import NO_CONNECTION, InputFollow, resolve_position
 from ._input_memory import Reservation, get_input_bytes
 from .errors import ErrorCode, TandemError
 from .transaction import Transaction
-from .values import Record
+from .values import Position, Record
 
 _HANDOVER_ROUNDS = 60
 _MAX_ISOLATED_ATTEMPTS = 2
@@ -26,6 +26,20 @@ _MAX_COPIED_HEADER_BYTES = 60_000
 
 
 class Attempt:
+    __slots__ = (
+        "_batch",
+        "_context",
+        "_end_position",
+        "_follow",
+        "_has_isolation_ended",
+        "_inbox",
+        "_input_id",
+        "_isolation_timer",
+        "_offset",
+        "_reservations",
+        "_slot",
+    )
+
     def __init__(
         self, inbox: InboxState, follow: InputFollow, record: Record, reservation: Reservation
     ) -> None:
@@ -34,8 +48,8 @@ class Attempt:
         self._follow = follow
         self._offset = record.offset
         self._input_id = InputId(record.offset + 1, record.timestamp)
-        # The position after the batch's last input.
-        self._end_position = record.next_position
+        # The position after the batch's last input. Most attempts never need it.
+        self._end_position: Position | None = None
         self._batch = [record]
         self._reservations = [reservation]
         self._slot: AttemptSlot | None = None
@@ -208,8 +222,6 @@ class Attempt:
             self._batch.append(record)
             self._reservations.append(reservation)
         last = self._batch[-1]
-        if len(self._batch) > 1:
-            self._end_position = last.next_position
         return InputId(last.offset + 1, last.timestamp)
 
     async def _call_handler(self, reply: Transaction) -> BaseException | None:
@@ -274,11 +286,13 @@ class Attempt:
                 connection_number = context.get_connection_number()
                 try:
                     if checked_number != connection_number or inbox.is_stale:
-                        await resolve_position(context, inbox.stream, self._end_position, timeout)
+                        position = self._get_end_position()
+                        await resolve_position(context, inbox.stream, position, timeout)
                     await context.commit_on_inbox(transaction, connection_number, timeout)
                     return
                 except TandemError as error:
                     if error.is_retryable and not stalled_bytes:
+                        self._end_position = self._get_end_position()
                         self._drop_inputs()
                         timeout = COMMIT_TIMEOUT_SECONDS
                         stalled_bytes = transaction._encode_content().get_buffer_bytes()
@@ -295,6 +309,9 @@ class Attempt:
                 await inbox.sleep(MIN_WAIT_SECONDS)
         finally:
             context.free_stalled_bytes += stalled_bytes
+
+    def _get_end_position(self) -> Position:
+        return self._end_position or self._batch[-1].next_position
 
     def _drop_inputs(self) -> None:
         self._batch = []
