@@ -1,7 +1,6 @@
 package io.tandemlog.simulator.workload;
 
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
-import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.tandemlog.client.FollowHandler;
@@ -47,7 +46,7 @@ public final class PrefixWorkload {
   private static final int MAX_FOLLOWER_COUNT = 3;
 
   /** This long after its first event, a follow's start is fixed, even if it has not opened. */
-  private static final long START_DELAY_NANOS = 3 * SECOND;
+  private static final long START_DELAY_NANOS = 1500 * MILLISECOND;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -119,6 +118,18 @@ public final class PrefixWorkload {
       return;
     }
     pendingCalls.removeIf(CompletableFuture::isDone);
+    // Writes pile up in an outage, in which the last follower starts.
+    if (pendingCalls.size() >= MAX_PENDING_CALLS / 2 && followers.size() < MAX_FOLLOWER_COUNT) {
+      followers.add(new Follower(Position.tail()));
+    }
+    for (Follower follower : followers) {
+      if (follower.isStartFixed()
+          && !follower.isOpened
+          && random.nextInt(4) == 0
+          && pendingCalls.size() < 2 * MAX_PENDING_CALLS) {
+        appendDuringReconnect(follower);
+      }
+    }
     for (int i = random.nextInt(3); i >= 0 && pendingCalls.size() < MAX_PENDING_CALLS; i--) {
       pendingCalls.add(
           random.nextInt(20) == 0
@@ -130,13 +141,33 @@ public final class PrefixWorkload {
       case 0 -> follower.client.reconnect();
       case 1 -> follower.resumeFollow();
       case 2, 3 -> {
-        if (followers.size() < MAX_FOLLOWER_COUNT) {
+        if (followers.size() < MAX_FOLLOWER_COUNT - 1) {
           followers.add(new Follower(pickStart()));
         }
       }
       default -> {}
     }
     cluster.getScheduler().schedule(random.nextLong(150 * MILLISECOND), this::issueCalls);
+  }
+
+  /** A follow that has not opened yet misses the announcement, and must list the stream. */
+  private void appendDuringReconnect(Follower follower) {
+    counts.merge("workload.prefix_reconnect_before_opening", 1L, Long::sum);
+    String stream = pickStream(/* isNew= */ true);
+    Map<String, Long> maxStartOffsets = follower.maxStartOffsets;
+    follower.client.setReading(false);
+    pendingCalls.add(
+        writer
+            .commit(Transaction.builder().ordered(false).append(stream, "record").build())
+            .thenAccept(result -> maxStartOffsets.merge(stream, result.getOffset(0), Math::min)));
+    cluster
+        .getScheduler()
+        .schedule(
+            100 * MILLISECOND,
+            () -> {
+              follower.client.reconnect();
+              follower.client.setReading(true);
+            });
   }
 
   private Position pickStart() {
