@@ -120,11 +120,17 @@ class ArchiveHistoryTest extends ArchiveFixture {
     assertThat(listRecordObjects()).isEmpty();
   }
 
-  /** Returns stopped nodes with copies of the disks. The original runs on. */
+  /**
+   * Returns stopped nodes with copies of the disks. The original runs on. The two share only the
+   * archive, because nodes with one cluster id would otherwise join each other.
+   */
   private Scenario copyWithSameId() {
     cluster.getNodes().forEach(SimulatedNode::kill);
     Scenario copy = new Scenario(cluster.createUnpreparedCopy("copy"));
     copy.cluster.setIdentity(cluster.getIdentity());
+    scenario.network.partition(
+        cluster.getNodes().stream().map(SimulatedNode::getHost).toList(),
+        copy.cluster.getNodes().stream().map(SimulatedNode::getHost).toList());
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.waitUntilReplicated();
     return copy;
