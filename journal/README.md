@@ -77,6 +77,8 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Recovering a group that has lost its majority](decisions/recovery.md) | Current |
 | [Recovering a group whose replicas have halted](decisions/halted-replicas.md) | Current |
 | [A majority that has no trace of the newer state](decisions/majority-without-evidence.md) | Current |
+| [The losses that the manual called limits](decisions/reopened-limits.md) | Current |
+| [A node detects a restore where it can](decisions/restore-detection.md) | Current |
 | [Losses that no node can tell from a normal run](decisions/indistinguishable-losses.md) | Superseded by [majority-without-evidence](decisions/majority-without-evidence.md) |
 
 ### Storage
@@ -222,8 +224,9 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | Decision | Status |
 |---|---|
 | [Credentials and TLS](decisions/security.md) | Current |
+| [Nodes prove the secret instead of sending it](decisions/secret-proofs.md) | Current |
 | [Making a revocation hold at stale nodes](decisions/revocation.md) | Current |
-| [A restore or a recovery of the controller suspends all tokens](decisions/token-suspension.md) | Current |
+| [A restore or a recovery of the controller suspends all tokens](decisions/token-suspension.md) | Current, and extended by [restore-detection](decisions/restore-detection.md) |
 | [Tokens expire by cluster time](decisions/token-expiry.md) | Current |
 | [Quotas: gateways refuse, and the controller keeps the balance](decisions/quotas.md) | Current |
 | [HTTP viewers have a limit of their own](decisions/viewers.md) | Current |

@@ -4,6 +4,7 @@ One `tandem commit` process appends to a stream of one partition, and then to a 
 A second process then appends to the latter, and the three timestamps must ascend. With --http, the
 clients are HTTP callers at two nodes, which pass no timestamp. The trigger is a leader change by
 `node drain --leaders-only` and its `--cancel`. --control changes no leader.
+--strict leaves out the commit on the shared stream, and still requires the order.
 """
 
 import asyncio
@@ -62,9 +63,11 @@ async def run_test() -> tuple[bool, str]:
     try:
         while time.monotonic() < deadline:
             cause_timestamp = await commit_record(0, cause)
-            shared_timestamp = await commit_record(0, effect)
-            effect_timestamp = await commit_record(1, effect)
-            inversion_count += not cause_timestamp < shared_timestamp < effect_timestamp
+            timestamps = [cause_timestamp]
+            if "--strict" not in sys.argv:
+                timestamps.append(await commit_record(0, effect))
+            timestamps.append(await commit_record(1, effect))
+            inversion_count += timestamps != sorted(set(timestamps))
             round_count += 1
     finally:
         changer.cancel()

@@ -4,7 +4,7 @@ Three nodes of 400 MB have one replica per partition, and one is killed. A calle
 one of its streams to one node, and every transaction times out. Once the cluster is healthy, the
 caller sends the next transaction, and then repeats them all. With --batch, it sends them
 as the lines of one request, without a cursor. With --idle, the outage lasts until the node has
-closed its idle client. --control sends 5 MB.
+closed its idle client. --control sends 5 MB. --strict sends single requests without a cursor.
 """
 
 import http.client
@@ -37,7 +37,8 @@ def commit_steps(stream, indexes, timeout_millis):
     if IS_BATCH:
         return post_transactions(steps, timeout_millis)
     for index, step in zip(indexes, steps, strict=True):
-        step["cursors"] = [{"stream": stream, "name": "step", "expect": index, "set": index + 1}]
+        cursor = {"stream": stream, "name": "step", "expect": index, "set": index + 1}
+        step["cursors"] = [] if "--strict" in sys.argv else [cursor]
     return [post_transactions([step], timeout_millis)[0] for step in steps]
 
 

@@ -2,12 +2,17 @@
 docs/guide/http.md, Errors).
 
 curl reads two streams through nginx with its default proxy settings, and the node gets SIGKILL
-meanwhile. --control leaves the node running.
+meanwhile. --control leaves the node running. --strict replaces nginx by a relay that forwards whole
+lines, and turns a reset into a normal close.
 """
 
+import contextlib
 import json
 import signal
+import socket
 import subprocess
+import sys
+import threading
 
 from rig import BASE_PORT, IS_CONTROL, Cluster, run_scenario, wait_until
 
@@ -43,6 +48,17 @@ def start_nginx(cluster):
     )
 
 
+def run_line_relay(cluster, listener):
+    while True:
+        caller = listener.accept()[0]
+        node = socket.create_connection(("127.0.0.1", cluster.get_http_port(0)))
+        with caller, node, node.makefile("rb") as lines, contextlib.suppress(ConnectionError):
+            node.sendall(caller.recv(65536).replace(b"HTTP/1.1", b"HTTP/1.0"))
+            for line in lines:
+                if line.endswith(b"\n"):
+                    caller.sendall(line)
+
+
 def run():
     cluster = Cluster().form_cluster()
     line = (
@@ -57,7 +73,11 @@ def run():
         + "\n"
     )
     assert cluster.run_cli("commit", stdin=line * TRANSACTION_COUNT).returncode == 0
-    start_nginx(cluster)
+    if "--strict" in sys.argv:
+        listener = socket.create_server(("127.0.0.1", PROXY_PORT))
+        threading.Thread(target=run_line_relay, args=(cluster, listener), daemon=True).start()
+    else:
+        start_nginx(cluster)
     silent_count, round_count = 0, 3
     for index in range(round_count):
         output_file = cluster.root / f"read-{index}"

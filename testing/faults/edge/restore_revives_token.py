@@ -2,6 +2,9 @@
 
 A token is revoked after a backup, which is then restored. With --recover it is revoked while node 0
 is down, and the cluster is recovered from that node alone. --control revokes it earlier.
+
+--unconfirmed leaves out `disk set-cluster`, and --reboot deletes the continuity files. --snapshot
+restores each file in place, and so keeps its creation time, as a snapshot of the volume does.
 """
 
 import shutil
@@ -9,6 +12,8 @@ import signal
 import sys
 
 from rig import IS_CONTROL, Cluster, run_scenario, wait_until
+
+from rigs.common import restore_directory  # isort: skip
 
 NODES = (0, 1, 2)
 
@@ -39,8 +44,9 @@ def restore_backup(cluster):
     stop_nodes(cluster, *NODES)
     for node in NODES:
         directory = cluster.root / f"data-{node}"
-        shutil.rmtree(directory)
-        (cluster.root / f"backup-{node}").rename(directory)
+        restore_directory(cluster.root / f"backup-{node}", directory, "--snapshot" in sys.argv)
+        if "--unconfirmed" in sys.argv:
+            continue
         require_command(
             cluster,
             "disk",
@@ -50,6 +56,9 @@ def restore_backup(cluster):
             "--cluster-id",
             cluster.cluster_id,
         )
+    if "--reboot" in sys.argv:
+        for path in cluster.continuity_directory.iterdir():
+            path.unlink()
     cluster.start_nodes(*NODES)
 
 

@@ -11,6 +11,7 @@ then replaced, or with --move its address changes. The lost nodes return with th
 With the last option and one of the two before it, the lost nodes can reach no member, and so may
 serve. They must stop within 5 s of the time from which a member can reach them, stay stopped after
 a restart, and keep what they have acknowledged on their disks. The cluster must be unchanged.
+--strict does not accept the detection, and fails if they acknowledge any record.
 """
 
 import sys
@@ -100,7 +101,8 @@ def check_return():
     expected_records = servers.read_records(0, STREAMS)
     servers.stop_nodes(STOPPED_MEMBERS)
     start_lost_nodes()
-    if "--old-join-list" in sys.argv and (STOPPED_MEMBERS or MOVES_BEFORE_RECOVERY):
+    is_isolated = "--old-join-list" in sys.argv and (STOPPED_MEMBERS or MOVES_BEFORE_RECOVERY)
+    if is_isolated and "--strict" not in sys.argv:
         return check_detection(servers, expected_records, start_lost_nodes)
     acknowledged = commit_on_lost_nodes(servers, "returned", 15)
     for node in (0, 1):

@@ -5,13 +5,17 @@ backup, before its peers. --peers-running leaves the peers running, and writes f
 on. --control takes the backup after the growth.
 
 --reboot deletes the node's continuity file at the rollback, and changes its join list only if the
-cluster refuses to grow without that.
+cluster refuses to grow without that. --old-join-list also restores the join list of the backup, and
+corrects it if the node refuses it. --snapshot keeps the creation time of each file, as a snapshot
+of the volume does.
 """
 
 import sys
 import time
 
 from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
+
+from rigs.common import restore_directory  # isort: skip
 
 NODES = [0, 1, 2]
 BACKUP_NODE = 10
@@ -60,10 +64,13 @@ def check_rollback():
     earlier |= servers.commit_exchanges(0, "after-backup", 100, STREAMS)
 
     servers.stop_nodes([0, *STOPPED_PEERS])
-    servers.copy_data(BACKUP_NODE, 0)
+    restore_directory(*map(servers.get_data_directory, (BACKUP_NODE, 0)), "--snapshot" in sys.argv)
     if USES_REBOOT:
         servers.clear_continuity([0])
-    servers.start_nodes([0], join=join_list)
+    servers.start_nodes([0], join=[0] if "--old-join-list" in sys.argv else join_list)
+    if "--old-join-list" in sys.argv and wait_until(lambda: not servers.is_running(0), 20):
+        assert "would serve alone" in servers.read_log(0), "the node has exited for another reason"
+        servers.start_nodes([0], join=join_list)
     later, deadline = {}, time.monotonic() + (20 if USES_REBOOT else 8)
     while len(later) < 200 and time.monotonic() < deadline:
         later |= servers.commit_exchanges(0, f"after-rollback-{len(later)}", 20, STREAMS, 2)

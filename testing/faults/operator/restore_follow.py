@@ -8,6 +8,7 @@ other addresses. --control restarts without a restore.
 That is the state after all machines are reverted to memory snapshots with stopped nodes.
 --record-position resumes from the last record's position instead of the follow's first history.
 --running-only judges the running follow alone, and not the stored position.
+--bare-offset resumes from an offset without a history.
 """
 
 import json
@@ -66,6 +67,8 @@ def check_follows():
         position = f"20@{history}"
         if "--record-position" in sys.argv:
             position = json.loads(output_path.read_text().splitlines()[-1])["next_position"]
+        elif "--bare-offset" in sys.argv:
+            position = "20"
 
         servers.stop_nodes(NODES)
         nodes = BACKUP_NODES if "--new-addresses" in sys.argv and not IS_CONTROL else NODES
@@ -113,7 +116,7 @@ def check_follows():
     return (
         has_running_skipped or (has_resumed_skipped and "--running-only" not in sys.argv),
         f"skipped acknowledged records without an error: running follow "
-        f"{has_running_skipped}, OFFSET@HISTORY {has_resumed_skipped}",
+        f"{has_running_skipped}, stored position {has_resumed_skipped}",
     )
 
 

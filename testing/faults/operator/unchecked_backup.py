@@ -1,10 +1,12 @@
-"""unchecked_backup.py partial|old-format [--control].
+"""unchecked_backup.py partial|old-format [--in-place [--snapshot]] [--control].
 
 A copy of five nodes from different times must not serve a record of an incomplete transaction.
   partial     Only the three latest copies start at first.
   old-format  The checkout of 8fe76806 in OLD_RELEASE has written the data. It cannot be verified,
               so the copy must not start until `disk set-cluster` has accepted the loss.
 --control copies all directories while the whole cluster is stopped.
+--in-place restores the original nodes after a reboot, without `disk set-cluster`. --snapshot keeps
+the creation time of each file, as a snapshot of the volume does.
 """
 
 import os
@@ -17,8 +19,11 @@ from concurrent.futures import ThreadPoolExecutor
 import rig
 from rig import IS_CONTROL, TANDEM, Servers, run_scenario, wait_until
 
+from rigs.common import restore_directory  # isort: skip
+
 NODES = [0, 1, 2, 3, 4]
-COPY_NODES = [10, 11, 12, 13, 14]
+BACKUP_NODES = [10, 11, 12, 13, 14]
+COPY_NODES = NODES if "--in-place" in sys.argv else BACKUP_NODES
 STREAMS = [f"agent-{index}" for index in range(100)]
 
 
@@ -26,7 +31,7 @@ def create_backup(servers):
     if "old-format" in sys.argv:
         rig.TANDEM = os.environ["OLD_RELEASE"] + "/bin/tandem"
     servers.form_cluster(NODES)
-    for source, target in zip(NODES, COPY_NODES, strict=True):
+    for source, target in zip(NODES, BACKUP_NODES, strict=True):
         assert len(servers.commit_exchanges(source, f"round{source}", 200, STREAMS)) == 400
         if not IS_CONTROL:
             servers.signal_nodes([source], signal.SIGSTOP)
@@ -35,7 +40,7 @@ def create_backup(servers):
             assert servers.wait_healthy(source)
     servers.stop_nodes(NODES)
     if IS_CONTROL:
-        for source, target in zip(NODES, COPY_NODES, strict=True):
+        for source, target in zip(NODES, BACKUP_NODES, strict=True):
             assert servers.copy_data(source, target) == 0
     rig.TANDEM = TANDEM
 
@@ -70,7 +75,12 @@ def confirm_old_format(servers):
 def check_copy():
     servers = Servers()
     create_backup(servers)
-    if "old-format" not in sys.argv:
+    if "--in-place" in sys.argv:
+        for source, target in zip(BACKUP_NODES, NODES, strict=True):
+            directories = map(servers.get_data_directory, (source, target))
+            restore_directory(*directories, "--snapshot" in sys.argv)
+        servers.clear_continuity(NODES)
+    elif "old-format" not in sys.argv:
         servers.set_cluster(COPY_NODES)
     elif problem := confirm_old_format(servers):
         return True, problem

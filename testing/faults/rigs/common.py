@@ -1,7 +1,9 @@
 """Waits, progress output and the exit code of a case."""
 
 import os
+import shutil
 import signal
+import subprocess
 import sys
 import time
 import traceback
@@ -44,3 +46,14 @@ def run_and_exit(scenario, clusters):
             cluster.close()
     print(verdict, flush=True)
     os._exit(exit_code)
+
+
+def restore_directory(backup, directory, keeps_files):
+    """With `keeps_files`, each file keeps its inode and creation time, as in a volume snapshot."""
+    if keeps_files:
+        for path in list(directory.rglob("*")):
+            if path.is_file() and not (backup / path.relative_to(directory)).exists():
+                path.unlink()
+    else:
+        shutil.rmtree(directory)
+    subprocess.run(["cp", "-aT", "--sparse=always", backup, directory], check=True)

@@ -22,7 +22,6 @@ from cluster_identity import get_join_environment, initialize_cluster, set_clust
 from idempotency_keys import add_missing_keys
 from rigs.common import log_step, run_and_exit, wait_until
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, "clients/python/src")
 TANDEM = os.path.abspath("bin/tandem")
 BASE_PORT = int(os.environ.get("TEST_PORT", "22000"))
@@ -180,6 +179,8 @@ class Servers:
         connection = http.client.HTTPConnection(
             "127.0.0.1", BASE_PORT + HTTP_PORT_OFFSET + node, timeout=timeout
         )
+        if "TEST_SECRET" in os.environ:
+            headers = {"Authorization": "Bearer " + os.environ["TEST_SECRET"], **(headers or {})}
         try:
             connection.request(
                 method,

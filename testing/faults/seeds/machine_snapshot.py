@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""machine_snapshot.py [away|restarted|present|partition] [--control] [--same-inode].
+"""machine_snapshot.py [away|restarted|present|partition] [--control] [--same-inode] [--strict].
 
 A's data directory and continuity file are copied. A and B then acknowledge records while C is away,
 and A is restored.
@@ -14,6 +14,7 @@ In away and restarted, A and C then serve without the records, so the loss must 
 position after a missing record gets HISTORY_CHANGED, and status reports the fork once B is back.
 trust-disk on B must then restore every record. In restarted, one more record per stream precedes
 the kill, so that B knows of the commits. Only those last ones may be lost, as their positions show.
+--strict does not accept the detection, and fails if the first read lacks a record.
 """
 
 import json
@@ -151,6 +152,9 @@ def stage_restore():
         if first_read is None
         else f"{count_lost_records(acknowledged, first_read)} records missing",
     )
+    if "--strict" in sys.argv:
+        lost_count = 0 if first_read is None else count_lost_records(acknowledged, first_read)
+        return lost_count, f"A and C serve without {lost_count} of 400 acknowledged records"
     later = cluster.commit_records(C, "later", 400, STREAMS, 5)
     log_step(len(later.keys() & acknowledged.keys()), "offsets were acknowledged a second time")
     if MODE == "away":

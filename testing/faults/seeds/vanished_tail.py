@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""vanished_tail.py [rollback|two-flips] [--reboot] [--one-bit] [--marked] [--control].
+"""vanished_tail.py [rollback|two-flips] [--reboot] [--one-bit] [--marked] [--strict] [--control].
 
 A and B acknowledge a record while C is down, and are killed. Two bits of the record flip on A, or
 with --one-bit only one, which a recovery corrects.
@@ -12,6 +12,7 @@ failed just after the empty batch that marks the record as synced.
 With --reboot alone, no node has a trace of the record, so it is lost. A follow that resumes after
 it must then get HISTORY_CHANGED, before and after the stream has grown again, and one that resumes
 before it must continue. In every other mode the record must exist, or the partition must wait.
+--strict requires that with --reboot alone too.
 """
 
 import sys
@@ -91,7 +92,8 @@ def stage_vanished_tail():
         return "damaged entries" not in summary, f"the partition waits; status says: {summary}"
     if records.get(("agent", 5)) == "acknowledged-0.":
         return False, "the acknowledged record is there"
-    if IS_CONTROL or set(sys.argv) & {"--reboot", "--one-bit", "--marked"} != {"--reboot"}:
+    options = set(sys.argv) & {"--reboot", "--one-bit", "--marked", "--strict"}
+    if IS_CONTROL or options != {"--reboot"}:
         return True, f"the acknowledged record is gone; status says: {summary}"
     return check_detection(cluster, kept_id, lost_id)
 

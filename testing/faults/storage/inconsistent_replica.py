@@ -3,7 +3,8 @@
 must become healthy with every record.
 
 --leader removes the row from the leader's store instead. Both followers then halt, and
-`partition recover` restarts the partition from them. --control removes nothing.
+`partition recover` restarts the partition from them. With --strict, the leader must give no wrong
+answer before that. --control removes nothing.
 """
 
 import sys
@@ -24,6 +25,10 @@ async def run():
     cluster.start_nodes(node)
     assert cluster.wait_healthy(), "the cluster is not healthy after the restart"
     assert wait_until(lambda: find_leader(cluster) == leader, 200), "the leader has changed"
+    if "--strict" in sys.argv:
+        read = cluster.run_command("read", STREAM, timeout_seconds=20)
+        is_wrong = read.returncode == 0 and "first" not in read.stdout
+        return is_wrong, f"a read exits with {read.returncode}, and prints {read.stdout!r}"
     await append_text(cluster, "second")
     await asyncio.sleep(3)
     if "--leader" in sys.argv and not IS_CONTROL:

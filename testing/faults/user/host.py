@@ -20,6 +20,7 @@ async def answer_input(record, reply):
 
 async def run_host():
     settings = dict(zip(("tls", "credential"), sys.argv[3:], strict=False))
+    settings.setdefault("credential", os.environ.get("TEST_SECRET", ""))
     async with tandemlog.connect(sys.argv[1], **settings) as client:
         member = client.consume("inbox/", group="hosts", handler=answer_input)
         await member.wait_joined()

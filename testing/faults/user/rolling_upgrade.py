@@ -5,6 +5,7 @@ split, and a return of one node to the old build. Hosts of 0.3.0 in three langua
 follow run throughout, and hosts of this build join them before the format level is raised.
 
 PREVIOUS_RELEASE names a checkout of commit da2b78bd. The default is an export in the user's cache.
+--secret gives the nodes a secret without TLS, which the rig and the hosts find in TEST_SECRET.
 """
 
 import collections
@@ -14,6 +15,7 @@ import json
 import random
 import re
 import subprocess
+import sys
 import threading
 import time
 
@@ -64,6 +66,11 @@ def run_case():
     release = find_previous_release()
     old_launcher = str(release / "bin/tandem")
     servers = Servers()
+    if "--secret" in sys.argv:
+        secret_path = servers.root / "secret"
+        secret_path.touch(0o600)
+        secret_path.write_text(os.urandom(32).hex())
+        os.environ.update(TANDEM_SECRET_FILE=str(secret_path), TEST_SECRET=secret_path.read_text())
     (servers.root / "archive").mkdir()
     (servers.root / "gate").touch()
     servers.options += ["--archive-url", str(servers.root / "archive")]

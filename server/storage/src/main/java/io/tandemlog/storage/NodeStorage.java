@@ -45,6 +45,15 @@ public interface NodeStorage extends ForkArchive, AutoCloseable {
   void writeLabel(String label);
 
   /**
+   * Returns whether the files are known to have been copied since the last {@link #acceptFileCopy}.
+   * It is false before the first such call, and for a snapshot of the volume.
+   */
+  boolean isFileCopy();
+
+  /** Makes the present files the originals. A failure is only logged. */
+  void acceptFileCopy();
+
+  /**
    * Moves the log, the store and the metadata aside in one atomic step, replacing any earlier such
    * copy. Their old instances are closed, and the getters return new, empty ones.
    */

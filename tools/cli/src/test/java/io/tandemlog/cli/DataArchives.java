@@ -33,14 +33,17 @@ final class DataArchives {
     }
   }
 
-  /** Skips RocksDB's diagnostic logs, which hold the writer's host name and paths. */
+  /**
+   * Skips RocksDB's diagnostic logs, which hold the writer's host name and paths, and the file that
+   * would make an extracted directory count as restored.
+   */
   private static void copyTree(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Path copy = target.resolve(source.relativize(path).toString());
         if (Files.isDirectory(path)) {
           Files.createDirectories(copy);
-        } else if (!path.getFileName().toString().startsWith("LOG")) {
+        } else if (!path.getFileName().toString().matches("LOG.*|label\\.created")) {
           Files.copy(path, copy);
         }
       }

@@ -41,8 +41,8 @@ public interface Connection {
   /**
    * Transfers an accepted connection to {@code loop}, which may be its present one. The present
    * handler gets no further event. {@code handler} later gets {@code onOpen} on {@code loop}, or
-   * {@code onClosed} alone. The caller has written nothing, and the remote side must be waiting for
-   * an answer: frames that were already read may be dropped.
+   * {@code onClosed} alone. The remote side must have received all output, and be waiting for an
+   * answer: frames that were already read may be dropped.
    */
   default void moveTo(EventLoop loop, ConnectionHandler handler) {
     throw new UnsupportedOperationException("only an accepted connection can change its loop");

@@ -2,11 +2,14 @@ package io.tandemlog.server.kernel;
 
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * A durable flag which says that an operator has restored, moved or copied this data directory.
- * {@code tandem disk set-cluster} sets every mark. Each mark belongs to one mechanism, which clears
- * it once it has handled the restore. All methods block.
+ * {@code tandem disk set-cluster} sets every mark, and a node that detects a restore all but {@link
+ * #START}. Each mark belongs to one mechanism, which clears it once it has handled the restore. All
+ * methods block.
  */
 public enum RestoreMark {
   /** The next start accepts any address and join list, and discards its continuity memory. */
@@ -25,9 +28,13 @@ public enum RestoreMark {
   }
 
   public static void setAll(KeyValueStore store) {
+    setMarks(store, EnumSet.allOf(RestoreMark.class));
+  }
+
+  public static void setMarks(KeyValueStore store, Set<RestoreMark> marks) {
     store.write(
         batch -> {
-          for (RestoreMark mark : values()) {
+          for (RestoreMark mark : marks) {
             batch.put(mark.getKey(), new byte[] {1});
           }
         });

@@ -20,6 +20,7 @@ import io.tandemlog.server.kernel.security.Authenticator;
 import io.tandemlog.server.session.PeerFrames;
 import io.tandemlog.server.session.PeerHandshake;
 import io.tandemlog.server.session.PeerRefusal;
+import io.tandemlog.server.session.ProofResponder;
 import io.tandemlog.server.session.SessionLayer;
 import io.tandemlog.server.session.SessionSettings;
 import java.time.Duration;
@@ -154,6 +155,7 @@ public final class ConnectionAcceptor {
     private final ClientLimit transportLimit;
     private final int maxCountPerLoop = Math.ceilDiv(settings.maxConnectionCount(), loops.size());
     private @Nullable Connection connection;
+    private @Nullable ProofResponder proofResponder;
     private int partialHelloBytes;
     private boolean isRefusalPending;
     private boolean hasDroppedFrame;
@@ -193,17 +195,23 @@ public final class ConnectionAcceptor {
       if (isRefusalPending) {
         hasDroppedFrame = true;
         return;
+      } else if (frameType == PeerFrames.PROOF_REQUEST && proofResponder == null) {
+        answerProofRequest(body);
+        return;
       } else if (frameType != FrameType.HELLO) {
         throw new MalformedFrameException("first frame has type " + frameType + ", expected HELLO");
       }
       Hello hello = Hello.read(body);
       SessionLayer layer = sessions;
+      String credential =
+          proofResponder == null
+              ? hello.credential()
+              : proofResponder.resolveCredential(hello.credential());
 
       // Read before the access, because the token can arrive in between.
-      boolean isUnknownToken = authenticator.acceptsUnknownToken(hello.credential());
+      boolean isUnknownToken = authenticator.acceptsUnknownToken(credential);
       Access access =
-          authenticator.authenticate(
-              hello.credential(), requireNonNull(connection).hasNodeCertificate());
+          authenticator.authenticate(credential, requireNonNull(connection).hasNodeCertificate());
       ErrorDetail accessError = access == null ? null : access.findConnectionError();
       ErrorDetail versionError = hello.checkVersion();
       if (versionError != null) {
@@ -264,6 +272,15 @@ public final class ConnectionAcceptor {
       count.pendingHandlers.remove(this);
       setPartialHelloBytes(0);
       connection = null;
+    }
+
+    private void answerProofRequest(ByteBuf body) {
+      proofResponder =
+          ProofResponder.answerRequest(
+              loop, requireNonNull(connection), authenticator.getOwnCredential(), body);
+      if (proofResponder == null) {
+        refuse(ErrorCode.UNAUTHENTICATED, "the credential is wrong: the nodes' secrets differ");
+      }
     }
 
     private void setPartialHelloBytes(int bytes) {
@@ -338,6 +355,9 @@ public final class ConnectionAcceptor {
 
     private void admitPeer(@Nullable SessionLayer layer, PeerHandshake handshake) {
       if (layer == null) {
+        if (proofResponder == null && !authenticator.getOwnCredential().isEmpty()) {
+          authenticator.getPlaintextPolicy().addPlaintextPeer(handshake.advertisedAddress());
+        }
         loops.getFirst().execute(() -> memberListener.accept(handshake.advertisedAddress()));
         refuse(ErrorCode.NOT_INITIALIZED, "the node does not accept peers yet");
       } else if (handshake.targetNodeId() == layer.getIdentity().nodeId()) {

@@ -18,6 +18,7 @@ import io.tandemlog.server.control.context.NodeDescription;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.control.disk.ClusterBinding;
 import io.tandemlog.server.control.disk.DiskNotNeededException;
+import io.tandemlog.server.control.disk.RestoreDetection;
 import io.tandemlog.server.control.disk.StoredIncarnation;
 import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.gateway.follow.FollowMemory;
@@ -351,6 +352,9 @@ public final class Node {
       if (binding != null) {
         binding.checkSettings(
             settings.cluster(), settings.advertisedAddress(), settings.joinAddresses());
+        if (storage.isFileCopy()) {
+          binding.checkFileCopy(settings.advertisedAddress(), settings.joinAddresses());
+        }
       }
       RecoveredDisk disk =
           RecoveredDisk.recoverDisk(
@@ -451,6 +455,7 @@ public final class Node {
   private void restartMember(RecoveredDisk disk, ClusterBinding binding) {
     Runnable open = () -> openMember(disk, binding, _ -> {});
     if (binding.isUnconfirmedMove(settings.advertisedAddress())) {
+      authenticator.getPlaintextPolicy().setFormatLevel(binding.metadata().formatLevel());
       MovedNodeBarrier barrier =
           new MovedNodeBarrier(
               createServices(disk.identity().diskId(), binding.getCluster()), binding, open);
@@ -470,6 +475,7 @@ public final class Node {
         () -> {
           StoredMembership membership =
               disk.openMembership(storage, continuityMemory, services.startId(), binding, address);
+          RestoreDetection.markIfRestored(storage, membership);
           // The proofs are withdrawn first, because the next start sees no new address.
           binding.storeSettings(storage, address, settings.joinAddresses());
           services

@@ -7,12 +7,11 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.session.LinkListener.Cause;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to reach a peer, from connect to the answer to its HELLO. It has one outcome. */
-final class Dial implements ConnectionHandler {
+final class Dial implements NodeConnector.Caller {
   /** A later close is the transport's own timeout, which is no evidence of a dead process. */
   private static final long MAX_REFUSAL_NANOS = 1_000_000_000;
 
@@ -29,13 +28,17 @@ final class Dial implements ConnectionHandler {
   private boolean hasErrorAnswer;
   private @Nullable ErrorDetail error;
 
-  /** Creates the dial and starts its timeout. The caller opens a connection with it as handler. */
+  /** Creates the dial and starts its timeout. The caller then opens its connection or tunnel. */
   Dial(SessionShard shard, PeerHandshake handshake, Outcome outcome) {
     this.shard = shard;
     this.startNanos = shard.loop.getNanos();
     this.handshake = handshake;
     this.outcome = outcome;
     shard.loop.schedule(getTimeoutNanos(), this::checkTimeout);
+  }
+
+  void connect(String address) {
+    NodeConnector.connect(shard.loop, address, shard.layer.authenticator, this);
   }
 
   /** Lets the answer take longer, provided that the connection opens in time. */
@@ -53,7 +56,7 @@ final class Dial implements ConnectionHandler {
     return error;
   }
 
-  boolean hasSentHello() {
+  boolean hasOpened() {
     return connection != null;
   }
 
@@ -77,6 +80,7 @@ final class Dial implements ConnectionHandler {
 
   @Override
   public void onConnecting(Runnable cancel) {
+    connection = null;
     cancelConnect = cancel;
   }
 
@@ -88,14 +92,26 @@ final class Dial implements ConnectionHandler {
     }
     connection = opened;
     opened.setProbing(true);
+  }
+
+  @Override
+  public void sendHello(String credential) {
+    if (isFinished) {
+      return;
+    }
+    Connection opened = requireNonNull(connection);
     ByteBuf output = shard.loop.getAllocator().buffer();
     handshake
-        .toHello(
-            shard.layer.identity.cluster(),
-            shard.layer.authenticator.getOwnCredential(),
-            handshake.getPaddingBytes(opened))
+        .toHello(shard.layer.identity.cluster(), credential, handshake.getPaddingBytes(opened))
         .writeFrame(output);
     opened.write(output);
+  }
+
+  @Override
+  public void onRefused(ErrorDetail refusal) {
+    hasErrorAnswer = true;
+    error = refusal;
+    fail(Cause.REFUSED, refusal.message());
   }
 
   @Override
@@ -125,11 +141,7 @@ final class Dial implements ConnectionHandler {
         shard.reportRefusal(handshake.targetNodeId(), refusal);
         fail(Cause.REFUSED, refusal.getDescription());
       }
-      case FrameType.CONNECTION_ERROR -> {
-        hasErrorAnswer = true;
-        error = ErrorDetail.read(body);
-        fail(Cause.REFUSED, error.message());
-      }
+      case FrameType.CONNECTION_ERROR -> onRefused(ErrorDetail.read(body));
       default ->
           throw new MalformedFrameException("frame type " + frameType + " does not answer HELLO");
     }
@@ -154,7 +166,7 @@ final class Dial implements ConnectionHandler {
   }
 
   private void checkTimeout() {
-    if (isTimeoutExtended && hasSentHello() && !isFinished) {
+    if (isTimeoutExtended && hasOpened() && !isFinished) {
       isTimeoutExtended = false;
       shard.loop.schedule((EXTENDED_TIMEOUT_FACTOR - 1) * getTimeoutNanos(), this::checkTimeout);
     } else {

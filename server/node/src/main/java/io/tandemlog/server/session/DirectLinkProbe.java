@@ -55,7 +55,7 @@ final class DirectLinkProbe implements Dial.ProbeOutcome {
     String address = shard.findAddress(handshake.targetNodeId());
     if (!isStopped && address != null) {
       dial = new Dial(shard, handshake, this);
-      shard.loop.connect(address, dial);
+      dial.connect(address);
     }
   }
 }

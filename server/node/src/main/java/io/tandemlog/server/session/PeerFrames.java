@@ -46,6 +46,11 @@ public final class PeerFrames {
   /** The receiver has memory for the message above its lane window whose header it has got. */
   static final int GRANT = 146;
 
+  /** Precedes HELLO if nodes are identified by the secret. See {@link NodeConnector}. */
+  public static final int PROOF_REQUEST = 147;
+
+  public static final int PROOF = 148;
+
   static final int MAX_BODY_BYTES = FrameSplitter.HANDSHAKE_FRAME_BYTES - 1;
 
   /** A message starts with {@code body_length:u32 type:u8 target:i32}. */
@@ -101,6 +106,23 @@ public final class PeerFrames {
     bodyWriter.accept(output);
     Wire.endFrame(output, startIndex);
     connection.write(output);
+  }
+
+  /** Sends {@link #PROOF_REQUEST} or {@link #PROOF}. */
+  static void sendProof(
+      Connection connection,
+      ByteBufAllocator allocator,
+      int frameType,
+      String nonce,
+      String proof) {
+    send(
+        connection,
+        allocator,
+        frameType,
+        output -> {
+          Wire.writeString(output, nonce);
+          Wire.writeString(output, proof);
+        });
   }
 
   /** Sends CONNECTION_ERROR, and closes {@code connection}. */

@@ -111,9 +111,9 @@ final class PeerSession implements Dial.Outcome {
         peer != null
             && hello.sequenceId() == peer.sequenceId()
             && hello.dialSequence() <= peer.dialSequence();
-    // When both sides have sent HELLO, the lower node id's connection is kept.
+    // When both sides have connected, the lower node id's connection is kept.
     boolean isOwnDialPreferred =
-        dial != null && dial.hasSentHello() && shard.layer.identity.nodeId() < nodeId;
+        dial != null && dial.hasOpened() && shard.layer.identity.nodeId() < nodeId;
     if (hello.dialSequence() == PeerHandshake.PROBE || isStale || isOwnDialPreferred) {
       declineDial(connection, hello);
       return;
@@ -222,7 +222,7 @@ final class PeerSession implements Dial.Outcome {
     dial = null;
     // A relay or a quick retry would only add load to a node that is starting or overloaded.
     boolean isPeerNotReady =
-        failedDial.hasErrorAnswer() || (!hasConnected && failedDial.hasSentHello());
+        failedDial.hasErrorAnswer() || (!hasConnected && failedDial.hasOpened());
     if (isPeerNotReady) {
       redialTimer.skipShortDelays();
     }
@@ -284,7 +284,7 @@ final class PeerSession implements Dial.Outcome {
       if (!hasConnected) {
         dial.extendAnswerTimeout();
       }
-      shard.loop.connect(address, dial);
+      dial.connect(address);
     }
   }
 

@@ -165,6 +165,8 @@ final class Relay implements Messenger.Listener {
             allowsNesting ? tunnelId | NESTING_BIT : tunnelId),
         true,
         dial);
+    // Both hops are authenticated, so the other end checks no credential.
+    dial.sendHello("");
   }
 
   private Tunnel openTunnel(Tunnel.Route route, boolean isDialer, ConnectionHandler handler) {

@@ -196,6 +196,16 @@ public final class DataDirectory implements NodeStorage {
   }
 
   @Override
+  public synchronized boolean isFileCopy() {
+    return CreationTimeFile.isCopy(path.resolve(CURRENT));
+  }
+
+  @Override
+  public synchronized void acceptFileCopy() {
+    CreationTimeFile.renewFile(path.resolve(CURRENT));
+  }
+
+  @Override
   public synchronized void quarantine() {
     checkOpen();
     closeContents();

@@ -55,6 +55,26 @@ class DataDirectoryTest extends StorageContract {
   }
 
   @Test
+  void fileCopyIsDetectedUntilItIsAccepted() throws IOException {
+    var _ = storage.getLog();
+    assertThat(storage.isFileCopy()).isFalse();
+    storage.acceptFileCopy();
+    Path file = path.resolve("tandem").resolve(CreationTimeFile.NAME);
+    Path original = Files.move(file, path.resolve("original"));
+    Files.move(original, file);
+    assertThat(storage.isFileCopy()).isFalse();
+
+    Files.move(file, original);
+    // The file system's clock advances in ticks.
+    do {
+      Files.copy(original, file, StandardCopyOption.REPLACE_EXISTING);
+    } while (Files.getLastModifiedTime(file).equals(Files.getLastModifiedTime(original)));
+    assertThat(storage.isFileCopy()).isTrue();
+    storage.acceptFileCopy();
+    assertThat(storage.isFileCopy()).isFalse();
+  }
+
+  @Test
   void onlyTheOwnerCanReachTheRecords() throws IOException {
     var _ = storage.getLog();
     assertThat(Files.getPosixFilePermissions(path.resolve("tandem")))

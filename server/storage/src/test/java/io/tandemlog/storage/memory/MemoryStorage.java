@@ -30,6 +30,7 @@ public final class MemoryStorage implements NodeStorage {
   private MemoryDirectory directory = new MemoryDirectory();
   private MemoryStore store = new MemoryStore();
   private byte @Nullable [] metadata;
+  private boolean isFileCopy;
   private String label = "";
   private boolean isLogCreated;
   private boolean isLogUnusable;
@@ -217,7 +218,14 @@ public final class MemoryStorage implements NodeStorage {
     store = backup.store.copy();
     metadata = backup.metadata;
     label = backup.label;
+    isFileCopy = backup.isFileCopy;
     isLogCreated = backup.isLogCreated;
+  }
+
+  /** Like {@link #restore}, which models a snapshot of the volume, but by a copy of the files. */
+  public void restoreFiles(MemoryStorage backup) {
+    restore(backup);
+    isFileCopy = true;
   }
 
   /** Kills the process and replaces only the store by that of {@code backup}. */
@@ -299,6 +307,16 @@ public final class MemoryStorage implements NodeStorage {
   @Override
   public void writeLabel(String newLabel) {
     label = newLabel;
+  }
+
+  @Override
+  public boolean isFileCopy() {
+    return isFileCopy;
+  }
+
+  @Override
+  public void acceptFileCopy() {
+    isFileCopy = false;
   }
 
   @Override

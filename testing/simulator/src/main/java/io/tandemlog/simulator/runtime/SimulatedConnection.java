@@ -9,6 +9,7 @@ import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import io.tandemlog.protocol.transport.PacketCounts;
+import io.tandemlog.server.session.PeerFrames;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -358,7 +359,7 @@ final class SimulatedConnection implements Connection {
       if (!isClosed && !isMoving) {
         boolean isCorrupted =
             isHandshakeDone && frameType >= MIN_SESSION_FRAME_TYPE && network.takeCorruption();
-        isHandshakeDone = true;
+        isHandshakeDone = frameType != PeerFrames.PROOF_REQUEST && frameType != PeerFrames.PROOF;
         requireNonNull(handler).onFrame(isCorrupted ? INVALID_FRAME_TYPE : frameType, body);
       }
     }

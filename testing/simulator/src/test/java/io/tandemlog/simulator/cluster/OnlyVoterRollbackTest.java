@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +67,20 @@ class OnlyVoterRollbackTest {
     assertThat(fixture.getStatus().path("summary").asString())
         .contains(isRebooted ? "may predate" : "trust-disk");
     peers.forEach(SimulatedNode::start);
+    assertClusterIntact();
+  }
+
+  @Test
+  void fileCopyWithItsOldJoinListDoesNotStart() {
+    peers.forEach(SimulatedNode::kill);
+    first.powerOff();
+    MemoryStorage storage = first.getDisk().getStorage();
+    storage.restoreFiles(storage.copy());
+    first.setJoinNodes(List.of(first));
+
+    assertThat(first.awaitStartRefusal()).contains("would serve alone");
+    first.setJoinNodes(peers);
+    fixture.cluster.getNodes().forEach(SimulatedNode::start);
     assertClusterIntact();
   }
 

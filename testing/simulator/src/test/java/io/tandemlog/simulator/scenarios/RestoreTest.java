@@ -604,6 +604,30 @@ class RestoreTest {
     assertThat(countReadableStreams()).isEqualTo(isConsistent ? STREAMS.size() : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void disksRestoredWithoutSetClusterWaitForAllPartitions(boolean isRebooted) {
+    startCluster(1, 5, 10);
+    List<MemoryStorage> backup = copyDisks();
+    scenario.commit(client, appendToAll("lost", STREAMS.toArray(String[]::new)));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(isRebooted ? SimulatedNode::powerOff : SimulatedNode::kill);
+    for (int i = 0; i < nodes.size(); i++) {
+      MemoryStorage storage = nodes.get(i).getDisk().getStorage();
+      if (isRebooted) {
+        storage.restoreFiles(backup.get(i));
+      } else {
+        storage.restore(backup.get(i));
+      }
+    }
+
+    nodes.subList(2, 5).forEach(SimulatedNode::start);
+    assertThat(countReadableStreams()).isZero();
+    assertThat(scenario.getCount("partition.timeline_started")).isPositive();
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    assertThat(countReadableStreams()).isEqualTo(STREAMS.size());
+  }
+
   @Test
   void powerLossAfterAVerifiedRestoreDoesNotWaitForEveryNode() {
     startCluster(1, 5, 10);

@@ -110,6 +110,20 @@ class ReusedIdTest {
     assertThat(scenario.readTexts(sender)).containsExactly("original");
   }
 
+  /** Keeping the order is expected to fail; see the README's known issues. */
+  @Test
+  void successorOvertakesARefusedTransactionAfterALeaderChange() {
+    client.commit(Commit.of(1, "original", sender));
+    assertThat(client.commit(Commit.of(1, "first", sender))).isEqualTo(EXPIRED);
+    senderLeader.kill();
+    senderLeader.start();
+    scenario.cluster.waitUntilQuiescent();
+
+    assertThat(client.commit(Commit.of(2, "second", sender).withPredecessor()))
+        .as("if it aborts, invert this test and remove the known issue")
+        .isEqualTo(Result.ofCommitted(1L));
+  }
+
   @Test
   void otherTokenLearnsNoOffset() {
     client.commit(Commit.of(1, "original", sender, receiver));

@@ -10,10 +10,13 @@ import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenSuspensionTest {
   private final Scenario scenario =
@@ -37,6 +40,33 @@ class TokenSuspensionTest {
     for (int i = 0; i < backup.size(); i++) {
       restoreNode(cluster.getNode(i), backup.get(i));
     }
+    startCommits("leaked");
+
+    assertSuspendedAndConfirm();
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    startCommits("kept").forEach(cluster::waitFor);
+  }
+
+  /**
+   * After a reboot the evidence is that the files are copies, and otherwise the continuity file.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreWithoutSetClusterSuspendsTokens(boolean isRebooted) {
+    List<SimulatedNode.Snapshot> backup =
+        cluster.getNodes().stream().map(SimulatedNode::takeSnapshot).toList();
+    revokeLeakedToken();
+    cluster.getNodes().forEach(isRebooted ? SimulatedNode::powerOff : SimulatedNode::kill);
+    for (int i = 0; i < backup.size(); i++) {
+      MemoryStorage storage = cluster.getNode(i).getDisk().getStorage();
+      if (isRebooted) {
+        storage.restoreFiles(backup.get(i).storage());
+      } else {
+        storage.restore(backup.get(i).storage());
+      }
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
     startCommits("leaked");
 
     assertSuspendedAndConfirm();

@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.bootstrap;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -8,12 +10,12 @@ import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.MalformedFrameException;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
-import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.server.control.command.CommandException;
 import io.tandemlog.server.control.command.JsonObject;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.session.NodeConnector;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One administrative command to another node, over a client connection of its own. A node-pair
  * session needs two node ids, so this is how a node talks before it has one.
  */
-public final class AdminCall implements ConnectionHandler {
+public final class AdminCall implements NodeConnector.Caller {
   static final long TIMEOUT_SECONDS = 8;
 
   /** A registration that times out is repeated, which adds to the load that delayed its answer. */
@@ -62,7 +64,7 @@ public final class AdminCall implements ConnectionHandler {
       Consumer<JsonObject> onResult,
       Consumer<ErrorDetail> onError) {
     AdminCall call = new AdminCall(services, address, command, arguments, onResult, onError);
-    services.getControlLoop().connect(address, call);
+    NodeConnector.connect(services.getControlLoop(), address, services.authenticator(), call);
     long timeoutSeconds =
         command.equals(JoinProtocol.REGISTER) ? REGISTER_TIMEOUT_SECONDS : TIMEOUT_SECONDS;
     services
@@ -80,6 +82,7 @@ public final class AdminCall implements ConnectionHandler {
 
   @Override
   public void onConnecting(Runnable cancel) {
+    connection = null;
     cancelConnect = cancel;
   }
 
@@ -92,25 +95,35 @@ public final class AdminCall implements ConnectionHandler {
     }
     opened.setProbing(true);
     opened.setMaxFrameBytes(Messenger.MAX_MESSAGE_BYTES);
+  }
+
+  @Override
+  public void sendHello(String credential) {
+    if (isFinished) {
+      return;
+    }
     NodeLoop loop = services.getControlLoop();
     byte[] identity = new byte[16];
     loop.getRandom().nextBytes(identity);
     ByteBuf output = loop.getAllocator().buffer();
-    Hello.ofNodeCall(services.authenticator().getOwnCredential(), identity).writeFrame(output);
+    Hello.ofNodeCall(credential, identity).writeFrame(output);
     int startIndex = Wire.beginFrame(output, FrameType.ADMIN);
     Wire.writeVarint(output, 1);
     Wire.writeString(output, command);
     Wire.writeString(output, arguments.toString());
     Wire.endFrame(output, startIndex);
-    opened.write(output);
+    requireNonNull(connection).write(output);
+  }
+
+  @Override
+  public void onRefused(ErrorDetail error) {
+    failCall(ErrorDetail.of(error.code(), address + " refused the connection: " + error.message()));
   }
 
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     if (frameType == FrameType.CONNECTION_ERROR) {
-      ErrorDetail error = ErrorDetail.read(body);
-      failCall(
-          ErrorDetail.of(error.code(), address + " refused the connection: " + error.message()));
+      onRefused(ErrorDetail.read(body));
     } else if (frameType == FrameType.RESPONSE) {
       Wire.readVarint(body);
       if (Wire.readBoolean(body)) {

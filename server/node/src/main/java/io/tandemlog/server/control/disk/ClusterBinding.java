@@ -92,6 +92,22 @@ public record ClusterBinding(
     }
   }
 
+  /**
+   * Throws a {@link DiskMismatchException} if a copy of an only member's files would serve alone.
+   * The cluster may have grown since the copy, and no witness could show that.
+   */
+  public void checkFileCopy(String address, List<String> joinAddresses) {
+    if (!isConfirmed
+        && listOtherMemberAddresses().isEmpty()
+        && joinAddresses.stream().allMatch(address::equals)) {
+      throw new DiskMismatchException(
+          ("the data directory is a copy of the only member of cluster %1$s, and would serve alone."
+                  + " If that cluster has grown since the copy, list its other nodes in --join."
+                  + " Otherwise run \"tandem disk set-cluster --data-dir DIR --cluster-id %1$s\"")
+              .formatted(getCluster()));
+    }
+  }
+
   /** Stores the settings that {@link #checkSettings} has accepted. Blocks. */
   public void storeSettings(NodeStorage storage, String address, List<String> joinAddresses) {
     StoredIncarnation current = new StoredIncarnation(incarnation.id(), address, joinAddresses);

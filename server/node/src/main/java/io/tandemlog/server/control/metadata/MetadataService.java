@@ -57,6 +57,7 @@ public final class MetadataService {
     published = stored;
     latest = stored;
     authenticator.updateTokens(stored.tokens(), stored.version());
+    authenticator.getPlaintextPolicy().setFormatLevel(stored.formatLevel());
     nextPullNanos = context.getNanos();
     context.messenger().register(METADATA_REQUEST, this::onRequest);
     context.messenger().register(METADATA_DELTA, this::onDelta);
@@ -96,6 +97,7 @@ public final class MetadataService {
       latest = metadata.retainSplits(latest);
       // A revocation must not wait for the disk, which may have stalled.
       authenticator.updateTokens(metadata.tokens(), metadata.version());
+      authenticator.getPlaintextPolicy().setFormatLevel(metadata.formatLevel());
       saveLatest();
     }
   }

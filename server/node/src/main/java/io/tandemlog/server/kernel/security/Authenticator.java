@@ -39,6 +39,13 @@ public interface Authenticator {
     return new TokenVersions();
   }
 
-  /** Returns the credential that this node sends to other nodes. */
+  /** An authenticator without tokens knows no metadata, and so allows no plaintext. */
+  default PlaintextPolicy getPlaintextPolicy() {
+    return new PlaintextPolicy();
+  }
+
+  /**
+   * Returns the secret that this node proves to other nodes, or an empty string if it needs none.
+   */
   String getOwnCredential();
 }

@@ -23,6 +23,7 @@ public final class TokenAuthenticator implements Authenticator {
 
   private final Authenticator configured;
   private final TokenVersions versions = new TokenVersions();
+  private final PlaintextPolicy plaintextPolicy = new PlaintextPolicy();
   private volatile @Nullable FreshnessCheck freshnessCheck;
 
   /** Null until the node has the metadata. A published map is never changed. */
@@ -86,6 +87,11 @@ public final class TokenAuthenticator implements Authenticator {
   @Override
   public TokenVersions getTokenVersions() {
     return versions;
+  }
+
+  @Override
+  public PlaintextPolicy getPlaintextPolicy() {
+    return plaintextPolicy;
   }
 
   /** Called after the first {@link #updateTokens}. */

@@ -1,0 +1,39 @@
+# The losses that the manual called limits
+
+## Problem
+
+Release 0.3.0 described several losses as limits, and their fault cases counted as fixed because they asserted only a detection. A reviewer (a model) that had written none of the arguments
+checked each against the code. Nothing was built for a row that says "checked argument". Its case, if it has one, is now `open` beside the one that asserts the detection.
+
+| Id | Loss | Result | Reason | Open case |
+|---|---|---|---|---|
+| KN24 | A restore in place revives tokens. | **Fixed,** except for volume snapshots with a reboot | The argument was too wide: [the nodes had evidence](restore-detection.md). What remains has the bytes, file times and memory of a power loss. | `restore_revives_token.py --unconfirmed --snapshot --reboot` |
+| KN7 | Disks from different times serve parts of transactions. | **Fixed,** with the same exception | The same. Data from before 0.2.0 has no dependencies to compare. | `unchecked_backup.py partial --in-place --snapshot` |
+| KN8 | A disk from a cluster's time with one node serves alone. | **Fixed,** with the same exception | The same | `old_disk_of_first_node.py --reboot --old-join-list --snapshot` |
+| KN1, W6 | A leader answers from a wrong store. | Checked argument | See below. | `inconsistent_replica.py --leader --strict` |
+| KN15 | A bare offset skips records after a restore. | Checked argument | Once the stream has grown, offset 20 of the lost history and of the new one are the same request. Refusing offsets beyond the restored tail would refuse the new readers for good. A consistent backup restores cursors with their records, so only a recovery can leave one ahead. | `restore_follow.py --bare-offset` |
+| KN2 | A machine is reverted with its memory. | Checked argument | The continuity file and the creation times revert with it, so the new detection adds nothing. | `machine_snapshot.py away --same-inode --strict` |
+| KN3 | Two of three disks lose their last entries, and reboot. | Checked argument | The rolled-back disk may now know that it is a copy. But one old disk beside two that report no loss must serve, and damage to both leaves no copy. | `vanished_tail.py --reboot --strict` |
+| KN5 | Lost nodes return, and reach no member. | Checked argument | They are a majority of their own metadata, and get no message. Only a lease or fencing stops them. | `lost_nodes_keep_serving.py --members-stopped --old-join-list --strict` |
+| KN6 | A copy replaces its stopped original. | Checked argument | A node that was moved with `cp` is the same files. The copy has no proof, so it loses no record by itself. | None |
+| KN13 | After a recovery, the last offsets of an intact partition change. | Checked argument, from the journal alone | Its leader publishes on votes that it has not logged. Preventing that needs the second replication round in every exchange. | None |
+| KN14 | A recovered parent loses to its returning children. | Checked argument, from the journal alone | No running node knows of the split, so it is KN5 with nodes that were not named as lost. | None |
+| KN16, W5 | A later HTTP commit overtakes a timed-out one. | Checked argument | The first request can be lost before it reaches any node, so only the second can carry the order. | `linked_http_requests_keep_order.py --strict` |
+| KN17, W5 | Unrelated clients' commits are inverted. | Checked argument | The order needs a bound on clocks, or a quorum that all commits share. Each gives up another promise. | `unrelated_clients_keep_order.py --strict` |
+| KN19 | A cloned client's transaction overtakes a refused one after a leader change. | **Not reached.** A fix exists. | A `PREPARE` could carry the submit time and digest of its predecessor. That changes a logged row, and a gateway does not know them after a reconnect, so it changes the client protocol too. | `ReusedIdTest.successorOvertakesARefusedTransactionAfterALeaderChange` |
+| KN20 | A keyed request that a proxy holds past the key window is stored twice. | Checked argument | It has the bytes of a permitted reuse of the key. A time in the request helps only callers that send it, and keys that never expire need unbounded storage. The shortened window was not examined. | `delayed_request_outlives_key_window.py` |
+| KN21 | A cut HTTP/1.0 read looks complete behind a relay that hides resets. | Checked argument | Every prefix of whole lines is a valid body. A length needs a second pass over the snapshot, a last line breaks callers, and refusing HTTP/1.0 breaks nginx's defaults. | `read_truncated_behind_nginx.py --strict` |
+| KN22 | `--max-bytes` trims after a delete has made room. | Checked argument | `findSizeCutoff` counts only bytes that were stored at once, so prompter retention would have trimmed the same records. To cancel permits, a delete would have to wait for every partition's leader. | None, because no promised record is lost |
+
+W1 consists of KN2, KN3 and KN5 to KN8.
+
+## A leader with a wrong store
+
+| Idea | Why it is no fix |
+|---|---|
+| Acknowledge only after a follower has applied the outcome | It costs every commit a round, and the leader's reads stay wrong. |
+| A checksum over all rows, checked before a replica leads | It covers a store that was edited at rest, but a wrong row that a bug writes is summed too. Each write would have to read the old row. |
+| Compare a stream's row with its index | It finds the case's deleted row, and no wrong value. |
+| Replicas compare digests of their states | It shortens the time until the detection, and a leader answers between two comparisons. It may be worth building as a part of the scrub. |
+
+The argument stands: a replica cannot know that its own state is wrong, so only execution by a majority prevents a wrong answer.

@@ -1,0 +1,30 @@
+# A node detects a restore where it can
+
+## Problem
+
+[Stated identity](stated-identity.md) and [token suspension](token-suspension.md) rest on the claim that a restore in place has the same inputs as a reboot.
+That is true only for a snapshot of the volume followed by a reboot. The manual's own procedure uses `cp`, and reboots nothing. So one forgotten command [revived tokens](../bugs/recovery/restore-without-set-cluster.md), although the nodes had evidence.
+
+## Options
+
+| Evidence | Verdict |
+|---|---|
+| **The continuity file has a later log position** | Chosen. It is certain, and covers every kind of restore without a reboot. |
+| **A file's creation time differs from the time that it contains** | Chosen. It covers `cp`, `tar` and `rsync` to a new directory, also after a reboot. |
+| The inode number | A file system can reuse it after a delete, and some change it at each mount. |
+| The change time | A recursive `chown` changes it, which Kubernetes can run at each mount. |
+| Other nodes' stamps of this disk | The newer disks are the ones that serve parts of transactions, and no witness contradicts them. |
+| Count every reboot as a restore | A power loss would then need an operator for the tokens, and one dead node would stop all partitions. |
+
+[An earlier decision](unconfirmed-moves.md) rejected the creation time as a guess. That holds for telling a move from a copy, where either error does harm. Here a miss leaves the old behaviour, and a false
+alarm costs a confirmation of the tokens. One moved node costs nothing, because a majority that was not restored verifies its tokens.
+
+The detection never sets the mark that accepts new addresses, because that would let an unprepared copy start.
+
+A missing file counts as no copy, because otherwise the upgrade from 0.3.0 would suspend all tokens. The file is written at every format level: release 0.3.0 ignores it, and its name
+passes that release's check for foreign files. Where the file system has no creation times, the JDK reports the modification time, so the file gets that time too. Only tools that drop modification times are then detected.
+
+## An only member
+
+The marks do not help a copy from before the cluster grew, because it has no other node to ask. It exits instead, and names both remedies. The manual's restore has the command already,
+so this affects only a directory that was copied without it.

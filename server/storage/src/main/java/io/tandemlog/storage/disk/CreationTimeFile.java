@@ -1,0 +1,64 @@
+package io.tandemlog.storage.disk;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file that contains its own creation time. A tool that copies files cannot set that time, so the
+ * two differ in a copy. A snapshot of the volume keeps both.
+ */
+final class CreationTimeFile {
+  /** Release 0.3.0 tolerates every name that extends the label's. */
+  static final String NAME = LabelFile.NAME + ".created";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CreationTimeFile.class);
+
+  private CreationTimeFile() {}
+
+  /** Returns false if the file is missing, and true if it is damaged or unreadable. */
+  static boolean isCopy(Path directory) {
+    Path path = directory.resolve(NAME);
+    try {
+      return !Arrays.equals(Files.readAllBytes(path), encodeTime(readCreationTime(path)));
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  /** Creates the file anew, unless it exists and is no copy. A failure is only logged. */
+  static void renewFile(Path directory) {
+    if (Files.exists(directory.resolve(NAME)) && !isCopy(directory)) {
+      return;
+    }
+    Path temporaryPath = directory.resolve(NAME + ".new");
+    try {
+      Files.deleteIfExists(temporaryPath);
+      FileTime creationTime = readCreationTime(Files.createFile(temporaryPath));
+      Files.write(temporaryPath, encodeTime(creationTime));
+      // A file system without creation times reports the modification time instead.
+      FileTrees.syncPath(Files.setLastModifiedTime(temporaryPath, creationTime));
+      FileTrees.renameDurably(temporaryPath, NAME);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot write {}: {}", directory.resolve(NAME), e.toString());
+    }
+  }
+
+  private static FileTime readCreationTime(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).creationTime();
+  }
+
+  private static byte[] encodeTime(FileTime time) {
+    return (time + "\n").getBytes(US_ASCII);
+  }
+}
