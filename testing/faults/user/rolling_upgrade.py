@@ -12,6 +12,7 @@ import collections
 import contextlib
 import itertools
 import json
+import os
 import random
 import re
 import subprocess
