@@ -15,6 +15,8 @@ Kubernetes uses one probe both for the disruption budget and for the Service. It
 | Fail for every replica that is not a caught-up voter | A partition without a majority takes its surviving node out of the Service, and a rebuild takes out all its destinations. |
 | **Each node answers for the voters that it must supply** | Every missing voter is blamed on exactly one address: its own, or that of the move's source. If all members pass, every group is whole. |
 
+The probe must not fail in an overload. Three nodes and the load generator shared four cores, with an offered rate of 80,000 exchanges a second for 25 s. They committed 266,000 in all, and all 258 probes passed.
+
 A replica without a leader cannot know its lag, so it keeps its last result while it has proof. That needs no timer, and a restarted node starts with "no".
 
 That was not enough. The simulated operator found a node whose disk had hung for the rebuild delay, and which passed 110 ms after the disk's return: it had not yet learned that its groups had demoted it. A waiting time would only make that rarer. `RejoinCheck` instead asks the node's peers for their reports after each absence, and applies the rule of `safe-to-stop` to them.
@@ -27,7 +29,7 @@ It found one fault in `safe-to-stop` too. With one member lost, that approved th
 
 The flag remains only for the leaderships that return after a start, which concern latency and not safety.
 
-Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses.
+Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses. The simulated operator met this once, when a new node joined both sides of a partition. It remains a known issue, with the case `operator/safe_to_stop_relay.py --healthy`.
 
 ## Who counts as a member
 

@@ -4,6 +4,7 @@ others.
 A TCP proxy runs before each of three nodes, and closes the connections between nodes 2 and 3. The
 script asks whether node 1 is safe to stop, stops it if so, and commits. --control cuts no link.
 --no-relay adds a fourth node with that setting, which has both links but cannot replace node 1.
+--healthy takes the approval from `healthy` or from every node's `/rejoined` instead.
 """
 
 import asyncio
@@ -83,15 +84,23 @@ def check_safe_to_stop():
     assert len(servers.commit_exchanges(1, "before", 100, STREAMS)) == 200
     status = servers.get_status(1)
     log_step("status:", status["state"], status["problems"], status["warnings"])
-    if servers.show_command(NODES, "node", "safe-to-stop", servers.get_address(0)).returncode != 0:
-        assert not IS_CONTROL, "safe-to-stop refused in a healthy cluster"
-        return False, "safe-to-stop refused"
+    if "--healthy" in sys.argv:
+        signal_name = "healthy or /rejoined"
+        probe_codes = {servers.call_http(node, "GET", "/rejoined")[0] for node in NODES}
+        is_approved = status["healthy"] or probe_codes == {200}
+    else:
+        signal_name = "safe-to-stop"
+        result = servers.show_command(NODES, "node", "safe-to-stop", servers.get_address(0))
+        is_approved = result.returncode == 0
+    if not is_approved:
+        assert not IS_CONTROL, f"{signal_name} refused in a healthy cluster"
+        return False, f"{signal_name} refused"
     servers.stop_nodes([0])
     committed_count = len(servers.commit_exchanges(1, "after", 100, STREAMS, seconds=15)) // 2
     log_step("status:", servers.get_status(1).get("summary"))
     return (
         committed_count < 100,
-        f"safe-to-stop exited with 0; after the stop {committed_count} of 100 exchanges committed",
+        f"{signal_name} approved; after the stop {committed_count} of 100 exchanges committed",
     )
 
 

@@ -4,33 +4,15 @@ import static io.tandemlog.http.HttpCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Transaction;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The status page in headless Chromium must not show a guess or an old state as a fact. */
 @Timeout(180)
-class StatusPageAccuracyTest {
+class StatusPageAccuracyTest extends PageFixture {
   private static final byte[] DATA = {'x'};
-
-  @TempDir Path clusterDirectory;
-  @TempDir Path profileDirectory;
-  private HttpCluster cluster;
-  private Browser browser;
-
-  @AfterEach
-  void stopBrowserAndCluster() {
-    try (HttpCluster _ = cluster;
-        Browser _ = browser) {
-      if (browser != null) {
-        assertThat(browser.errors).isEmpty();
-      }
-    }
-  }
 
   @Test
   void lagsAndLiveViewAreTrue() throws Exception {

@@ -9,21 +9,18 @@ import io.tandemlog.server.kernel.Release;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's tasks on the status page, in headless Chromium, on three secure nodes. */
 @Timeout(180)
-class StatusPageTest {
+class StatusPageTest extends PageFixture {
   private static final String AGENT_PREFIX = "team-a/research-department/{host-17}/agents/planner-";
   private static final String BUSY_STREAM = AGENT_PREFIX + "busy";
   private static final String IDLE_STREAM = AGENT_PREFIX + "idle";
@@ -53,21 +50,6 @@ class StatusPageTest {
         });
         return Response.json(status);
       };""";
-
-  @TempDir Path clusterDirectory;
-  @TempDir Path profileDirectory;
-  private HttpCluster cluster;
-  private Browser browser;
-
-  @AfterEach
-  void stopBrowserAndCluster() {
-    try (HttpCluster _ = cluster;
-        Browser _ = browser) {
-      if (browser != null) {
-        assertThat(browser.errors).isEmpty();
-      }
-    }
-  }
 
   @Test
   void operatorFindsBusyAndLaggingStreams() throws Exception {

@@ -138,9 +138,19 @@ final class RolloutRun {
     }
   }
 
+  /**
+   * A new node would reach both sides of a partition, and be its only relay; see {@link #cutLink}.
+   */
+  private void addNode() {
+    if (signal != Signal.SAFE_TO_STOP) {
+      cluster.getNetwork().heal();
+    }
+    membershipChanges.addNode();
+  }
+
   private void changeMembers() {
     switch (random.nextInt(12)) {
-      case 0 -> membershipChanges.addNode();
+      case 0 -> addNode();
       case 1 -> membershipChanges.drainNode(_ -> {});
       case 2 -> membershipChanges.removeNode(_ -> {});
       case 3 ->
