@@ -23,6 +23,11 @@ public abstract class ForwardingStore implements KeyValueStore {
   }
 
   @Override
+  public long estimateBytes(byte[] startKey, byte[] endKey) {
+    return target.estimateBytes(startKey, endKey);
+  }
+
+  @Override
   public void backUpRange(byte[] startKey, byte[] endKey) {
     target.backUpRange(startKey, endKey);
   }

@@ -23,6 +23,12 @@ public interface KeyValueStore extends KeyValueReader {
   Future<?> startCompaction();
 
   /**
+   * Returns about how much space the keys from {@code startKey} (inclusive) to {@code endKey} take.
+   * Deleted and overwritten entries count until a compaction has dropped them.
+   */
+  long estimateBytes(byte[] startKey, byte[] endKey);
+
+  /**
    * Durably replaces the store's one backup by the present entries of a small key range. {@link
    * NodeStorage#repairStore} restores them even if nothing else of the store is readable.
    */

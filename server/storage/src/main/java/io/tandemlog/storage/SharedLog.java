@@ -174,6 +174,9 @@ public interface SharedLog {
   /** Returns whether half of the reserve is used, so that payloads from peers must wait too. */
   boolean isReserveLow();
 
+  /** Returns the ledger of the disk that this log shares with the store. */
+  SpaceLedger getSpaceLedger();
+
   /** Takes part in a verification, on the verifier's thread. */
   interface DamageInspector {
     /** Returns false if the record, which passes the log's checksum, was damaged when appended. */

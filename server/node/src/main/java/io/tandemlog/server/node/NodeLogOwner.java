@@ -1,11 +1,15 @@
 package io.tandemlog.server.node;
 
+import io.tandemlog.server.kernel.PartitionSplit;
+import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.CountingStore;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
+import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.storage.LogRange;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Gives the cleaner its view of a node. {@code host} is that of loop 0. */
 record NodeLogOwner(ReplicationNode replication, ReplicationHost host, CountingStore store)
@@ -38,6 +42,20 @@ record NodeLogOwner(ReplicationNode replication, ReplicationHost host, CountingS
   @Override
   public long getTableCopyCount() {
     return replication.getStore().getFinishedMirrorCount();
+  }
+
+  @Override
+  public boolean hasOverlappingTables(SplitTable splits) {
+    IntPredicate hasTables = id -> ReplicationTables.hasStateMachineTables(store, id);
+    return splits.listSplits().stream()
+        .mapToInt(PartitionSplit::parentId)
+        .filter(hasTables)
+        .anyMatch(id -> splits.listOverlappingIds(id).intStream().filter(hasTables).count() > 1);
+  }
+
+  @Override
+  public void setErasing(boolean isErasing) {
+    replication.setErasing(isErasing);
   }
 
   @Override

@@ -7,7 +7,10 @@ import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.state.SnapshotHeader;
 import io.tandemlog.server.replication.store.MirroringStore;
 import io.tandemlog.server.replication.store.TableMirror;
+import io.tandemlog.storage.SpaceLedger;
+import io.tandemlog.storage.SpaceLedger.Job;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates this node's replica of one child from its replica of the parent. It copies no record,
@@ -26,6 +29,7 @@ final class ChildBuilder {
   private final Cause cause;
   private final MirroringStore store;
   private final TableMirror mirror;
+  private boolean isSpaceConfirmed = true;
   private boolean isCopied;
   private boolean isFinishing;
 
@@ -104,13 +108,36 @@ final class ChildBuilder {
                             () -> copyPages(mirror.getStartKey()))));
   }
 
+  /** A sealed parent serves nothing until it has its children, so they may use the reserve. */
   private void copyPages(byte[] startKey) {
+    SpaceLedger.Reservation reservation = parent.splitSpace.getReservation();
+    boolean isSealed = parent.replica.getSplitPoint() != null;
+    if (isCancelled()) {
+      return;
+    } else if (!isSealed && !isSpaceConfirmed) {
+      cancel();
+      return;
+    } else if (isSealed && !host.admitPage(Job.REPLICA_CREATION, () -> copyPages(startKey))) {
+      return;
+    }
     host.loop.runInStoreOrder(
-        () -> Optional.ofNullable(mirror.copyPage(store, startKey)),
+        () -> copyPage(startKey, reservation),
         nextKey ->
             nextKey.ifPresentOrElse(
                 this::copyPages,
                 () -> host.checkpointer.checkpointGroup(parent.group, this::flushCopy)));
+  }
+
+  /** Runs on the store worker. */
+  private Optional<byte[]> copyPage(
+      byte[] startKey, SpaceLedger.@Nullable Reservation reservation) {
+    byte[] nextKey = mirror.copyPage(store, startKey);
+    if (reservation == null) {
+      host.log.getSpaceLedger().sampleSpace();
+    } else if (nextKey != null) {
+      isSpaceConfirmed = reservation.confirmBytes(store.estimateBytes(startKey, nextKey));
+    }
+    return Optional.ofNullable(nextKey);
   }
 
   /**

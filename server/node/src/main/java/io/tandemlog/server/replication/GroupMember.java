@@ -45,6 +45,8 @@ final class GroupMember implements RaftEnvironment {
   /** By child id, once the group has a split to prepare. */
   final Map<Integer, ChildBuilder> childBuilders = new TreeMap<>();
 
+  final SplitSpace splitSpace;
+
   private final HostServices host;
   private final GroupState state;
   private final Runnable updateTask = this::processRaftOutput;
@@ -60,6 +62,7 @@ final class GroupMember implements RaftEnvironment {
     this.host = host;
     this.group = group;
     this.state = group.state;
+    this.splitSpace = new SplitSpace(host, this);
     this.failureHandler = new MachineFailureHandler(host, this);
     host.continuity.onReplicaOpened(
         state.groupId, state.checkpointIndex, state.raftLog.getLastIndex());
@@ -78,8 +81,15 @@ final class GroupMember implements RaftEnvironment {
     host.continuity.onReplicaClosed(state.groupId);
     raft.resign();
     senders.forEach(EntrySender::close);
-    childBuilders.values().forEach(ChildBuilder::cancel);
+    cancelChildBuilders();
     replica.close();
+  }
+
+  /** Deletes the tables of the children that are not installed, and releases their space. */
+  void cancelChildBuilders() {
+    childBuilders.values().forEach(ChildBuilder::cancel);
+    childBuilders.clear();
+    splitSpace.releaseReservation();
   }
 
   void onMessage(int sourceNodeId, RaftMessage message, ByteBuf entries) {

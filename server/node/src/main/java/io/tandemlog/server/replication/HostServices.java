@@ -24,6 +24,7 @@ import io.tandemlog.server.replication.transfer.TransferReader;
 import io.tandemlog.server.replication.wire.RaftEnvelope;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceLedger;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,6 +32,7 @@ import java.util.function.IntFunction;
 
 /** What the replicas of one loop share. */
 final class HostServices {
+  private static final long SPACE_POLL_NANOS = 250_000_000;
 
   final NodeLoop loop;
   final Messenger messenger;
@@ -141,6 +143,17 @@ final class HostServices {
 
   void send(int nodeId, int groupId, RaftMessage message) {
     RaftEnvelope.send(messenger, nodeId, groupId, message);
+  }
+
+  /** Returns whether {@code job} may write a page, and otherwise runs {@code retry} later. */
+  boolean admitPage(SpaceLedger.Job job, Runnable retry) {
+    SpaceLedger ledger = log.getSpaceLedger();
+    boolean isAdmitted = ledger.admitPage(job);
+    if (!isAdmitted) {
+      counters.increment("replication.waited_for_store_space");
+      loop.schedule(SPACE_POLL_NANOS, () -> runMaintenance(loop, ledger::sampleSpace, retry));
+    }
+    return isAdmitted;
   }
 
   /** Runs {@code work} on the store worker, then {@code completion} on the loop. */

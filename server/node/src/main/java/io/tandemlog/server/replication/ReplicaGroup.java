@@ -19,6 +19,7 @@ import io.tandemlog.server.replication.store.TableMirror;
 import io.tandemlog.server.replication.wire.SnapshotChunk;
 import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceLedger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -303,9 +304,14 @@ final class ReplicaGroup {
       state.importPosition = GroupState.NO_IMPORT;
       unpin.run();
       loadStateMachine(target);
-    } else {
+    } else if (host.admitPage(
+        SpaceLedger.Job.SNAPSHOT_INSTALLATION, () -> installTables(target, startKey, unpin))) {
       host.loop.runInStoreOrder(
-          () -> Optional.ofNullable(StagedTables.installPage(host.store, state.groupId, startKey)),
+          () -> {
+            byte[] nextKey = StagedTables.installPage(host.store, state.groupId, startKey);
+            host.log.getSpaceLedger().sampleSpace();
+            return Optional.ofNullable(nextKey);
+          },
           nextKey -> installTables(target, nextKey.orElse(null), unpin));
     }
   }

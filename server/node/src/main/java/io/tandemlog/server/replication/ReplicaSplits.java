@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.replication.state.GroupState;
+import io.tandemlog.storage.SpaceLedger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class ReplicaSplits {
    */
   public boolean prepareChildren(PartitionSplit split) {
     GroupMember parent = findParent(split);
-    if (parent == null) {
+    if (parent == null || (parent.replica.getSplitPoint() == null && !holdSpace(parent, split))) {
       return false;
     }
     boolean isReady = true;
@@ -43,7 +44,19 @@ public final class ReplicaSplits {
               new ChildBuilder.Target(
                   childId, split.getChildRange(childId), ChildBuilder.Cause.SPLIT));
     }
+    SpaceLedger.Reservation reservation = parent.splitSpace.getReservation();
+    if (isReady && reservation != null) {
+      reservation.close();
+    }
     return isReady;
+  }
+
+  /**
+   * Returns whether the node needs an index that lists each record once: to free space, or to erase
+   * deleted records. Children of unsealed parents are then deleted, and built again later.
+   */
+  public boolean mustFreeTables() {
+    return host.log.isNearlyFull() || host.node.isErasing();
   }
 
   /**
@@ -146,6 +159,22 @@ public final class ReplicaSplits {
             && host.node.getStartedHosts().size() == host.node.getLoopCount()
         ? parent
         : null;
+  }
+
+  /** Returns whether the children of an unsealed parent have space, and otherwise deletes them. */
+  private boolean holdSpace(GroupMember parent, PartitionSplit split) {
+    if (mustFreeTables()
+        || parent.childBuilders.values().stream().anyMatch(ChildBuilder::isCancelled)) {
+      if (!parent.childBuilders.isEmpty()) {
+        host.counters.increment("split.copy_cancelled");
+      }
+      parent.cancelChildBuilders();
+      return false;
+    } else if (parent.splitSpace.getReservation() == null) {
+      parent.splitSpace.requestReservation(() -> prepareChildren(split));
+      return false;
+    }
+    return true;
   }
 
   /** Returns whether the child's tables are ready. */

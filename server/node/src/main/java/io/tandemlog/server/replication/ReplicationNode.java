@@ -71,6 +71,7 @@ public final class ReplicationNode {
   /** The end of the log when the cleaner last had nothing more to free. */
   private volatile long cleanedPosition = Long.MAX_VALUE;
 
+  private volatile boolean isErasing;
   private final AtomicLong viewGeneration = new AtomicLong();
   private volatile @Nullable Continuity continuity;
   private volatile @Nullable ForkArchive forkArchive;
@@ -303,6 +304,15 @@ public final class ReplicationNode {
     return log.isReserveLow()
         && log.getEndPosition() - cleanedPosition
             > log.getFreeBytes() / FREE_BYTES_PER_UNCLEANED_BYTE;
+  }
+
+  /** See {@link ReplicaSplits#mustFreeTables}. Thread-safe. */
+  public void setErasing(boolean isErasing) {
+    this.isErasing = isErasing;
+  }
+
+  boolean isErasing() {
+    return isErasing;
   }
 
   long getViewGeneration() {

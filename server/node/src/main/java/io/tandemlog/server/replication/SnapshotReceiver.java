@@ -14,6 +14,7 @@ import io.tandemlog.server.replication.wire.SnapshotChunk;
 import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceLedger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +61,9 @@ final class SnapshotReceiver {
   private SnapshotChunk latestChunk;
   private int receivedCount;
   private int stalledTickCount;
-  private boolean hasLoggedData;
+  private boolean hasUsedSpace;
+  private boolean lacksStoreSpace;
+  private boolean isPollingSpace;
   private boolean isBusy;
   private boolean isDurable;
   private boolean isClosed;
@@ -148,7 +151,7 @@ final class SnapshotReceiver {
       }
     } else if (!parts.isEmpty() && parts.getFirst().needsRestore) {
       restoreRecords(parts.getFirst().encoded);
-    } else if (!parts.isEmpty() && group.writer.hasDiskSpace()) {
+    } else if (!parts.isEmpty() && group.writer.hasDiskSpace() && admitParts()) {
       importParts();
     }
   }
@@ -157,6 +160,21 @@ final class SnapshotReceiver {
     isClosed = true;
     unpin.run();
     budget.releaseBytes(budget.getUsedBytes());
+  }
+
+  private boolean admitParts() {
+    if (isPollingSpace) {
+      return false;
+    }
+    lacksStoreSpace =
+        !host.admitPage(
+            SpaceLedger.Job.REPLICA_CREATION,
+            () -> {
+              isPollingSpace = false;
+              advanceImport();
+            });
+    isPollingSpace = lacksStoreSpace;
+    return !lacksStoreSpace;
   }
 
   private boolean isObsolete() {
@@ -206,14 +224,19 @@ final class SnapshotReceiver {
       if (position == SharedLog.BUFFER_FULL) {
         break;
       }
-      hasLoggedData |= data.isReadable();
+      hasUsedSpace = true;
       logged.add(new LoggedPart(part, position + header.readableBytes()));
     }
     if (!logged.isEmpty()) {
       isBusy = true;
       stalledTickCount = 0;
       HostServices.runMaintenance(
-          host.loop, () -> logged.forEach(this::writePart), () -> onPartsWritten(logged));
+          host.loop,
+          () -> {
+            logged.forEach(this::writePart);
+            host.log.getSpaceLedger().sampleSpace();
+          },
+          () -> onPartsWritten(logged));
     }
   }
 
@@ -303,7 +326,8 @@ final class SnapshotReceiver {
     // The space that the import waits for may be garbage behind its own pin, or the old replica.
     boolean mayDiscardReplica =
         oldLastEntry.index() > 0 && !hasLostSender && !latestChunk.isNeededForQuorum();
-    boolean isWaitingForSpace = (hasLoggedData || mayDiscardReplica) && host.log.isReserveLow();
+    boolean isWaitingForSpace =
+        (hasUsedSpace || mayDiscardReplica) && (host.log.isReserveLow() || lacksStoreSpace);
     stalledTickCount = !isBusy && (hasLostSender || isWaitingForSpace) ? stalledTickCount + 1 : 0;
     if (stalledTickCount < ABANDON_TICK_COUNT && !isObsolete()) {
       host.loop.schedule(TICK_NANOS, this::onTick);

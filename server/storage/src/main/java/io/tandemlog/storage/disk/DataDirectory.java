@@ -391,12 +391,15 @@ public final class DataDirectory implements NodeStorage {
     try {
       BlockDirectory logDirectory =
           new MonitoredDirectory(new LocalDirectory(root.resolve(LOG), true), monitor);
-      // A full compaction needs space for a second copy of the store.
+      // A full compaction needs space for a second copy of the store. A running one already has
+      // the space of its output, which must not count again.
       LongSupplier sampleStore =
           () -> {
             retainedCopies = listRetainedCopies();
-            storeBytes = store.getFileBytes();
-            return storeBytes;
+            long directoryBytes = RocksStore.sumTableFileBytes(root.resolve(STORE));
+            long liveBytes = store.getFileBytes();
+            storeBytes = liveBytes;
+            return Math.clamp(2 * liveBytes - directoryBytes, 0, liveBytes);
           };
       opened =
           new Contents(

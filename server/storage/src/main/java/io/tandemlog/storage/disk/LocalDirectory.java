@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
+import io.tandemlog.storage.file.DiskFullException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -82,7 +84,10 @@ public final class LocalDirectory implements BlockDirectory {
         file.setLength(bytes);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot create " + filePath + ": " + e.getMessage(), e);
+      String message = "cannot create " + filePath + ": " + e.getMessage();
+      throw message.toLowerCase(Locale.ROOT).contains("no space left")
+          ? new DiskFullException(message, e)
+          : new UncheckedIOException(message, e);
     }
     return openFile(name);
   }

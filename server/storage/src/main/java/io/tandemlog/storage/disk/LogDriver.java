@@ -34,7 +34,6 @@ public final class LogDriver implements AutoCloseable {
   private final SegmentedLog log;
 
   private final Consumer<Throwable> failureHandler;
-  private final LongSupplier foreignReserve;
 
   private final List<Thread> threads = new ArrayList<>();
   private final Thread maintenanceThread;
@@ -47,22 +46,21 @@ public final class LogDriver implements AutoCloseable {
   /**
    * Opens the log in {@code directory} and starts the threads.
    *
-   * @param foreignReserve polled about once a second for {@link
-   *     SegmentedLog#setForeignReserveBytes}
+   * @param compactionSampler see {@link io.tandemlog.storage.SpaceLedger#setCompactionSampler}
    * @param threadStarter starts the threads, which inherit the scheduling priority of its thread
    * @param failureHandler gets the error after which the log syncs nothing more
    */
   public LogDriver(
       BlockDirectory directory,
       StorageSettings settings,
-      LongSupplier foreignReserve,
+      LongSupplier compactionSampler,
       Executor threadStarter,
       Consumer<Throwable> failureHandler) {
     ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
     this.log =
         new SegmentedLog(directory, settings, ringMemory, () -> LockSupport.unpark(idleWriter));
 
-    this.foreignReserve = foreignReserve;
+    log.getSpaceLedger().setCompactionSampler(compactionSampler);
     this.failureHandler = failureHandler;
     this.maintenanceThread = addThread("log-maintenance", this::runMaintenance);
     if (ringMemory.capacity() >= MIN_POPULATED_RING_BYTES) {
@@ -131,7 +129,7 @@ public final class LogDriver implements AutoCloseable {
 
   private void runMaintenance() {
     while (!isStopped) {
-      log.setForeignReserveBytes(foreignReserve.getAsLong());
+      log.getSpaceLedger().sampleSpace();
       log.refreshFreeSpace();
       log.prepareSegment();
       LockSupport.parkNanos(MAINTENANCE_INTERVAL_NANOS);
@@ -160,6 +158,7 @@ public final class LogDriver implements AutoCloseable {
   private synchronized boolean stopThreads() {
     boolean wasRunning = !isStopped;
     isStopped = true;
+    log.cancelSpaceWaits();
     threads.forEach(LockSupport::unpark);
     return wasRunning;
   }

@@ -4,7 +4,6 @@ import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.Verifier;
 import io.tandemlog.storage.disk.OperationMonitor.Operation;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,11 +34,7 @@ final class MonitoredStore implements KeyValueStore {
     if (runningWrites.isEmpty()) {
       return;
     }
-    long tableBytes = 0;
-    File[] tables = path.toFile().listFiles((_, name) -> name.endsWith(".sst"));
-    for (File table : tables == null ? new File[0] : tables) {
-      tableBytes += table.length();
-    }
+    long tableBytes = RocksStore.sumTableFileBytes(path);
     if (tableBytes != sampledTableBytes) {
       sampledTableBytes = tableBytes;
       runningWrites.forEach(Operation::recordProgress);
@@ -76,6 +71,13 @@ final class MonitoredStore implements KeyValueStore {
   @Override
   public Future<?> startCompaction() {
     return store.startCompaction();
+  }
+
+  @Override
+  public long estimateBytes(byte[] startKey, byte[] endKey) {
+    try (var _ = monitor.startOperation()) {
+      return store.estimateBytes(startKey, endKey);
+    }
   }
 
   @Override

@@ -49,7 +49,10 @@ record ParityFile(Path dataPath, Path path) {
    */
   private record Patches(long length, NavigableMap<Long, byte[]> sectors) {}
 
-  /** Covers the present data, unless cancelled. It is not synced, because it can be recomputed. */
+  /**
+   * Covers the present data, unless cancelled. The content is durable before it gets its name,
+   * because an existing parity file is not computed again.
+   */
   void writeParity(BooleanSupplier isCancelled) throws IOException {
     long length = Files.size(dataPath);
     Path temporaryPath = getTemporaryPath();
@@ -81,6 +84,7 @@ record ParityFile(Path dataPath, Path path) {
       }
       output.writeInt((int) checksum.getValue());
       output.flush();
+      FileTrees.syncPath(temporaryPath);
       Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryPath);

@@ -4,7 +4,10 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.StoreDamageException;
 import io.tandemlog.storage.Verifier;
+import io.tandemlog.storage.file.DiskFullException;
 import io.tandemlog.storage.file.RedundantFile;
+import io.tandemlog.storage.file.SpaceWaiter;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,10 +33,12 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -136,7 +141,7 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
   public void write(Consumer<Batch> writer) {
     EncodedBatch changes = new EncodedBatch();
     writer.accept(changes);
-    runOperation(
+    runWrite(
         () -> {
           try (WriteBatch batch = new WriteBatch(changes.toByteArray())) {
             database.write(writeOptions, batch);
@@ -147,10 +152,13 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void flush() {
-    runOperation(
+    runWrite(
         () -> {
           long sequence = database.getLatestSequenceNumber();
-          try (FlushOptions flushOptions = new FlushOptions()) {
+          try (WriteBatch emptyBatch = new WriteBatch();
+              FlushOptions flushOptions = new FlushOptions()) {
+            // Fails until RocksDB has resumed, which each flush request would delay by a second.
+            database.write(writeOptions, emptyBatch);
             database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
           }
           advanceFlushMark(sequence);
@@ -164,6 +172,21 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
     FutureTask<Boolean> compaction = new FutureTask<>(() -> runOperation(this::compactTables));
     Thread.ofPlatform().name("store-compaction").daemon().start(compaction);
     return compaction;
+  }
+
+  @Override
+  public long estimateBytes(byte[] startKey, byte[] endKey) {
+    return runOperation(
+        () -> {
+          try (Slice start = new Slice(startKey);
+              Slice end = new Slice(endKey)) {
+            return database
+                .getApproximateSizes(
+                    List.of(new Range(start, end)),
+                    SizeApproximationFlag.INCLUDE_FILES,
+                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+          }
+        });
   }
 
   @Override
@@ -227,6 +250,12 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
         parity.repairTables(message);
       }
     }
+  }
+
+  /** Returns the size of all tables in {@code path}, including those that are being written. */
+  static long sumTableFileBytes(Path path) {
+    File[] tables = path.toFile().listFiles((_, name) -> name.endsWith(".sst"));
+    return tables == null ? 0 : Stream.of(tables).mapToLong(File::length).sum();
   }
 
   long getFileBytes() {
@@ -377,6 +406,14 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
     return this.<byte @Nullable []>retryAfterRepair(() -> database.get(view, key));
   }
 
+  /**
+   * After a flush without space, RocksDB keeps its memtables and refuses writes, until it has found
+   * space and repeated that flush. A repair must fail instead, because no node is serving then.
+   */
+  private void runWrite(Operation<Boolean> write) {
+    SpaceWaiter.writeWhenPossible(() -> runOperation(write), () -> mode != Mode.OPEN);
+  }
+
   private <T extends @Nullable Object> T runOperation(Operation<T> operation) {
     // tryReadLock does not queue behind a waiting close, so a scan's visitor may call the store.
     long stamp = closeLock.tryReadLock();
@@ -399,8 +436,11 @@ final class RocksStore implements KeyValueStore, AutoCloseable {
     if (isDamage(cause)) {
       return new StoreDamageException("the store in " + path + " is damaged: " + detail, cause);
     }
-    return new UncheckedIOException(
-        "the store in " + path + " failed: " + detail, new IOException(cause));
+    String message = "the store in " + path + " failed: " + detail;
+    Status status = cause.getStatus();
+    return status != null && status.getSubCode() == Status.SubCode.NoSpace
+        ? new DiskFullException(message, new IOException(cause))
+        : new UncheckedIOException(message, new IOException(cause));
   }
 
   private static boolean isDamage(RocksDBException failure) {

@@ -75,7 +75,8 @@ public final class ReserveFiles {
     }
   }
 
-  private void releaseFiles(int retainedCount) {
+  /** Deletes files down to {@code retainedCount}, while the disk is full. */
+  void releaseFiles(int retainedCount) {
     while (fileCount > retainedCount && directory.getFreeBytes() < minFreeBytes) {
       String name = getFileName(--fileCount);
       LOGGER.warn("The disk is full, so the node frees the space of its file {}", name);

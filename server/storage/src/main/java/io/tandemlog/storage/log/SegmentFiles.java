@@ -3,10 +3,13 @@ package io.tandemlog.storage.log;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
+import io.tandemlog.storage.SpaceLedger;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.file.BlockDirectory;
 import io.tandemlog.storage.file.BlockFile;
+import io.tandemlog.storage.file.DiskFullException;
 import io.tandemlog.storage.file.RedundantFile;
+import io.tandemlog.storage.file.SpaceWaiter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -38,6 +41,7 @@ final class SegmentFiles {
   private final StorageSettings settings;
   private final RedundantFile manifestFile;
   private final ReserveFiles reserveFiles;
+  private final SpaceLedger ledger;
 
   /** Released files, which keep their old names until they are reused. */
   private final ArrayDeque<String> pool = new ArrayDeque<>();
@@ -48,7 +52,11 @@ final class SegmentFiles {
   private volatile Manifest manifest;
   private volatile long unallocatedBytes;
   private volatile long writableBytes;
-  private volatile long foreignReserveBytes;
+
+  /** The size of the pooled files and the reserve files. */
+  private volatile long deletableBytes;
+
+  private volatile boolean isStopping;
   private volatile boolean isClosed;
   private @Nullable UncheckedIOException changeFailure;
   private boolean isNearlyFull;
@@ -62,6 +70,8 @@ final class SegmentFiles {
         RedundantFile.open(directory, Manifest.FILE_NAME, getMaxManifestBytes(directory));
     this.manifest = Manifest.decode(manifestFile.getValue());
     this.reserveFiles = new ReserveFiles(directory, settings);
+    this.ledger =
+        new SpaceLedger(settings.reserveBytes(), () -> directory.getFreeBytes() + deletableBytes);
   }
 
   static void createManifest(BlockDirectory directory, int segmentBytes, long salt) {
@@ -97,8 +107,8 @@ final class SegmentFiles {
     return writableBytes;
   }
 
-  void setForeignReserveBytes(long bytes) {
-    foreignReserveBytes = bytes;
+  SpaceLedger getSpaceLedger() {
+    return ledger;
   }
 
   long getAllocatedBytes() {
@@ -106,10 +116,25 @@ final class SegmentFiles {
     return current.countSegments() * current.segmentBytes();
   }
 
-  /** Makes sure that the segments below {@code position} exist durably. */
+  /** Makes sure that the segments below {@code position} exist durably. Waits on a full disk. */
   void allocateUpTo(long position) {
     while (manifest.getAllocatedEnd() < position) {
+      SpaceWaiter.writeWhenPossible(() -> addNeededSegment(position), () -> isStopping);
+    }
+  }
+
+  /** Ends the waits of {@link #allocateUpTo}, which then fail. */
+  void cancelSpaceWaits() {
+    isStopping = true;
+  }
+
+  private synchronized void addNeededSegment(long position) {
+    try {
       addSegments(position, /* maxCount= */ 1);
+    } catch (DiskFullException e) {
+      // A node that waits does not start again, so its log needs the files for a start now.
+      reserveFiles.releaseFiles(/* retainedCount= */ 0);
+      throw e;
     }
   }
 
@@ -217,6 +242,8 @@ final class SegmentFiles {
       reserveFiles.refill();
     }
     long pooledBytes = (long) pool.size() * manifest.segmentBytes();
+    deletableBytes = pooledBytes + reserveFiles.getAllocatedBytes();
+    ledger.sampleFreeSpace();
     long quotaBytes = Math.max(0, settings.maxLogBytes() - getAllocatedBytes());
     unallocatedBytes = Math.min(quotaBytes, getAvailableBytes() + pooledBytes);
     writableBytes =
@@ -293,6 +320,8 @@ final class SegmentFiles {
     }
     try {
       change.run();
+    } catch (DiskFullException e) {
+      throw e;
     } catch (UncheckedIOException e) {
       changeFailure = e;
       throw e;
@@ -301,7 +330,8 @@ final class SegmentFiles {
 
   private long getAvailableBytes() {
     return Math.max(
-        0, directory.getFreeBytes() + reserveFiles.getAllocatedBytes() - foreignReserveBytes);
+        0,
+        directory.getFreeBytes() + reserveFiles.getAllocatedBytes() - ledger.getCompactionBytes());
   }
 
   private void checkOpen() {

@@ -5,9 +5,11 @@ import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DiskUsage;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceLedger;
 import io.tandemlog.storage.StorageSettings;
 import io.tandemlog.storage.Verifier;
 import io.tandemlog.storage.file.BlockDirectory;
+import io.tandemlog.storage.file.DiskFullException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableSet;
@@ -294,13 +296,22 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   public void prepareSegment() {
     // On a full disk, retention may still free space before the writer needs the segment.
     if (needsSegment() && files.hasSpaceForSegment()) {
-      files.addSegments(writtenPosition + getLookaheadBytes(), MAX_LOOKAHEAD_SEGMENTS + 1);
+      try {
+        files.addSegments(writtenPosition + getLookaheadBytes(), MAX_LOOKAHEAD_SEGMENTS + 1);
+      } catch (DiskFullException _) {
+        // Another program has taken the space since the check. The writer allocates what it needs.
+      }
     }
   }
 
-  /** Sets the free space that other files on the disk may need, from the next sample on. */
-  public void setForeignReserveBytes(long bytes) {
-    files.setForeignReserveBytes(bytes);
+  /** Makes a write that waits for a segment on a full disk fail, now or later. */
+  public void cancelSpaceWaits() {
+    files.cancelSpaceWaits();
+  }
+
+  @Override
+  public SpaceLedger getSpaceLedger() {
+    return files.getSpaceLedger();
   }
 
   /** Samples the free space, which other files on the disk also change. */

@@ -65,7 +65,9 @@ class SegmentRecyclingTest {
     assertThat(fixture.directory.listFiles()).containsKey("0000000000000000.segment");
     assertThat(fixture.log.isNearlyFull()).isFalse();
 
-    fixture.log.setForeignReserveBytes(fixture.directory.getFreeBytes());
+    long compactionBytes = fixture.directory.getFreeBytes();
+    fixture.log.getSpaceLedger().setCompactionSampler(() -> compactionBytes);
+    fixture.log.getSpaceLedger().sampleSpace();
     fixture.log.refreshFreeSpace();
     assertThat(fixture.directory.listFiles()).doesNotContainKey("0000000000000000.segment");
     assertThat(fixture.log.isNearlyFull()).isTrue();

@@ -119,6 +119,13 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   @Override
+  public synchronized long estimateBytes(byte[] startKey, byte[] endKey) {
+    return selectRange(entries, startKey, endKey).entrySet().stream()
+        .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
+        .sum();
+  }
+
+  @Override
   public synchronized void backUpRange(byte[] startKey, byte[] endKey) {
     checkIntact(startKey, endKey);
     backup = new TreeMap<>(entries.subMap(startKey, endKey));

@@ -81,6 +81,26 @@ class ErasureTest {
   }
 
   @Test
+  void stepIsAbandonedWhenAnotherProgramFillsTheDisk() {
+    startCluster(1, 1, 1);
+    appendMixedRecords(40);
+    cluster.waitFor(client.delete("secret"));
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(() -> scenario.getCount("cleaner.listed_moves") > 0, DEADLINE_NANOS))
+        .isTrue();
+
+    cluster.getNode(0).getDisk().setNearlyFull(true);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.getCount("cleaner.step_abandoned")).isPositive();
+    cluster.getNode(0).getDisk().setNearlyFull(false);
+    scenario.runFor(DEADLINE_NANOS / 3);
+    assertErased();
+  }
+
+  @Test
   void replicaThatHasMovedAwayIsErased() {
     startCluster(3, 3, 4);
     String[] streams =

@@ -58,6 +58,15 @@ class StreamChangesTest extends TwoPartitionFixture {
   }
 
   @Test
+  void deleteRemovesTheMetadata() {
+    scenario.commit(client, appendToAll("only", receiver).setMetadata(receiver, METADATA));
+
+    assertThat(cluster.waitFor(client.delete(receiver)).metadata()).isEqualTo(StreamMetadata.EMPTY);
+
+    assertThat(getState(receiver)).isEqualTo(new StreamState(1, 1, true, Map.of()));
+  }
+
+  @Test
   void closedStreamAcceptsEveryOtherChangeAndCanBeDeleted() {
     scenario.commit(client, appendToAll("only", receiver).close(receiver));
 

@@ -33,6 +33,9 @@ public final class SplitDriver {
   private static final int STALL_TICK_COUNT = 100;
   private static final int REPLAY_TICK_COUNT = 30;
 
+  /** The time in which running voters build their children, even if this node must free tables. */
+  private static final int MIN_SEALED_TICK_COUNT = 20;
+
   /** Tells the parent's leader that its sender has the tables of the children. */
   private static final MessageType<MessageType.Empty> SPLIT_READY =
       MessageType.ofEmpty(MessageId.SPLIT_READY, Lane.CONTROL);
@@ -54,6 +57,9 @@ public final class SplitDriver {
 
   /** For how many ticks in a row a child that has lost its tables here has had no leader. */
   private int lossTickCount;
+
+  /** For how many ticks this node has had both children of each sealed parent. */
+  private final Int2IntOpenHashMap sealedTickCounts = new Int2IntOpenHashMap();
 
   private record Member(int groupId, int nodeId) {}
 
@@ -119,6 +125,7 @@ public final class SplitDriver {
       } else if (split != null) {
         remover.checkReplica(status);
         leaderlessTickCounts.remove(status.groupId());
+        sealedTickCounts.remove(status.groupId());
       }
     }
     replayAncestors(partitions);
@@ -166,6 +173,10 @@ public final class SplitDriver {
       leaderlessTickCounts.remove(parent.groupId());
     }
     boolean isStalled = leaderlessTickCounts.addTo(parent.groupId(), 1) >= STALL_TICK_COUNT;
+    // The parent's index keeps the records that the children delete.
+    isStalled |=
+        sealedTickCounts.addTo(parent.groupId(), 1) >= MIN_SEALED_TICK_COUNT
+            && splits.mustFreeTables();
     List<Integer> voterIds = parent.configuration().voters();
     if (!voterIds.isEmpty()) {
       reporter.accept(new SplitReport(parent.groupId(), voterIds, isStalled));
@@ -182,7 +193,7 @@ public final class SplitDriver {
       if (nodeId != view.getLocalNodeId() && !status.isFollowerCaughtUp(nodeId)) {
         return "the replica on node " + nodeId + " to catch up";
       } else if (!readyNanos.containsKey(new Member(status.groupId(), nodeId))) {
-        return "node " + nodeId + " to copy the index";
+        return "node " + nodeId + " to copy the index, which needs free disk space";
       }
     }
     return null;

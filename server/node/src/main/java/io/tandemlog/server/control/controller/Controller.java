@@ -11,6 +11,7 @@ import io.tandemlog.server.control.placement.NodeHealth;
 import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.HashRule;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.PartitionSplit;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.security.TokenRecord;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Controller implements StateMachine {
   private static final int MAX_PENDING_EDITS = 4096;
+  private static final long SLOW_SPLIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Replica replica;
   private final Environment environment;
@@ -44,6 +47,9 @@ public final class Controller implements StateMachine {
    * By the parent of a pending split, the nodes that have sent this leader a {@link SplitReport}.
    */
   private final Map<Integer, IntSet> splitReporterIds = new HashMap<>();
+
+  /** By the parent of a pending split, when this node has first planned beside it. */
+  private final Map<Integer, Long> splitStartNanos = new HashMap<>();
 
   private ClusterMetadata metadata;
   private boolean isLeader;
@@ -224,7 +230,7 @@ public final class Controller implements StateMachine {
             metadata,
             isLogUnchecked || known.version() > metadata.version() ? known : null,
             List.copyOf(pendingEdits.values()),
-            HealthSnapshot.copyOf(environment, metadata));
+            HealthSnapshot.copyOf(environment, metadata, findSlowSplits()));
     if (!isConverged(inputs)) {
       pendingEdits.clear();
       startPlan(inputs);
@@ -240,6 +246,7 @@ public final class Controller implements StateMachine {
     }
     metadata = next;
     splitReporterIds.keySet().removeIf(id -> !next.containsGroup(id));
+    splitStartNanos.keySet().removeIf(id -> !next.containsGroup(id));
     isProposalOutstanding = false;
     environment.onCommitted(metadata, isLeader);
     return true;
@@ -281,6 +288,18 @@ public final class Controller implements StateMachine {
     }
   }
 
+  private IntSet findSlowSplits() {
+    long nowNanos = environment.getLoop().getNanos();
+    IntSet parentIds = new IntArraySet();
+    for (PartitionSplit split : metadata.partitions().listPendingSplits()) {
+      long startNanos = splitStartNanos.computeIfAbsent(split.parentId(), _ -> nowNanos);
+      if (nowNanos - startNanos >= SLOW_SPLIT_NANOS) {
+        parentIds.add(split.parentId());
+      }
+    }
+    return parentIds;
+  }
+
   private boolean isConverged(Plan.Inputs inputs) {
     return convergedInputs != null
         && inputs.known() == null
@@ -308,7 +327,7 @@ public final class Controller implements StateMachine {
   }
 
   private void proposePlan(Plan.Inputs inputs, Plan plan) {
-    HealthSnapshot health = HealthSnapshot.copyOf(environment, metadata);
+    HealthSnapshot health = HealthSnapshot.copyOf(environment, metadata, findSlowSplits());
     byte[] delta = plan.getDelta(health);
     if (delta != null) {
       proposeDelta(delta);

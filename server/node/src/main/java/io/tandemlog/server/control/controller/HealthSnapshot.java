@@ -8,9 +8,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 
 /** A copy of the nodes' and groups' health that a worker may read. Its sets never change. */
-record HealthSnapshot(BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, IntSet ledGroupIds)
+record HealthSnapshot(
+    BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, IntSet ledGroupIds, IntSet slowSplitIds)
     implements NodeHealth {
-  static HealthSnapshot copyOf(NodeHealth health, ClusterMetadata metadata) {
+  static HealthSnapshot copyOf(NodeHealth health, ClusterMetadata metadata, IntSet slowSplitIds) {
     BitSet upIds = new BitSet();
     BitSet lostIds = new BitSet();
     BitSet nearlyFullIds = new BitSet();
@@ -22,7 +23,7 @@ record HealthSnapshot(BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, IntSet
     IntSet ledGroupIds =
         IntOpenHashSet.toSet(
             metadata.placements().stream().mapToInt(Placement::groupId).filter(health::hasLeader));
-    return new HealthSnapshot(upIds, lostIds, nearlyFullIds, ledGroupIds);
+    return new HealthSnapshot(upIds, lostIds, nearlyFullIds, ledGroupIds, slowSplitIds);
   }
 
   @Override
@@ -43,5 +44,10 @@ record HealthSnapshot(BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, IntSet
   @Override
   public boolean hasLeader(int groupId) {
     return ledGroupIds.contains(groupId);
+  }
+
+  @Override
+  public boolean isSplitSlow(int parentId) {
+    return slowSplitIds.contains(parentId);
   }
 }

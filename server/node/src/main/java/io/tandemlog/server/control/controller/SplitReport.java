@@ -17,8 +17,8 @@ import java.util.List;
  *
  * @param voterIds those of the sealed parent, or none if the sender's metadata lacks the split, so
  *     that it has built no children
- * @param isParentStalled whether only the children have had leaders for a while, so that no voter
- *     can catch up in the parent
+ * @param isParentStalled whether the sender cannot wait for other voters to catch up in the parent:
+ *     only the children have had leaders for a while, or it must free the parent's records
  */
 public record SplitReport(int parentId, List<Integer> voterIds, boolean isParentStalled) {
   static final MessageType<SplitReport> TYPE =

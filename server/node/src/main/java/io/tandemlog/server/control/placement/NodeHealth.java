@@ -16,4 +16,9 @@ public interface NodeHealth {
   default boolean hasLeader(int groupId) {
     return true;
   }
+
+  /** Returns whether the partition's split has been pending for longer than most splits take. */
+  default boolean isSplitSlow(int parentId) {
+    return false;
+  }
 }

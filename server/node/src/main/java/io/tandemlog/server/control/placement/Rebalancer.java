@@ -125,12 +125,17 @@ public final class Rebalancer {
     GrowthState growth = editor.getResult().growth();
     List<NodeRecord> ringNodes = listRingNodes();
     if (!growth.isRestoringRing() || ringNodes.isEmpty()) {
-      SplitPlanner.startSplits(editor, readyIds.cardinality(), this::isSettled);
+      SplitPlanner.startSplits(
+          editor,
+          readyIds.cardinality(),
+          placement -> isSettled(placement) && canSplitSoon(placement));
       ClusterMetadata metadata = editor.getResult();
-      if (metadata.partitions().listPendingSplits().stream()
-          .anyMatch(
-              split ->
-                  metadata.getPlacement(split.parentId()).streamHosts().allMatch(health::isUp))) {
+      List<Placement> parents =
+          metadata.partitions().listPendingSplits().stream()
+              .map(split -> metadata.getPlacement(split.parentId()))
+              .filter(placement -> placement.streamHosts().allMatch(health::isUp))
+              .toList();
+      if (!parents.isEmpty() && parents.stream().allMatch(this::canSplitSoon)) {
         return true;
       }
     }
@@ -149,6 +154,12 @@ public final class Rebalancer {
     editor.setGrowth(growth.withRestoringRing());
     ring.getGoals().forEach(this::moveTowards);
     return true;
+  }
+
+  /** Otherwise the split may wait for the space that only moves can free. */
+  private boolean canSplitSoon(Placement placement) {
+    return !health.isSplitSlow(placement.groupId())
+        && placement.streamHosts().noneMatch(health::isDiskNearlyFull);
   }
 
   /** Once the replica counts are even, decides whether the replica sets are too many. */

@@ -29,7 +29,7 @@ final class SplitPlanner {
   /**
    * Starts the splits that are due for {@code nodeCount} nodes.
    *
-   * @param isSettled whether a partition has a leader, all its nodes, and no move
+   * @param isSettled whether a partition has a leader, all its nodes, disk space, and no move
    */
   static void startSplits(MetadataEditor editor, int nodeCount, Predicate<Placement> isSettled) {
     ClusterMetadata metadata = editor.getResult();

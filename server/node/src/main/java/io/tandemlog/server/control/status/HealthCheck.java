@@ -339,7 +339,8 @@ final class HealthCheck {
       return Problem.ofUnavailable(
           "a leader that refuses writes (starting, stopping or cut off)", CHECK_NODE_STEP);
     } else if (report.isDiskStalled()) {
-      return Problem.ofDegraded("a stalled disk", "check or replace the device");
+      return Problem.ofDegraded(
+          "a stalled disk", "free space on it if it is full, or else check or replace the device");
     } else if (report.delay().isExcessive()) {
       return Problem.ofDegraded(
           "a delay that is too long for elections", "check the CPU, the network and the disk");

@@ -41,7 +41,8 @@ public record StreamAttributes(
 
   /** Omits metadata that is longer than {@code maxMetadataBytes}. */
   public static StreamAttributes readFields(StreamValue value, int maxMetadataBytes) {
-    int metadataBytes = value.getMetadata().size();
+    // Up to release 0.3.0, a delete kept the metadata.
+    int metadataBytes = value.getIsDeleted() ? 0 : value.getMetadata().size();
     var attributes =
         new StreamAttributes(
             value.getHistoryVersion(),
@@ -55,7 +56,9 @@ public record StreamAttributes(
   }
 
   public static StreamMetadata decodeMetadata(StreamValue value) {
-    return StreamMetadata.decode(value.getMetadata().toByteArray());
+    return value.getIsDeleted()
+        ? StreamMetadata.EMPTY
+        : StreamMetadata.decode(value.getMetadata().toByteArray());
   }
 
   /** If the metadata is omitted, {@code value} keeps its own, which must be the stored one. */
@@ -135,8 +138,8 @@ public record StreamAttributes(
         historyVersion,
         true,
         closeVersion,
-        metadata,
-        metadataBytes,
+        StreamMetadata.EMPTY,
+        (short) 0,
         startOffset,
         activityTimestamp);
   }

@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.SharedLog;
@@ -49,6 +50,7 @@ public final class Cleaner {
   private final LogReleaser releaser;
   private final SpaceForecast forecast;
   private final Eraser eraser;
+  private final StoreCompactor compactor;
   private @Nullable ErasureRequest erasureRequest;
 
   /** Space below this position may be free. Runs repeat until recovery no longer needs it. */
@@ -100,6 +102,12 @@ public final class Cleaner {
     /** Returns how often a split has copied the tables of a partition on this node. */
     long getTableCopyCount();
 
+    /** Returns whether the store has tables of both a partition and its descendant. Blocks. */
+    boolean hasOverlappingTables(SplitTable splits);
+
+    /** While {@code isErasing}, splits give up their copies of tables and their sealed parents. */
+    void setErasing(boolean isErasing);
+
     /** Starts a checkpoint of every group, which raises the lowest needed position. */
     void checkpointNode(Runnable onDurable);
   }
@@ -128,11 +136,13 @@ public final class Cleaner {
             releaser,
             LOOKAHEAD_INTERVAL_COUNT * intervalNanos,
             context.loop().getNanos());
+    compactor = new StoreCompactor(context);
     eraser =
         new Eraser(
             context,
-            logOwner.getCountingStore(),
+            logOwner,
             releaser,
+            compactor,
             settings,
             (census, onFinished) -> erasureRequest = new ErasureRequest(census, onFinished));
   }
@@ -156,6 +166,7 @@ public final class Cleaner {
       searchStoredTrim(new TrimSearch(context.store()));
     }
     scheduleCheck();
+    compactor.start();
   }
 
   /** Notes garbage if any stream is trimmed. */

@@ -270,6 +270,7 @@ final class CleanerRun {
             mover,
             maxBatchBytes,
             ranges -> {
+              needsRepeat |= ranges.isEmpty();
               forecast.recordCopies(steps.get(stepIndex).liveBytes());
               ranges.forEach(range -> unreleasedRanges.addRange(range.start(), range.end()));
               Runnable nextStep = () -> runStep(steps, plan, stepIndex + 1);

@@ -4,17 +4,15 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.NodeLoop;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.kernel.SplitTable;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Removes deleted records from a node's disk within a deadline. A round starts half of the deadline
@@ -22,8 +20,6 @@ import org.slf4j.LoggerFactory;
  * segment of the log that it had then holds anything but indexed records. Runs on loop 0.
  */
 final class Eraser {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Eraser.class);
-
   /** A deletion and a round each wait for a few checks of the cleaner. */
   private static final int EARLY_START_INTERVAL_COUNT = 4;
 
@@ -38,9 +34,12 @@ final class Eraser {
   private final NodeLoop loop;
   private final SharedLog log;
   private final CountingStore store;
+  private final Cleaner.LogOwner logOwner;
   private final LogReleaser releaser;
+  private final StoreCompactor compactor;
   private final long deadlineNanos;
   private final long startDelayNanos;
+  private final long intervalNanos;
   private final RunStarter runStarter;
   private final Age erasingAge = new Age();
   private final Age waitingAge = new Age();
@@ -49,6 +48,7 @@ final class Eraser {
   private long endPosition;
 
   private boolean isAttemptRunning;
+  private boolean hadOverlappingTables;
   private long roundStartNanos;
   private long nextAttemptNanos;
 
@@ -84,19 +84,22 @@ final class Eraser {
 
   Eraser(
       LoopContext context,
-      CountingStore store,
+      Cleaner.LogOwner logOwner,
       LogReleaser releaser,
+      StoreCompactor compactor,
       Cleaner.Settings settings,
       RunStarter runStarter) {
     this.context = context;
-    this.store = store;
+    this.logOwner = logOwner;
+    this.compactor = compactor;
+    store = logOwner.getCountingStore();
     this.releaser = releaser;
     this.runStarter = runStarter;
     loop = context.loop();
     log = context.log();
     deadlineNanos = settings.eraseDeadlineNanos();
-    startDelayNanos =
-        Math.max(0, deadlineNanos / 2 - EARLY_START_INTERVAL_COUNT * settings.intervalNanos());
+    intervalNanos = settings.intervalNanos();
+    startDelayNanos = Math.max(0, deadlineNanos / 2 - EARLY_START_INTERVAL_COUNT * intervalNanos);
   }
 
   /** Returns how long ago the oldest record that may still be on the disk was deleted, or -1. */
@@ -141,7 +144,8 @@ final class Eraser {
   /** Only a complete segment can be released, and an idle node would never complete it. */
   private void fillLastSegment() {
     if (log.getSyncedPosition() >= endPosition || log.isReserveLow()) {
-      countRecords();
+      logOwner.setErasing(true);
+      awaitDistinctTables();
       return;
     }
     int fillerBytes = Math.min(FILLER_BYTES, log.getSegmentBytes() / FILLERS_PER_SYNC);
@@ -156,6 +160,32 @@ final class Eraser {
     }
     log.requestSync();
     loop.schedule(POLL_NANOS, this::fillLastSegment);
+  }
+
+  /**
+   * While a split has the tables of a parent and its children, the index counts records twice, and
+   * a sealed parent still lists those that the children have deleted. Splits give way to the
+   * attempt. If one cannot, the attempt frees what it can, and does not finish the round.
+   */
+  private void awaitDistinctTables() {
+    checkOverlap(
+        hasOverlap -> {
+          hadOverlappingTables = hasOverlap;
+          if (hasOverlap && !isLate()) {
+            loop.schedule(intervalNanos, this::awaitDistinctTables);
+          } else {
+            countRecords();
+          }
+        });
+  }
+
+  private void checkOverlap(Consumer<Boolean> onChecked) {
+    SplitTable splits = context.cluster().getPartitions().getSplits();
+    loop.runBlocking(Priority.MAINTENANCE, () -> logOwner.hasOverlappingTables(splits), onChecked);
+  }
+
+  private boolean isLate() {
+    return getPendingNanos() >= deadlineNanos / 4 * 3;
   }
 
   private void countRecords() {
@@ -178,17 +208,32 @@ final class Eraser {
       countRecords();
       return;
     }
+    checkOverlap(
+        hasOverlap -> {
+          logOwner.setErasing(false);
+          finishAttempt(result.segmentsToErase(), !hadOverlappingTables && !hasOverlap);
+        });
+  }
+
+  private void finishAttempt(List<Long> selectedSegments, boolean isSelectionExact) {
     // Lagging replicas and exports get three quarters of the deadline, and then start again.
     releaser.releasePinnedRanges(
-        getPendingNanos() >= deadlineNanos / 4 * 3 ? endPosition : 0,
+        isLate() ? endPosition : 0,
         () -> {
-          boolean isComplete = !hasStoredSegment(result.segmentsToErase());
+          boolean isComplete = isSelectionExact && !hasStoredSegment(selectedSegments);
           runParts(log.openEraser(), isComplete ? this::compactStore : this::scheduleRetry);
         });
   }
 
   private void compactStore() {
-    loop.runBlocking(Priority.MAINTENANCE, store::startCompaction, this::awaitCompaction);
+    compactor.compactStore(
+        isCompacted -> {
+          if (isCompacted) {
+            changeTimes(DeletionTimes::withFinishedRound, this::finishRound);
+          } else {
+            scheduleRetry();
+          }
+        });
   }
 
   private boolean hasStoredSegment(List<Long> segments) {
@@ -196,18 +241,6 @@ final class Eraser {
     long segmentBytes = log.getSegmentBytes();
     return segments.stream()
         .anyMatch(segment -> ranges.overlaps(segment * segmentBytes, (segment + 1) * segmentBytes));
-  }
-
-  private void awaitCompaction(Future<?> compaction) {
-    if (!compaction.isDone()) {
-      loop.schedule(POLL_NANOS, () -> awaitCompaction(compaction));
-    } else if (compaction.state() == Future.State.FAILED) {
-      LOGGER.warn(
-          "The erasure could not compact the store: {}", compaction.exceptionNow().toString());
-      scheduleRetry();
-    } else {
-      changeTimes(DeletionTimes::withFinishedRound, this::finishRound);
-    }
   }
 
   private void scheduleRetry() {

@@ -29,6 +29,9 @@ final class SegmentCompaction {
   /** Copies share a frame of the log, whose 13 bytes would add an eighth to a record of 100. */
   private static final int MAX_FRAME_BYTES = 16 << 10;
 
+  /** A step is abandoned unless its copies leave a quarter of the free space. */
+  private static final int FREE_BYTES_PER_UNUSED_BYTE = 4;
+
   private final LoopContext context;
   private final MovePlan.StepMoves moves;
   private final CleanerReader reader;
@@ -43,7 +46,11 @@ final class SegmentCompaction {
   private final RecordMover mover;
   private long batchBytes;
 
+  /** An estimate of what the step has yet to copy. */
+  private long remainingBytes;
+
   private boolean hasCopiedRecords;
+  private boolean isAbandoned;
 
   private static final class Copy {
     final RecordMove move;
@@ -58,7 +65,7 @@ final class SegmentCompaction {
 
   /**
    * {@code onDone} gets the ranges to which the store no longer refers after {@code mover}'s
-   * commit.
+   * commit, or none if the disk has no space for the copies.
    */
   SegmentCompaction(
       LoopContext context,
@@ -74,6 +81,7 @@ final class SegmentCompaction {
     this.maxBatchBytes = maxBatchBytes;
     this.onDone = onDone;
     this.mover = mover;
+    remainingBytes = step.liveBytes();
     compactedRanges = LogRanges.copyOf(step.ranges());
   }
 
@@ -170,7 +178,10 @@ final class SegmentCompaction {
   }
 
   private void finishBatch() {
-    if (mover.getHeapBytes() >= maxBatchBytes) {
+    if (isAbandoned) {
+      context.counters().increment("cleaner.step_abandoned");
+      onDone.accept(List.of());
+    } else if (mover.getHeapBytes() >= maxBatchBytes) {
       mover.commit(this::moveNextBatch);
     } else {
       moveNextBatch();
@@ -184,11 +195,21 @@ final class SegmentCompaction {
       if (batch.element().bytes == null) {
         RecordLocation source = batch.remove().move.source();
         compactedRanges.removeRange(source.position(), source.position() + source.length());
+      } else if (!hasSpaceForStep(batch.element().move.source().length())) {
+        isAbandoned = true;
+        batch.clear();
       } else {
         hasBufferSpace = appendFrame();
       }
     }
     return !batch.isEmpty();
+  }
+
+  /** A step frees nothing before its end, and another program may have filled the disk. */
+  private boolean hasSpaceForStep(int nextRecordBytes) {
+    long freeBytes = context.log().getFreeBytes();
+    return Math.max(remainingBytes, nextRecordBytes)
+        <= freeBytes - freeBytes / FREE_BYTES_PER_UNUSED_BYTE;
   }
 
   /** Appends at least the batch's first copy, unless the log's buffer is full. */
@@ -214,6 +235,7 @@ final class SegmentCompaction {
       return false;
     }
     hasCopiedRecords = true;
+    remainingBytes -= frameBytes;
     // The finished read jobs may still refer to the copies.
     frameMoves.forEach(_ -> batch.remove().bytes = null);
     return true;

@@ -116,6 +116,15 @@ public final class StreamHistory {
     recordTimestamp(timestamp);
     recentTrims.removeStream(stream);
     removals.addChange(stream, timestamp, new Removal(true, stream.getStartOffset()), VALUE_BYTES);
+    if (!stream.hasOmittedMetadata() && stream.getMetadata().isEmpty()) {
+      return;
+    } else if (!isRecordingValues()) {
+      values.omitChange(timestamp);
+    } else if (stream.hasOmittedMetadata()) {
+      values.omitChange(stream, timestamp);
+    } else {
+      addValues(stream, timestamp, List.of(), /* replacesMetadata= */ true);
+    }
   }
 
   /** Called before {@code stream} expires. */

@@ -34,24 +34,29 @@ public final class IndexBuilder {
             .filter(candidate -> !candidate.isBuiltFor(policy))
             .max(Comparator.comparing(this::isLeader))
             .orElse(null);
-    if (index == null) {
+    if (index == null || !context.log().getSpaceLedger().admitCleanup(/* diskBytes= */ 0)) {
       context.loop().schedule(intervalNanos, this::runNextStep);
       return;
     }
     context
         .loop()
         .runInStoreOrder(
-            () ->
-                IndexBuildStep.advanceIndex(
-                        context.store(), index.partitionId, NameRange.listRanges(policy).keySet())
-                    && IdleIndex.advanceIndex(
-                        context.store(),
-                        index.partitionId,
-                        NameRange.listIdleRanges(policy).keySet()),
+            () -> advanceIndexes(index.partitionId, policy),
             isBuilt -> {
               index.onBuildStep(policy, isBuilt);
               runNextStep();
             });
+  }
+
+  /** Returns whether both indexes are built. Blocks. */
+  private boolean advanceIndexes(int partitionId, RetentionPolicy policy) {
+    boolean isBuilt =
+        IndexBuildStep.advanceIndex(
+                context.store(), partitionId, NameRange.listRanges(policy).keySet())
+            && IdleIndex.advanceIndex(
+                context.store(), partitionId, NameRange.listIdleRanges(policy).keySet());
+    context.log().getSpaceLedger().sampleFreeSpace();
+    return isBuilt;
   }
 
   private boolean isLeader(RetentionIndex index) {

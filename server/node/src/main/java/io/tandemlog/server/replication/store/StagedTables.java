@@ -4,6 +4,7 @@ import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +56,9 @@ public final class StagedTables {
   }
 
   /**
-   * Copies one page of staged entries from {@code startKey} on to the group's own tables, and
-   * returns the next start key. After the last page it ends the import, and returns null.
+   * Moves one page of staged entries from {@code startKey} on to the group's own tables, and
+   * returns the next start key. After the last page it ends the import, and returns null. The mark
+   * of {@link #isComplete} stays until then, so a restart moves the remaining pages.
    */
   public static byte @Nullable [] installPage(KeyValueStore store, int groupId, byte[] startKey) {
     byte[] nextKey =
@@ -68,6 +70,11 @@ public final class StagedTables {
             deleteTables(batch, groupId);
             ReplicationTables.deleteImportPosition(batch, groupId);
           });
+    } else {
+      byte[] tablesKey =
+          StoreKeys.getTableStart(getStagedId(groupId), StoreKeys.FIRST_STATE_MACHINE_TABLE);
+      byte[] movedKey = Arrays.compareUnsigned(startKey, tablesKey) < 0 ? tablesKey : startKey;
+      store.write(batch -> batch.deleteRange(movedKey, nextKey));
     }
     return nextKey;
   }

@@ -1,0 +1,11 @@
+# A power loss left empty parity files
+
+Real power losses showed it: `StoreParity` logged an `EOFException` on 49 of 49 starts.
+
+**Cause.** `ParityFile.writeParity` renamed its file without a sync, on the grounds that parity can be computed again. But a table whose parity file exists gets no new one until the scrubber has checked it.
+
+**Fix.** The content is synced before the rename. A lost rename only leaves the old file, or none.
+
+**Test.** None: the tests have no file system that drops unsynced writes under RocksDB's directory. The power losses were not repeated.
+
+**Cost.** One sync for each table and each change of the MANIFEST, on a background thread.

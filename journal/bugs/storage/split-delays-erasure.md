@@ -1,0 +1,13 @@
+# Deleted records outlasted the deadline beside a pending split
+
+The testers of splits and of storage found it (SP4 and ST3). A node died in the last step of a split. After twice the deadline the other two still had deleted records, and reported no pending erasure.
+
+**Cause.** The eraser compares each segment's bytes with the index's. A sealed parent still lists what its children have deleted. The children of an unsealed parent count every record twice, so a segment that is half deleted passed too.
+
+**Fix.** An attempt waits until the store has no tables of both a partition and its descendant, and does not finish its round if it has met any. Meanwhile the node deletes the children of unsealed parents, and asks the controller to retire sealed ones, with the flag that a leaderless parent already sets. If that has not worked after three quarters of the deadline, the attempt frees what it can, and the erasure becomes overdue.
+
+The reports suggested dropping the sealed parent's chunks on the node. That parent can still send a snapshot to the lagging voter, which would then lack records.
+
+**Tests.** `SplitSpaceTest`, `splits/sealed_parent_delays_erasure.py` and `storage/split_parent_keeps_deleted.py`.
+
+**Cost.** The voter that was down needs snapshots of the children. A split's copy starts again after each attempt, so under constant deletes it must take less than half of `erase-deadline`.
