@@ -2,6 +2,7 @@ package io.tandemlog.server.gateway.commit;
 
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.NodeLoop;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One loop's memory for the transactions that it holds or has in flight, shared equally among the
@@ -10,6 +11,14 @@ import io.tandemlog.server.kernel.NodeLoop;
 public final class CommitBudget {
   /** A client learns of a smaller window late, so the budget may be exceeded by this factor. */
   private static final int MAX_EXCESS_FACTOR = 4;
+
+  /** A transaction is large from this size, and from a quarter of the budget. */
+  private static final int MIN_LARGE_BYTES = 1 << 20;
+
+  /** About the time after which the leaders have forgotten the parts of an aborted transaction. */
+  private static final long LARGE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long LARGE_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   public final LatencyHistogram latencies = new LatencyHistogram();
   private final WindowSizer windowSizer;
@@ -22,9 +31,13 @@ public final class CommitBudget {
 
   private int connectionCount;
 
+  /** When a leader last refused a large transaction with OVERLOADED. */
+  private long largeRefusalNanos;
+
   public CommitBudget(long budgetBytes, long nowNanos) {
     windowSizer = new WindowSizer(budgetBytes, nowNanos);
     this.budgetBytes = budgetBytes;
+    largeRefusalNanos = nowNanos - LARGE_RECOVERY_NANOS;
     minWindowBytes = Math.min(budgetBytes, InFlightLimit.MIN_LIMIT_BYTES);
     updateShares(
         /* activeConnectionCount= */ 8, /* utilization= */ 0, /* nodeCount= */ 1, nowNanos);
@@ -89,6 +102,29 @@ public final class CommitBudget {
             || (usedBytes < maxBytes + Limits.MAX_FRAME_BYTES
                 && connectionBytes < minWindowBytes
                 && transactionBytes <= Math.max(minWindowBytes, budgetBytes / 8)));
+  }
+
+  /** Records that a leader has aborted a transaction with OVERLOADED. */
+  void recordLeaderOverload(int transactionBytes, long nowNanos) {
+    if (isLarge(transactionBytes)) {
+      largeRefusalNanos = nowNanos;
+    }
+  }
+
+  /**
+   * Returns whether a large transaction must wait, because leaders have refused one. Their budgets
+   * would otherwise stay full of different parts of transactions that other leaders abort. None is
+   * admitted during the backoff, and none above the budget during the recovery.
+   */
+  boolean isBackingOff(int transactionBytes, long nowNanos) {
+    long elapsedNanos = nowNanos - largeRefusalNanos;
+    return elapsedNanos < LARGE_RECOVERY_NANOS
+        && isLarge(transactionBytes)
+        && (elapsedNanos < LARGE_BACKOFF_NANOS || usedBytes >= budgetBytes);
+  }
+
+  private boolean isLarge(int transactionBytes) {
+    return transactionBytes >= Math.max(MIN_LARGE_BYTES, budgetBytes / 4);
   }
 
   /** A negative value releases bytes. */

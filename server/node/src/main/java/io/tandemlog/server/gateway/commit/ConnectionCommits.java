@@ -127,7 +127,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     int startIndex = body.readerIndex();
     try {
       if (frameBytes >= MIN_PRECHECKED_BYTES) {
-        checkBudget(frameBytes);
+        checkBudget(frameBytes, nowNanos);
       }
       frame.parseBody(clientId, sequence, body, access);
       frameBytes += frame.getSavedBytes();
@@ -150,7 +150,7 @@ public final class ConnectionCommits implements HeldCommits.Owner {
               nowNanos);
       checkRoutes(commit);
       checkDisks(commit);
-      checkBudget(chargedBytes);
+      checkBudget(chargedBytes, nowNanos);
       if (isFarAhead(frame.getSubmitMicros())) {
         checkClusterTimeConfirmed();
         context.counters().increment("commit.submit_time_ahead");
@@ -221,6 +221,9 @@ public final class ConnectionCommits implements HeldCommits.Owner {
       if (status == CommitStatus.ABORTED) {
         ErrorDetail reason = ErrorDetail.read(body.skipBytes(1));
         fullPartitions.onAbort(reason);
+        if (reason.code() == ErrorCode.OVERLOADED) {
+          budget.recordLeaderOverload(transaction.chargedBytes(), nowNanos);
+        }
         if (reason.code().isRetryable()) {
           scheduler.recordAbort(transaction, reason, nowNanos);
         } else {
@@ -392,8 +395,9 @@ public final class ConnectionCommits implements HeldCommits.Owner {
     return Math.max(1, (long) (windowBytes * ratio));
   }
 
-  private void checkBudget(int transactionBytes) throws InvalidRequestException {
-    if (!budget.canAdmitTransaction(usedBytes, transactionBytes)) {
+  private void checkBudget(int transactionBytes, long nowNanos) throws InvalidRequestException {
+    if (!budget.canAdmitTransaction(usedBytes, transactionBytes)
+        || budget.isBackingOff(transactionBytes, nowNanos)) {
       throw new InvalidRequestException(services.createOverloadError(WHOLE_GATEWAY));
     }
   }

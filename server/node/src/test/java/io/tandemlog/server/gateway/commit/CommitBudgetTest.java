@@ -42,6 +42,22 @@ class CommitBudgetTest {
     assertThat(runTicks(0.9, 2000, 100)).isEqualTo(BUDGET_BYTES);
   }
 
+  @Test
+  void onlyLargeTransactionsBackOffAfterALeaderHasRefusedOne() {
+    int largeBytes = (int) BUDGET_BYTES;
+    long secondNanos = TimeUnit.SECONDS.toNanos(1);
+    budget.recordLeaderOverload(COMMIT_BYTES, 0);
+    assertThat(budget.isBackingOff(largeBytes, 0)).isFalse();
+
+    budget.recordLeaderOverload(largeBytes, 0);
+    assertThat(budget.isBackingOff(COMMIT_BYTES, 0)).isFalse();
+    assertThat(budget.isBackingOff(largeBytes, 0)).isTrue();
+    assertThat(budget.isBackingOff(largeBytes, secondNanos)).isFalse();
+    budget.chargeBytes(largeBytes);
+    assertThat(budget.isBackingOff(largeBytes, secondNanos)).isTrue();
+    assertThat(budget.isBackingOff(largeBytes, 10 * secondNanos)).isFalse();
+  }
+
   /** Returns one connection's window after 2 s. {@code commitCount} is per tick of 100 ms. */
   private long runTicks(double utilization, int commitCount, long latencyMillis) {
     return runTicks(utilization, commitCount, latencyMillis, latencyMillis);
