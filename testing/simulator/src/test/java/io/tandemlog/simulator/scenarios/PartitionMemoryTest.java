@@ -244,8 +244,9 @@ class PartitionMemoryTest {
     int keyBytes = 240;
     List<String> keys = createNames("k".repeat(keyBytes), 4000);
     for (int index = 0; index < keys.size(); index += 100) {
-      keys.subList(index, index + 100)
-          .forEach(key -> client.commit(appendToAll("", "stream").idempotencyKey(key).build()));
+      for (String key : keys.subList(index, index + 100)) {
+        var _ = client.commit(appendToAll("", "stream").idempotencyKey(key).build());
+      }
       scenario.runFor(SECOND);
     }
 
