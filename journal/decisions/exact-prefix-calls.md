@@ -28,3 +28,7 @@ The first version failed every later page after any leader change. `RestoreTest.
 ## What remains
 
 A list of lags on a very large and very busy prefix can outlast the undo log's memory in all eight attempts. Recording only the first change of each stream after a known snapshot would bound that memory by the number of streams. It was not built.
+
+## Checks
+
+The simulator's `PrefixReadWorkload` counts tasks by reads, lags and paged listings. With the fix removed, `prefix-read-has-one-timestamp` failed within 5 seeds, and `later-page-is-exact` within 11. The cost in latency and in commit rate was not measured.

@@ -23,3 +23,9 @@ A client holds the timestamp and the digest as opaque bytes, so the three client
 ## A start at a time
 
 The tester suggested dropping a new stream's records from before the time in the client. A follow of one stream from a future time starts at the tail and drops nothing, so a new stream now simply starts at its first record.
+
+## Checks
+
+The simulator's `PrefixWorkload` now has every kind of start but an offset, and checks for silent and for false trims. With their fixes removed, `new-stream-ignores-start-time`, `watch-lists-start-offsets` and `watch-fixes-its-start` failed in seeds 169, 244 and 271. Only a scripted test detects `watch-reports-changed-history`.
+
+The first two versions of the workload missed `watch-fixes-its-start` in several hundred seeds. Its followers opened before the faults, and a returning partition's poll beats its first commit. One follower now starts when writes pile up, and loses announcements in a reconnect before it has opened.
