@@ -7,6 +7,7 @@ import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.internal.CleanableDirectBuffer;
+import io.netty.util.internal.PlatformDependent;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -28,14 +29,17 @@ final class StackAllocator extends AbstractByteBufAllocator {
   private final ByteBufAllocator pool;
   private final List<SizeClass> sizeClasses;
 
-  /** {@code maxBytes} bounds the initial capacities of all reused buffers. */
+  /**
+   * {@code maxBytes} bounds the initial capacities of all reused buffers. There are none unless the
+   * JVM lets Netty use {@code Unsafe}, which their class needs.
+   */
   StackAllocator(ByteBufAllocator pool, long maxBytes) {
     super(/* preferDirect= */ true);
     this.pool = pool;
+    long classBytes = PlatformDependent.hasUnsafe() ? maxBytes / SIZE_CLASS_COUNT : 0;
     sizeClasses =
         IntStream.range(0, SIZE_CLASS_COUNT)
-            .mapToObj(
-                index -> new SizeClass(MIN_BUFFER_BYTES << index, maxBytes / SIZE_CLASS_COUNT))
+            .mapToObj(index -> new SizeClass(MIN_BUFFER_BYTES << index, classBytes))
             .toList();
   }
 
