@@ -12,7 +12,7 @@ A partial map keeps a tombstone, in the set that already had the names that the 
 
 ## Tests
 
-`PartitionMemoryTest.wideRemovalOfCursorsLoadsNoOtherCursors` and `tombstonesOfABusyStreamAreBounded`, `StreamCacheTest.partialMapEqualsTheWholeMapAfterRandomSetsAndRemovals`, and `limits/cursor_removal_exit.py`.
+`PartitionMemoryTest.wideRemovalOfCursorsLoadsNoOtherCursors` and `tombstonesOfABusyStreamAreBounded`, `StreamCacheTest.partialMapEqualsTheWholeMapAfterRandomSetsAndRemovals` and `loadReplacesExcessTombstonesByTheWholeMap`, and `limits/cursor_removal_exit.py`.
 
 ## Cost
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.messages.operation.CursorChange;
 import java.util.List;
@@ -94,6 +95,21 @@ class StreamCacheTest {
       assertThat(partial.isPartial()).isTrue();
       assertThat(partial.addAllStored(stored)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void loadReplacesExcessTombstonesByTheWholeMap() {
+    List<CursorChange> removals =
+        IntStream.rangeClosed(0, Limits.MAX_CURSORS_PER_STREAM)
+            .mapToObj(index -> new CursorChange("c" + index, CursorChange.REMOVE_FLAG, 0, 0))
+            .toList();
+    CursorMap partial =
+        requireNonNull(CursorMap.applyChanges(CursorMap.createPlaceholder(100), removals));
+
+    CursorMap loaded = partial.addStored(Map.of("c0", 1L, "kept", 2L), 100, removals);
+
+    assertThat(loaded.isPartial()).isFalse();
+    assertThat(loaded).isEqualTo(Map.of("kept", 2L));
   }
 
   @Test
