@@ -27,6 +27,8 @@ The operator also found that a node whose round trips take over 500 ms passed th
 
 It found one fault in `safe-to-stop` too. With one member lost, that approved the destination of a drain, which was promoted during its graceful stop. The source was then demoted, and one of two voters was gone. The check now covers the configurations that a running move will pass through.
 
+A node with a stalled disk also resolved an address by its stored metadata, and so approved the stop of an earlier disk at that address. `safe-to-stop` now refuses if the latest metadata has another node there.
+
 The flag remains only for the leaderships that return after a start, which concern latency and not safety.
 
 Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses. The simulated operator met this once, when a new node joined both sides of a partition. It remains a known issue, with the case `operator/safe_to_stop_relay.py --healthy`.

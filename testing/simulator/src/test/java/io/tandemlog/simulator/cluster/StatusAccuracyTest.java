@@ -169,6 +169,20 @@ class StatusAccuracyTest {
   }
 
   @Test
+  void nodeWithAStalledDiskDoesNotAnswerForAnEarlierDiskAtTheAddress() {
+    ControlFixture fixture = startCluster(1, 5, 5);
+    SimulatedNode replaced = fixture.cluster.getNode(4);
+    SimulatedNode stalled = fixture.cluster.getNode(3);
+    stalled.getProcess().setWorkersBlocked(true);
+    replaced.wipe();
+    replaced.start();
+    fixture.runFor(10 * SECOND);
+
+    assertThat(fixture.runCommand(stalled, "safe-to-stop", nameNode(replaced)).toString())
+        .contains("\"safe\":false", "node 6 now has the address");
+  }
+
+  @Test
   void nearlyFullDiskMakesTheClusterUnavailable() {
     ControlFixture fixture = startCluster(1, 3, 6);
     fixture.cluster.getNode(1).getDisk().setNearlyFull(true);

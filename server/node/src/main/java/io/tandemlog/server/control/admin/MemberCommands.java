@@ -154,7 +154,8 @@ public final class MemberCommands implements CommandHandler {
         collector.collectStatus(
             reply,
             status -> {
-              List<String> risks = StopCheck.findRisks(status, nodeId);
+              List<String> risks =
+                  StopCheck.findRisks(status, nodeId, String.valueOf(arguments.get("node")));
               return Action.ofResult(
                   new JsonObject()
                       .put("node", nodeId)

@@ -4,6 +4,7 @@ import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.command.ProblemList;
 import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.MemberCount;
+import io.tandemlog.server.control.metadata.NodeRecord;
 import io.tandemlog.server.control.metadata.Placement;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
@@ -25,8 +26,17 @@ public final class StopCheck {
   /**
    * Returns why stopping the node would make a group or the cluster unavailable, or overload a
    * node.
+   *
+   * @param name the id or address from which older metadata may have derived {@code nodeId}
    */
-  public static List<String> findRisks(ClusterStatus status, int nodeId) {
+  public static List<String> findRisks(ClusterStatus status, int nodeId, String name) {
+    ClusterMetadata metadata = status.getMetadata();
+    NodeRecord occupant = metadata.findNodeAt(name);
+    if (occupant != null && occupant.id() != nodeId && status.getReport(nodeId) == null) {
+      return List.of(
+          "node %d now has the address %s; ask again, or give an id"
+              .formatted(occupant.id(), name));
+    }
     return new StopCheck(status, nodeId).findRisks();
   }
 
