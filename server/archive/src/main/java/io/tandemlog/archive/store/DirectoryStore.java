@@ -18,9 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /** Stores each object as a file that only its owner can read. The first write creates the root. */
 public final class DirectoryStore implements ObjectStore {
@@ -37,7 +35,7 @@ public final class DirectoryStore implements ObjectStore {
   private final RequestRunner runner = RequestRunner.createForFiles();
 
   private interface FileRequest<T> {
-    T accessPath(Path path) throws IOException;
+    T accessPath(Path path, RequestProgress progress) throws IOException;
   }
 
   public DirectoryStore(Path root) {
@@ -46,12 +44,14 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public void putObject(String name, ByteString content) {
-    runRequest("write", name, content.size(), file -> replaceFile(file, content));
+    runRequest(
+        "write", name, content.size(), (file, progress) -> replaceFile(file, content, progress));
   }
 
   @Override
   public byte[] readRange(String name, long position, int length) {
-    return runRequest("read", name, length, file -> readFile(file, position, length));
+    return runRequest(
+        "read", name, length, (file, progress) -> readFile(file, position, length, progress));
   }
 
   @Override
@@ -74,7 +74,7 @@ public final class DirectoryStore implements ObjectStore {
         "delete",
         name,
         0,
-        file -> {
+        (file, _) -> {
           if (Files.deleteIfExists(file)) {
             syncDirectory(requireNonNull(file.getParent()));
           }
@@ -103,29 +103,23 @@ public final class DirectoryStore implements ObjectStore {
 
   /** A walk times out only if it reaches no further file. */
   private void runWalk(String verb, String directory, FileVisitor visitor) {
-    AtomicLong fileCount = new AtomicLong();
-    FileVisitor countingVisitor =
-        (file, attributes) -> {
-          fileCount.incrementAndGet();
-          visitor.visitFile(file, attributes);
-        };
     runRequest(
         verb,
         directory,
         0,
-        fileCount::get,
-        start -> {
-          visitFiles(start, countingVisitor);
+        (start, progress) -> {
+          visitFiles(
+              start,
+              (file, attributes) -> {
+                progress.recordStep();
+                visitor.visitFile(file, attributes);
+              });
           return start;
         });
   }
 
   private <T> T runRequest(String verb, String name, int byteCount, FileRequest<T> request) {
-    return runRequest(verb, name, byteCount, () -> 0, request);
-  }
-
-  private <T> T runRequest(
-      String verb, String name, int byteCount, LongSupplier stepCount, FileRequest<T> request) {
+    RequestProgress progress = new RequestProgress();
     Path path = resolveName(name);
     Function<String, ObjectStoreException> failureFactory =
         cause -> new ObjectStoreException("cannot %s %s: %s".formatted(verb, path, cause));
@@ -133,16 +127,17 @@ public final class DirectoryStore implements ObjectStore {
         byteCount,
         () -> {
           try {
-            return request.accessPath(path);
+            return request.accessPath(path, progress);
           } catch (IOException e) {
             throw failureFactory.apply(e.toString());
           }
         },
-        stepCount,
+        progress,
         failureFactory);
   }
 
-  private static byte[] readFile(Path file, long position, int length) throws IOException {
+  private static byte[] readFile(Path file, long position, int length, RequestProgress progress)
+      throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer bytes = ByteBuffer.allocate(length);
       while (bytes.position() < length) {
@@ -150,6 +145,7 @@ public final class DirectoryStore implements ObjectStore {
         if (channel.read(bytes, position + bytes.position()) < 0) {
           throw new TruncatedObjectException(file.toString(), position, length, bytes.position());
         }
+        progress.recordStep();
       }
       return bytes.array();
     } catch (NoSuchFileException _) {
@@ -157,12 +153,13 @@ public final class DirectoryStore implements ObjectStore {
     }
   }
 
-  private static Path replaceFile(Path file, ByteString content) throws IOException {
+  private static Path replaceFile(Path file, ByteString content, RequestProgress progress)
+      throws IOException {
     Path directory = requireNonNull(file.getParent());
     createDirectory(directory);
     Path partialFile = Files.createTempFile(directory, ".", PARTIAL_SUFFIX);
     try {
-      writeFile(partialFile, content);
+      writeFile(partialFile, content, progress);
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partialFile);
@@ -206,11 +203,13 @@ public final class DirectoryStore implements ObjectStore {
     return root.resolve(name);
   }
 
-  private static void writeFile(Path file, ByteString content) throws IOException {
+  private static void writeFile(Path file, ByteString content, RequestProgress progress)
+      throws IOException {
     ByteBuffer bytes = content.asReadOnlyByteBuffer().slice();
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       while (bytes.position() < content.size()) {
         channel.write(bytes.limit(Math.min(bytes.position() + MAX_CALL_BYTES, content.size())));
+        progress.recordStep();
       }
       channel.force(true);
     }

@@ -1,5 +1,6 @@
 package io.tandemlog.archive.store;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,7 +25,7 @@ public final class HttpUrlClient implements UrlClient {
   }
 
   private interface Exchange {
-    byte[] transferBytes(HttpURLConnection connection) throws IOException;
+    byte[] transferBytes(HttpURLConnection connection, RequestProgress progress) throws IOException;
   }
 
   @Override
@@ -34,21 +35,22 @@ public final class HttpUrlClient implements UrlClient {
         url,
         "PUT",
         content.length,
-        connection -> {
+        (connection, progress) -> {
           connection.setDoOutput(true);
           connection.setRequestProperty("Content-Type", "application/octet-stream");
           connection.setRequestProperty(ContentDigest.HEADER, digest);
           connection.setFixedLengthStreamingMode(content.length);
           try (OutputStream output = connection.getOutputStream()) {
-            output.write(content);
+            progress.trackInput(new ByteArrayInputStream(content)).transferTo(output);
           }
-          return readBody(connection, 0);
+          return readBody(connection, 0, progress);
         });
   }
 
   @Override
   public byte[] downloadObject(String url, int length) {
-    return runExchange(url, "GET", length, connection -> readBody(connection, length));
+    return runExchange(
+        url, "GET", length, (connection, progress) -> readBody(connection, length, progress));
   }
 
   private byte[] runExchange(String url, String method, int byteCount, Exchange exchange) {
@@ -59,6 +61,7 @@ public final class HttpUrlClient implements UrlClient {
     if (!url.matches("(?s)https?://.*")) {
       throw failureFactory.apply("expected an http or https URL");
     }
+    RequestProgress progress = new RequestProgress();
     return runner.runRequest(
         byteCount,
         () -> {
@@ -68,13 +71,14 @@ public final class HttpUrlClient implements UrlClient {
             connection.setRequestMethod(method);
             connection.setInstanceFollowRedirects(false);
             connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-            return exchange.transferBytes(connection);
+            return exchange.transferBytes(connection, progress);
           } catch (ObjectStoreException e) {
             throw failureFactory.apply(String.valueOf(e.getMessage()));
           } catch (IOException e) {
             throw failureFactory.apply(e.toString());
           }
         },
+        progress,
         failureFactory);
   }
 
@@ -83,13 +87,14 @@ public final class HttpUrlClient implements UrlClient {
     return text.replaceFirst("(?s)\\?.*", "");
   }
 
-  private static byte[] readBody(HttpURLConnection connection, int length) throws IOException {
+  private static byte[] readBody(HttpURLConnection connection, int length, RequestProgress progress)
+      throws IOException {
     int status = connection.getResponseCode();
     if (status / 100 != 2) {
       connection.disconnect();
       throw new ObjectStoreException("HTTP status " + status);
     }
-    try (InputStream input = connection.getInputStream()) {
+    try (InputStream input = progress.trackInput(connection.getInputStream())) {
       byte[] body = new byte[length];
       int readCount = input.readNBytes(body, 0, length);
       if (readCount < length) {

@@ -10,7 +10,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +22,7 @@ final class RequestRunner {
 
   private static final long IDLE_THREAD_SECONDS = 30;
 
-  /** Allows for 2 Mbit/s. */
+  /** Allows for 2 Mbit/s where no step shows, as in a socket's buffer or an fsync. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 4_000;
 
   static final Duration BASE_TIMEOUT = Duration.ofSeconds(10);
@@ -65,20 +64,20 @@ final class RequestRunner {
    */
   <T> T runRequest(
       long byteCount, Supplier<T> request, Function<String, ObjectStoreException> failureFactory) {
-    return runRequest(byteCount, request, () -> 0, failureFactory);
+    return runRequest(byteCount, request, new RequestProgress(), failureFactory);
   }
 
-  /** The request gets another timeout whenever {@code stepCount} has changed during the last. */
+  /** The timeout counts from the last step of {@code progress}, because requests share a link. */
   <T> T runRequest(
       long byteCount,
       Supplier<T> request,
-      LongSupplier stepCount,
+      RequestProgress progress,
       Function<String, ObjectStoreException> failureFactory) {
     Duration timeout = baseTimeout.plusNanos(TIMEOUT_NANOS_PER_BYTE * byteCount);
     FutureTask<T> task = new FutureTask<>(request::get);
     try {
       executor.execute(task);
-      return awaitResult(task, timeout, stepCount);
+      return awaitResult(task, timeout, progress);
     } catch (RejectedExecutionException _) {
       throw failureFactory.apply(MAX_FILE_THREAD_COUNT + " earlier requests have not ended");
     } catch (TimeoutException _) {
@@ -97,14 +96,13 @@ final class RequestRunner {
     }
   }
 
-  private static <T> T awaitResult(FutureTask<T> task, Duration timeout, LongSupplier stepCount)
+  private static <T> T awaitResult(FutureTask<T> task, Duration timeout, RequestProgress progress)
       throws ExecutionException, InterruptedException, TimeoutException {
     while (true) {
-      long earlierCount = stepCount.getAsLong();
       try {
-        return task.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        return task.get(timeout.toNanos() - progress.getIdleNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException e) {
-        if (stepCount.getAsLong() == earlierCount) {
+        if (progress.getIdleNanos() >= timeout.toNanos()) {
           throw e;
         }
       }

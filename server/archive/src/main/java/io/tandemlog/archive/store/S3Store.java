@@ -132,21 +132,27 @@ public final class S3Store implements ObjectStore, UrlSigner {
   @Override
   public void putObject(String name, ByteString content) {
     String digest = ContentDigest.computeValue(content.asReadOnlyByteBuffer());
+    RequestProgress progress = new RequestProgress();
     callService(
         "write",
         name,
         content.size(),
+        progress,
         key ->
             client.putObject(
                 request -> request.bucket(bucket).key(key).contentMD5(digest),
                 RequestBody.fromContentProvider(
-                    content::newInput, content.size(), "application/octet-stream")));
+                    () -> progress.trackInput(content.newInput()),
+                    content.size(),
+                    "application/octet-stream")));
   }
 
   @Override
   public byte[] readRange(String name, long position, int length) {
     String range = "bytes=" + position + "-" + (position + length - 1);
-    byte[] bytes = callService("read", name, length, key -> readBody(key, range, length));
+    RequestProgress progress = new RequestProgress();
+    byte[] bytes =
+        callService("read", name, length, progress, key -> readBody(key, range, length, progress));
     if (bytes.length < length) {
       throw new TruncatedObjectException(this + name, position, length, bytes.length);
     }
@@ -154,7 +160,7 @@ public final class S3Store implements ObjectStore, UrlSigner {
   }
 
   /** Returns the bytes of {@code range} that exist, which are at most {@code maxLength}. */
-  private byte[] readBody(String key, String range, int maxLength) {
+  private byte[] readBody(String key, String range, int maxLength, RequestProgress progress) {
     try {
       return client.getObject(
           request -> request.bucket(bucket).key(key).range(range),
@@ -162,7 +168,8 @@ public final class S3Store implements ObjectStore, UrlSigner {
             // Without a stated length, a short body may be the result of a lost connection.
             long length = Objects.requireNonNullElse(response.contentLength(), (long) maxLength);
             byte[] bytes = new byte[Math.clamp(length, 0, maxLength)];
-            if (body.readNBytes(bytes, 0, bytes.length) != length || body.read() >= 0) {
+            if (progress.trackInput(body).readNBytes(bytes, 0, bytes.length) != length
+                || body.read() >= 0) {
               throw new IOException("the response does not have the size of the range " + range);
             }
             return bytes;
@@ -254,9 +261,18 @@ public final class S3Store implements ObjectStore, UrlSigner {
     return Optional.ofNullable(System.getenv().getOrDefault(name, System.getenv(fallbackName)));
   }
 
-  /** The SDK's providers of credentials throw exceptions of any type, which the runner converts. */
   private <T> T callService(
       String verb, String name, int byteCount, Function<String, T> callWithKey) {
+    return callService(verb, name, byteCount, new RequestProgress(), callWithKey);
+  }
+
+  /** The SDK's providers of credentials throw exceptions of any type, which the runner converts. */
+  private <T> T callService(
+      String verb,
+      String name,
+      int byteCount,
+      RequestProgress progress,
+      Function<String, T> callWithKey) {
     UnaryOperator<String> describeFailure =
         cause -> "cannot %s %s%s: %s".formatted(verb, this, name, cause);
     return runner.runRequest(
@@ -277,6 +293,7 @@ public final class S3Store implements ObjectStore, UrlSigner {
             throw new ObjectStoreException(describeFailure.apply(String.valueOf(e.getMessage())));
           }
         },
+        progress,
         describeFailure.andThen(ObjectStoreException::new));
   }
 }

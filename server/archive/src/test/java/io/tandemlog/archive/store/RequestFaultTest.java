@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,7 +16,10 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +97,32 @@ class RequestFaultTest {
       // This ends only once the sender's socket is closed.
       receiver.getInputStream().transferTo(OutputStream.nullOutputStream());
     }
+  }
+
+  @Test
+  void timeoutCountsFromTheLastStep() throws IOException {
+    AtomicLong clock = new AtomicLong();
+    RequestProgress progress = new RequestProgress(clock::get);
+    InputStream body = progress.trackInput(new ByteArrayInputStream(new byte[1 << 20]));
+    clock.set(Duration.ofHours(1).toNanos());
+
+    assertThat(body.readNBytes(RequestProgress.STEP_BYTES - 1)).isNotEmpty();
+    assertThat(progress.getIdleNanos()).isEqualTo(clock.get());
+    assertThat(body.readNBytes(1)).isNotEmpty();
+    assertThat(progress.getIdleNanos()).isZero();
+
+    // The clock stands still, so the request is never idle although it outlasts its timeout.
+    String result =
+        RequestRunner.createForSockets(Duration.ofMillis(1))
+            .runRequest(
+                0,
+                () ->
+                    new CompletableFuture<String>()
+                        .completeOnTimeout("complete", 50, TimeUnit.MILLISECONDS)
+                        .join(),
+                progress,
+                ObjectStoreException::new);
+    assertThat(result).isEqualTo("complete");
   }
 
   @ParameterizedTest
