@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Deletes old backups, while other commands may create and prune. The order of its requests is what
@@ -39,17 +40,20 @@ final class BackupPruner {
     garbage.keySet().removeIf(name -> BackupTarget.getNumber(name) > maxFinishedNumber);
     // This listing has every backup that ended before its claim could be listed or deleted.
     Map<String, Long> oldManifests = new TreeMap<>();
-    target
-        .listNames(BackupTarget.MANIFESTS)
-        .forEach(
-            (name, size) -> {
-              if (BackupTarget.getNumber(name) < minKeptNumber) {
-                oldManifests.put(name, size);
-              } else {
-                BackupTarget.listReferences(target.readManifest(name, size))
-                    .forEach(object -> garbage.remove(object.getName()));
-              }
-            });
+    BackupManifest oldestKeptManifest = null;
+    for (Map.Entry<String, Long> each :
+        target.listNames(BackupTarget.MANIFESTS).reversed().entrySet()) {
+      if (BackupTarget.getNumber(each.getKey()) < minKeptNumber) {
+        oldManifests.put(each.getKey(), each.getValue());
+      } else {
+        oldestKeptManifest = target.readManifest(each.getKey(), each.getValue());
+        BackupTarget.listReferences(oldestKeptManifest)
+            .forEach(object -> garbage.remove(object.getName()));
+      }
+    }
+    if (oldestKeptManifest != null) {
+      keepNeededManifests(oldManifests, oldestKeptManifest);
+    }
     // The manifests go first, so an interruption leaves no backup with missing objects.
     long freedBytes = deleteObjects(oldManifests) + deleteObjects(garbage);
     target.deleteUnusedDamageMarks();
@@ -87,6 +91,21 @@ final class BackupPruner {
         maxFinishedNumber = Math.min(maxFinishedNumber, claim.baseNumber());
       }
     }
+  }
+
+  /** Keeps a copy of each of {@code oldManifests} for as long as {@link LostKeyCheck} needs it. */
+  private void keepNeededManifests(
+      Map<String, Long> oldManifests, BackupManifest oldestKeptManifest) {
+    Predicate<Map.Entry<String, Long>> isNeeded =
+        each ->
+            LostKeyCheck.isNeededManifest(
+                target, each.getKey(), each.getValue(), oldestKeptManifest);
+    Map<String, Long> unneededCopies = target.listNames(BackupTarget.PRUNED_MANIFESTS);
+    unneededCopies.entrySet().removeIf(isNeeded);
+    deleteObjects(unneededCopies);
+    oldManifests.entrySet().stream()
+        .filter(isNeeded)
+        .forEach(each -> target.copyPrunedManifest(each.getKey(), each.getValue()));
   }
 
   private long deleteObjects(Map<String, Long> sizes) {

@@ -11,6 +11,7 @@ import io.tandemlog.archive.schema.ObjectReference;
 import io.tandemlog.archive.schema.ObjectSummary;
 import io.tandemlog.archive.schema.PartitionBackup;
 import io.tandemlog.archive.schema.RecordTotals;
+import io.tandemlog.archive.store.MissingObjectException;
 import io.tandemlog.archive.store.ObjectStore;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,10 @@ import java.util.stream.Stream;
 public record BackupTarget(ObjectStore store) {
   static final String MANIFESTS = "manifests";
   static final String OBJECTS = "objects";
+
+  /** Has the manifests of pruned backups that {@link LostKeyCheck} still needs. */
+  static final String PRUNED_MANIFESTS = "pruned";
+
   private static final String DAMAGE_MARKS = "damaged";
 
   /** A name has the backup's number, timestamp and id, so the names of a directory sort by age. */
@@ -77,7 +82,7 @@ public record BackupTarget(ObjectStore store) {
 
   BackupManifest readManifest(String name, long size) {
     List<Block> blocks = readBlocks(ArchiveFormat.readReference(store, name, size));
-    if (blocks.size() != 1 || !getManifestName(blocks.getFirst().getManifest()).equals(name)) {
+    if (blocks.size() != 1 || !name.endsWith("/" + getBaseName(blocks.getFirst().getManifest()))) {
       throw new DamagedObjectException(name, "has the content of another object");
     }
     return blocks.getFirst().getManifest();
@@ -104,6 +109,16 @@ public record BackupTarget(ObjectStore store) {
   /** Deletes the backups before the last {@code keptCount} intact ones, and returns their bytes. */
   public long pruneBackups(int keptCount) {
     return new BackupPruner(this).pruneBackups(keptCount);
+  }
+
+  void copyPrunedManifest(String name, long size) {
+    try {
+      store.putObject(
+          PRUNED_MANIFESTS + name.substring(MANIFESTS.length()),
+          ArchiveFormat.readBytes(store, name, 0, (int) size));
+    } catch (MissingObjectException _) {
+      // Another prune has copied and deleted it.
+    }
   }
 
   /** Records that an object is damaged, so that no later backup reuses it. */

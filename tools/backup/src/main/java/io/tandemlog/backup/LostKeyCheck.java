@@ -4,8 +4,10 @@ import io.tandemlog.archive.format.DamagedObjectException;
 import io.tandemlog.archive.schema.BackupManifest;
 import io.tandemlog.archive.schema.Block;
 import io.tandemlog.archive.schema.PartitionBackup;
+import io.tandemlog.archive.store.MissingObjectException;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 
 /**
  * Detects a backup without the idempotency keys of a restore. Release 0.3.0 wrote those after a
@@ -15,28 +17,44 @@ final class LostKeyCheck {
   private final long expiredKeyTimestamp;
 
   /** The timestamp of the last empty backup that the checked one continues, or 0. */
-  private long emptyTimestamp;
+  private final long emptyTimestamp;
 
   private boolean hasRestoredRecord;
   private boolean hasRestoredKey;
 
   /** Blocks. */
   LostKeyCheck(BackupTarget target, BackupManifest manifest) {
-    expiredKeyTimestamp =
-        manifest.getPartitionsList().stream()
-            .mapToLong(PartitionBackup::getExpiredKeyTimestamp)
+    expiredKeyTimestamp = getExpiredKeyTimestamp(manifest);
+    SortedMap<String, Long> sizes = target.listNames(BackupTarget.MANIFESTS);
+    // A prune copies a manifest before it deletes it.
+    sizes.putAll(target.listNames(BackupTarget.PRUNED_MANIFESTS));
+    emptyTimestamp =
+        sizes.entrySet().stream()
+            .filter(each -> isNeededManifest(target, each.getKey(), each.getValue(), manifest))
+            .mapToLong(each -> BackupTarget.getTimestamp(each.getKey()))
             .max()
             .orElse(0);
-    target
-        .listNames(BackupTarget.MANIFESTS)
-        .headMap(BackupTarget.getManifestName(manifest))
-        .forEach(
-            (name, size) -> {
-              // Only a key above the expiry matters, and a manifest can be large.
-              if (BackupTarget.getTimestamp(name) > expiredKeyTimestamp) {
-                readEarlierBackup(target, name, size, manifest);
-              }
-            });
+  }
+
+  /**
+   * Returns whether {@code name} is that of an empty backup that {@code manifest} continues.
+   * Blocks.
+   */
+  static boolean isNeededManifest(
+      BackupTarget target, String name, long size, BackupManifest manifest) {
+    // Only a key above the expiry matters, and a manifest can be large.
+    if (BackupTarget.getNumber(name) >= manifest.getNumber()
+        || BackupTarget.getTimestamp(name) <= getExpiredKeyTimestamp(manifest)) {
+      return false;
+    }
+    try {
+      List<PartitionBackup> earlier = target.readManifest(name, size).getPartitionsList();
+      return earlier.stream().allMatch(each -> each.getStreamCount() == 0)
+          && earlier.stream().anyMatch(each -> isContinued(each, manifest));
+    } catch (DamagedObjectException | MissingObjectException _) {
+      // A restore does not need that manifest, and another prune may have deleted it.
+      return false;
+    }
   }
 
   synchronized void addBlock(Block block) {
@@ -59,17 +77,11 @@ final class LostKeyCheck {
     return timestamp > expiredKeyTimestamp && timestamp <= emptyTimestamp;
   }
 
-  private void readEarlierBackup(
-      BackupTarget target, String name, long size, BackupManifest manifest) {
-    try {
-      BackupManifest earlier = target.readManifest(name, size);
-      if (earlier.getPartitionsList().stream().allMatch(each -> each.getStreamCount() == 0)
-          && earlier.getPartitionsList().stream().anyMatch(each -> isContinued(each, manifest))) {
-        emptyTimestamp = earlier.getTimestamp();
-      }
-    } catch (DamagedObjectException _) {
-      // The checked backup does not need that manifest.
-    }
+  private static long getExpiredKeyTimestamp(BackupManifest manifest) {
+    return manifest.getPartitionsList().stream()
+        .mapToLong(PartitionBackup::getExpiredKeyTimestamp)
+        .max()
+        .orElse(0);
   }
 
   /** In later releases, a restore changes the timeline's id. */

@@ -76,6 +76,12 @@ class BackupCommandTest {
 
     assertThat(runOffline(1, "verify").error()).contains("lacks any idempotency keys");
     runOffline(0, "verify", "--backup=1");
+
+    for (int count = 0; count < 2; count++) {
+      runOffline(0, "prune", "--keep=1");
+      assertThat(runOffline(0, "list").output().lines()).hasSize(1);
+      assertThat(runOffline(1, "verify").error()).contains("lacks any idempotency keys");
+    }
   }
 
   private void extractReleaseBackups(String directory) throws Exception {
