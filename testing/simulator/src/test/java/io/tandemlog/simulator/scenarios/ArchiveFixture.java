@@ -17,6 +17,7 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
 import io.tandemlog.storage.StorageSettings;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
@@ -109,6 +110,18 @@ class ArchiveFixture {
     awaitArchiving(scenario);
   }
 
+  final void splitPartitions() {
+    for (int id = 0; id < 3; id++) {
+      cluster.waitFor(client.admin("split", "{\"partition\":" + id + "}"));
+      cluster.waitUntil(
+          "the split",
+          () ->
+              cluster.getPartitions().listPendingSplits().isEmpty()
+                  && cluster.getPartitions().getCount() > 3);
+      scenario.runFor(5 * SECOND);
+    }
+  }
+
   static void awaitArchiving(Scenario owner) {
     owner.runFor(3 * SECOND);
     owner.cluster.waitUntil(
@@ -190,18 +203,36 @@ class ArchiveFixture {
    * hook}.
    */
   final ObjectStore interceptUploads(Runnable hook) {
+    return createProxy(
+        (_, method, arguments) -> {
+          Object result = method.invoke(store, arguments);
+          if (method.getName().equals("putObject")
+              && ArchiveNames.parseName((String) arguments[0]) != null) {
+            hook.run();
+          }
+          return result;
+        });
+  }
+
+  /** Returns a view of the store whose identity objects are those of {@code identityStore}. */
+  final ObjectStore redirectIdentity(ObjectStore identityStore) {
+    return createProxy(
+        (_, method, arguments) ->
+            method.invoke(
+                arguments != null && arguments[0].toString().contains("/identity")
+                    ? identityStore
+                    : store,
+                arguments));
+  }
+
+  private ObjectStore createProxy(InvocationHandler handler) {
     return (ObjectStore)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {ObjectStore.class},
-            (_, method, arguments) -> {
+            (proxy, method, arguments) -> {
               try {
-                Object result = method.invoke(store, arguments);
-                if (method.getName().equals("putObject")
-                    && ArchiveNames.parseName((String) arguments[0]) != null) {
-                  hook.run();
-                }
-                return result;
+                return handler.invoke(proxy, method, arguments);
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }

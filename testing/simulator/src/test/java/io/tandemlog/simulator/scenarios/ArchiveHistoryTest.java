@@ -14,16 +14,40 @@ class ArchiveHistoryTest extends ArchiveFixture {
   @Test
   void oldDisksGetTheRecordsThatALostHistoryHasMoved() {
     archiveRounds(3);
+    assertOldDisksGetMovedRecords(/* damagedResponsePercent= */ 0);
+  }
+
+  @Test
+  void childOfASplitDeletesNothingWhileAnObjectOfItsParentIsMissing() {
+    archiveRounds(3);
+    splitPartitions();
+    assertOldDisksGetMovedRecords(/* damagedResponsePercent= */ 0);
+  }
+
+  @Test
+  void searchRepeatsTheReadOfACandidateAfterADamagedResponse() {
+    archiveRounds(3);
+    assertOldDisksGetMovedRecords(/* damagedResponsePercent= */ 100);
+  }
+
+  private void assertOldDisksGetMovedRecords(int damagedResponsePercent) {
     String oldObject = findObject("s-1", 0);
     Scenario restored = copyWithSameId();
     STREAMS.forEach(stream -> cluster.waitFor(client.trim(stream, 1)));
     scenario.runFor(SWEEPS_NANOS);
     assertThat(listRecordObjects()).doesNotContain(oldObject);
+    assertOldDisksRecover(restored, damagedResponsePercent);
+  }
+
+  private void assertOldDisksRecover(Scenario restored, int damagedResponsePercent) {
     SortedSet<String> laterObjects = listRecordObjects();
     stopCluster();
 
+    store.setDamagedResponsePercent(damagedResponsePercent);
     restored.cluster.getNodes().forEach(SimulatedNode::start);
-    restored.runFor(SWEEPS_NANOS);
+    restored.runFor(10 * SECOND);
+    store.setDamagedResponsePercent(0);
+    restored.runFor(SWEEPS_NANOS - 10 * SECOND);
 
     // The first records have left the archive, and nothing is deleted while they are needed.
     assertThat(readStatus(restored)).contains("objects that the archive lacks");
@@ -36,6 +60,30 @@ class ArchiveHistoryTest extends ArchiveFixture {
     restored.runFor(SWEEPS_NANOS);
     assertThat(new ArchiveContents(restored.cluster).findProblem()).isNull();
     assertThat(readStatus(restored)).doesNotContain("the archive");
+  }
+
+  @Test
+  void objectsOfALostSplitAreSweptOnceTheirRecordsAreFound() {
+    archiveRounds(3);
+    Scenario restored = copyWithSameId();
+    splitPartitions();
+    STREAMS.forEach(stream -> cluster.waitFor(client.trim(stream, 1)));
+    scenario.runFor(SWEEPS_NANOS);
+    assertOldDisksRecover(restored, /* damagedResponsePercent= */ 0);
+  }
+
+  @Test
+  void copyWithTheSameIdDeletesNothingOfTheRunningOriginalsSplit() {
+    archiveRounds(1);
+    Scenario copy = copyWithSameId();
+    splitPartitions();
+    archiveRounds(3);
+    SortedSet<String> originalNames = listRecordObjects();
+
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(2 * SWEEPS_NANOS);
+
+    assertThat(listRecordObjects()).containsAll(originalNames);
   }
 
   @Test

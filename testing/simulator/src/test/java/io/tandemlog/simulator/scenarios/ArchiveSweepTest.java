@@ -91,15 +91,7 @@ class ArchiveSweepTest extends ArchiveFixture {
   void childrenOfASplitShareTheirParentsObjects() {
     archiveRounds(3);
     SortedSet<String> parentObjects = listRecordObjects();
-    for (int id = 0; id < 3; id++) {
-      cluster.waitFor(client.admin("split", "{\"partition\":" + id + "}"));
-      cluster.waitUntil(
-          "the split",
-          () ->
-              cluster.getPartitions().listPendingSplits().isEmpty()
-                  && cluster.getPartitions().getCount() > 3);
-      scenario.runFor(5 * SECOND);
-    }
+    splitPartitions();
 
     assertExactObjectsAfterSweeps();
     assertThat(cluster.getPartitions().getCount()).isEqualTo(6);

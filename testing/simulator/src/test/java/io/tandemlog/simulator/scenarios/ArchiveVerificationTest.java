@@ -4,9 +4,11 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.archive.memory.MemoryObjectStore;
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.SortedSet;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -60,12 +62,16 @@ class ArchiveVerificationTest {
     private Scenario startCopyWithoutIdentity() {
       client.close();
       cluster.getNodes().forEach(SimulatedNode::kill);
-      store.listNames().stream()
-          .filter(name -> name.contains("/identity/"))
-          .forEach(store::deleteObject);
+      deleteIdentityObjects();
       Scenario copy = new Scenario(cluster.createCopy("copy"));
       copy.cluster.getNodes().forEach(SimulatedNode::start);
       return copy;
+    }
+
+    final void deleteIdentityObjects() {
+      store.listNames().stream()
+          .filter(name -> name.contains("/identity/"))
+          .forEach(store::deleteObject);
     }
 
     final void awaitLeadership(SimulatedNode node) {
@@ -95,6 +101,41 @@ class ArchiveVerificationTest {
     }
 
     @Test
+    void firstUpgradedNodeGoesOnArchiving() {
+      archiveRounds(3);
+      // Like nodes of release 0.3.0, the others archive without an identity object in the store.
+      ObjectStore previousReleaseStore = redirectIdentity(copyStore());
+      SimulatedNode upgraded = cluster.getNode(0);
+      scenario
+          .listOtherNodes(upgraded)
+          .forEach(node -> restartWithArchive(node, previousReleaseStore));
+      deleteIdentityObjects();
+      restartWithArchive(upgraded, store);
+      awaitLeadership(upgraded);
+
+      archiveRounds(3);
+
+      assertTexts(scenario, STREAMS);
+    }
+
+    @Test
+    void locationWithOnlyOneNodesUploadsIsNotAdopted() {
+      archiveRounds(3);
+      SortedSet<String> earlierNames = store.listNames();
+      MemoryObjectStore wrongStore = copyStore();
+      SimulatedNode leader = startLeaderIn(wrongStore);
+      earlierNames.forEach(wrongStore::deleteObject);
+      SortedSet<String> wrongNames = ArchiveContents.listRecordObjects(wrongStore);
+
+      restartWithArchive(leader, wrongStore);
+      awaitLeadership(leader);
+      appendRounds(3);
+      scenario.runFor(SWEEPS_NANOS);
+
+      assertThat(ArchiveContents.listRecordObjects(wrongStore)).isNotEmpty().isEqualTo(wrongNames);
+    }
+
+    @Test
     void nextLeaderRepeatsAnUploadThatIsMissing() {
       SimulatedNode leader = startLeaderInAMovedArchive();
       assertThat(readStatus(scenario)).contains("is missing or damaged");
@@ -111,8 +152,12 @@ class ArchiveVerificationTest {
     /** That leader logs rows for objects that only it can find, as one of release 0.3.0 may. */
     private SimulatedNode startLeaderInAMovedArchive() {
       scenario.runFor(SECOND);
+      return startLeaderIn(copyStore());
+    }
+
+    private SimulatedNode startLeaderIn(ObjectStore location) {
       SimulatedNode leader = cluster.getNode(0);
-      restartWithArchive(leader, copyStore());
+      restartWithArchive(leader, location);
       awaitLeadership(leader);
       appendRounds(3);
       startArchiving();

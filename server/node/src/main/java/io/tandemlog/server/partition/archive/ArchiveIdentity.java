@@ -1,12 +1,11 @@
 package io.tandemlog.server.partition.archive;
 
-import io.tandemlog.archive.store.MissingObjectException;
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.archive.store.ObjectStoreException;
-import io.tandemlog.archive.store.TruncatedObjectException;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.partition.index.ArchiveNames;
 import java.util.List;
 import java.util.Set;
@@ -14,18 +13,29 @@ import java.util.Set;
 /**
  * Tells the cluster's archive from any other location. That is the location with the object that
  * the committed {@link ArchiveId} names. Until there is one, each node writes an object with its
- * node id, and the archive is the location that has those of a majority. The methods block.
+ * node id, and the archive is the location that has those of a majority. Nodes of release 0.3.0
+ * write none, so at format level 1 a location that matches a node's {@link ObjectSample} counts
+ * too. The methods block.
  */
 record ArchiveIdentity(
-    ClusterIdentity cluster, ArchiveId archiveId, int localNodeId, List<Integer> memberIds) {
+    ClusterIdentity cluster,
+    ArchiveId archiveId,
+    int localNodeId,
+    List<Integer> memberIds,
+    boolean allowsAdoption) {
   private static final byte[] CONTENT = {'\n'};
 
   static ArchiveIdentity fromView(ClusterView view) {
     ArchiveId id = view.getArchiveId();
     return id.isCommittedBy(view.getCluster().incarnationId())
-        ? new ArchiveIdentity(view.getCluster(), id, view.getLocalNodeId(), List.of())
+        ? new ArchiveIdentity(
+            view.getCluster(), id, view.getLocalNodeId(), List.of(), /* allowsAdoption= */ false)
         : new ArchiveIdentity(
-            view.getCluster(), ArchiveId.NONE, view.getLocalNodeId(), view.listPresentNodeIds());
+            view.getCluster(),
+            ArchiveId.NONE,
+            view.getLocalNodeId(),
+            view.listPresentNodeIds(),
+            view.getFormatLevel() < FormatLevel.RELEASE_0_3_1);
   }
 
   boolean isCommitted() {
@@ -48,12 +58,16 @@ record ArchiveIdentity(
     return newId;
   }
 
+  /** Marks the location as the archive, if it has the objects of {@code sample}. */
+  void adoptStore(ObjectStore store, ObjectSample sample) {
+    if (sample.matchesStore(store, cluster)) {
+      store.putObject(getAdoptionName(), CONTENT);
+    }
+  }
+
   private void checkIdObject(ObjectStore store) {
-    try {
-      store.readRange(getIdName(archiveId), 0, 1);
-    } catch (TruncatedObjectException _) {
-      // An operator may replace a lost object by an empty one.
-    } catch (MissingObjectException _) {
+    // An operator may replace a lost object by an empty one.
+    if (!ObjectSample.hasObject(store, getIdName(archiveId))) {
       throw new ObjectStoreException(
           "%s is not this cluster's archive, because it lacks the object %s"
               .formatted(store, getIdName(archiveId)));
@@ -68,7 +82,8 @@ record ArchiveIdentity(
       names = store.listObjects(directory).keySet();
     }
     long nodeCount = memberIds.stream().map(this::getNodeName).filter(names::contains).count();
-    if (2 * nodeCount <= memberIds.size()) {
+    if (2 * nodeCount <= memberIds.size()
+        && !(allowsAdoption && names.contains(getAdoptionName()))) {
       throw new ObjectStoreException(
           ("%s does not count as this cluster's archive, because only %d of %d nodes have written to it;"
                   + " a majority needs the same archive-url, and release 0.3.1 or later")
@@ -78,6 +93,10 @@ record ArchiveIdentity(
 
   private String getIdName(ArchiveId id) {
     return "%s/archive-%016x".formatted(ArchiveNames.getIdentityDirectory(cluster), id.value());
+  }
+
+  private String getAdoptionName() {
+    return ArchiveNames.getIdentityDirectory(cluster) + "/adopted";
   }
 
   private String getNodeName(int nodeId) {

@@ -20,18 +20,18 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Deletes the objects that no partition refers to, in the directory of one leader's lowest hash.
- * That also has the objects of the split partitions that started there. One instance lives for one
- * term.
+ * Deletes the objects that no partition refers to, in one directory of a leader's range. That of
+ * its lowest hash also has the objects of the split partitions that started there. One instance
+ * lives for one term.
  *
  * <p>A sweep lists the objects first, and then asks the leader of every partition that shares their
  * ranges. A listed object that none of them reports can never be referred to again in this history.
  * It may belong to another history, so nothing is deleted while the {@link DirectoryOwner} is new,
- * or while a reported object is missing.
+ * or while one of those partitions misses an object in any directory.
  */
 final class ArchiveSweeper {
   /** Bounds the share of time for listings, and for the scans of the index that answer them. */
-  private static final long PAUSE_NANOS_PER_OBJECT = TimeUnit.MILLISECONDS.toNanos(20);
+  static final long PAUSE_NANOS_PER_OBJECT = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Another cluster gets at least this many sweeps to replace a new owner. */
   private static final int MIN_OWNED_SWEEP_COUNT = 4;
@@ -40,7 +40,10 @@ final class ArchiveSweeper {
   private final LoopContext context;
   private final ReplicaArchive replica;
   private final SweepHistory history;
+
+  /** From the directory's hash to the end of the leader's range. */
   private final HashRange range;
+
   private final String directory;
   private final Set<Query> unansweredQueries = new LinkedHashSet<>();
   private int claimFailureCount;
@@ -49,12 +52,15 @@ final class ArchiveSweeper {
   /** The names of the archived records' objects, and the directory's owner. */
   private record Listing(Map<String, ArchiveNames.ParsedName> names, DirectoryOwner owner) {}
 
-  ArchiveSweeper(ArchiveService service, ReplicaArchive replica, SweepHistory history) {
+  ArchiveSweeper(
+      ArchiveService service, ReplicaArchive replica, SweepHistory history, long directoryHash) {
     this.service = service;
     this.replica = replica;
     this.history = history;
     context = service.context;
-    range = context.cluster().getPartitions().getRange(replica.partitionId);
+    range =
+        new HashRange(
+            directoryHash, context.cluster().getPartitions().getRange(replica.partitionId).end());
     directory = ArchiveNames.getDirectory(context.cluster().getCluster(), range.start());
     long delayNanos =
         Math.max(0, history.nextSweepNanos - context.loop().getNanos())

@@ -4,7 +4,9 @@ import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +63,23 @@ final class IdentityKeeper {
   }
 
   private void checkStore(ArchiveIdentity identity) {
+    if (failure == null || !identity.allowsAdoption()) {
+      checkStore(identity, new ObjectSample(List.of()));
+      return;
+    }
+    int[] partitionIds = context.cluster().getPartitions().getIds().toIntArray();
+    context
+        .loop()
+        .runBlocking(
+            Priority.MAINTENANCE,
+            () -> ObjectSample.readFrom(context.store(), partitionIds),
+            sample -> checkStore(identity, sample));
+  }
+
+  private void checkStore(ArchiveIdentity identity, ObjectSample sample) {
     service.runTransfer(
         store -> {
+          identity.adoptStore(store, sample);
           identity.checkStore(store);
           return identity;
         },

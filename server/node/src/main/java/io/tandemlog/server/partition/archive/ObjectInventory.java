@@ -59,10 +59,7 @@ final class ObjectInventory {
     Set<String> directories = new TreeSet<>();
     referencedObjects
         .keySet()
-        .forEach(
-            object ->
-                directories.add(
-                    ArchiveNames.getDirectory(getUploader(object), object.getHashStart())));
+        .forEach(object -> directories.add(ArchiveNames.getDirectory(cluster, object)));
     directories.forEach(directory -> unreferencedSizes.putAll(store.listObjects(directory)));
     referencedObjects.forEach(
         (object, sample) -> {
@@ -79,8 +76,9 @@ final class ObjectInventory {
         .distinct()
         .forEach(
             uploader ->
-                addDirectories(
-                    otherDirectories, uploader, range.start(), range.end(), MAX_SPLIT_DEPTH));
+                listSplitHashes(range)
+                    .forEach(
+                        hash -> otherDirectories.add(ArchiveNames.getDirectory(uploader, hash))));
     otherDirectories.removeAll(directories);
     otherDirectories.forEach(directory -> unreferencedSizes.putAll(store.listObjects(directory)));
     unreferencedSizes.keySet().removeIf(name -> missingObjects.isEmpty() || !overlapsRange(name));
@@ -145,13 +143,19 @@ final class ObjectInventory {
     return parsed != null && parsed.hashEnd() > range.start();
   }
 
+  /** Returns the starts of {@code range} and of the partitions that splits may have made of it. */
+  static Set<Long> listSplitHashes(HashRange range) {
+    Set<Long> hashes = new TreeSet<>();
+    addSplitHashes(hashes, range.start(), range.end(), MAX_SPLIT_DEPTH);
+    return hashes;
+  }
+
   /** A split halves its partition's range. */
-  private static void addDirectories(
-      Set<String> directories, ClusterIdentity uploader, long start, long end, int depth) {
-    directories.add(ArchiveNames.getDirectory(uploader, start));
+  private static void addSplitHashes(Set<Long> hashes, long start, long end, int depth) {
+    hashes.add(start);
     if (depth > 0) {
-      addDirectories(directories, uploader, start, (start + end) / 2, depth - 1);
-      addDirectories(directories, uploader, (start + end) / 2, end, depth - 1);
+      addSplitHashes(hashes, start, (start + end) / 2, depth - 1);
+      addSplitHashes(hashes, (start + end) / 2, end, depth - 1);
     }
   }
 }

@@ -35,6 +35,9 @@ final class ObjectSearch {
   /** The candidates that have no further record of {@link #missingObjects}. */
   private final Set<String> examinedNames = new HashSet<>();
 
+  /** The examined candidates that seemed missing or damaged, which one response does not prove. */
+  private final Set<String> unreadableNames = new HashSet<>();
+
   private Set<ArchivedObject> missingObjects = Set.of();
   private @Nullable String problem;
   private boolean isRequested;
@@ -127,6 +130,8 @@ final class ObjectSearch {
       examinedNames.clear();
     }
     missingObjects = Set.copyOf(inventory.getMissingObjects());
+    examinedNames.removeAll(unreadableNames);
+    unreadableNames.clear();
     examinedNames.retainAll(inventory.getCandidateSizes().keySet());
     inventory.getCandidateSizes().entrySet().stream()
         .filter(candidate -> !examinedNames.contains(candidate.getKey()))
@@ -167,7 +172,12 @@ final class ObjectSearch {
                     onExamined.accept(true);
                   }
                 }),
-        failure -> onExamined.accept(ArchiveService.concernsObject(failure)));
+        failure -> skipCandidate(name, failure, onExamined));
+  }
+
+  private void skipCandidate(String name, RuntimeException failure, Consumer<Boolean> onExamined) {
+    unreadableNames.add(name);
+    onExamined.accept(ArchiveService.concernsObject(failure));
   }
 
   private void copyRecords(
@@ -187,7 +197,7 @@ final class ObjectSearch {
                     runs -> uploader.uploadRuns(runs, releaseMemory, onExamined)),
         failure -> {
           releaseMemory.run();
-          onExamined.accept(ArchiveService.concernsObject(failure));
+          skipCandidate(name, failure, onExamined);
         });
   }
 

@@ -31,6 +31,7 @@ public final class ReplicaArchive {
   private final ArchiveService service;
   private final LoopContext context;
   private @Nullable SweepHistory sweepHistory;
+  private @Nullable LostSplitSweeps lostSplitSweeps;
 
   // They exist while this replica leads, and the last two only on a node with an archive.
   private @Nullable UsageReporter reporter;
@@ -55,11 +56,14 @@ public final class ReplicaArchive {
       if (sweepHistory == null || sweepHistory.timelineId != timelineId) {
         long delayNanos = context.loop().getRandom().nextLong(service.getSweepIntervalNanos());
         sweepHistory = new SweepHistory(timelineId, context.loop().getNanos() + delayNanos);
+        lostSplitSweeps = new LostSplitSweeps(service, this, timelineId);
       }
-      sweeper = new ArchiveSweeper(service, this, sweepHistory);
+      long hashStart = context.cluster().getPartitions().getRange(partitionId).start();
+      sweeper = new ArchiveSweeper(service, this, sweepHistory, hashStart);
+      requireNonNull(lostSplitSweeps).onLeaderStart();
       archiver = new Archiver(service, this, new ObjectUploader(service, replica, entries));
     }
-    reporter = new UsageReporter(context, this, archiver);
+    reporter = new UsageReporter(service, this, archiver);
   }
 
   public void onLeaderStop() {
@@ -69,6 +73,7 @@ public final class ReplicaArchive {
     if (archiver != null && sweeper != null) {
       archiver.uploader.close();
       sweeper.close();
+      requireNonNull(lostSplitSweeps).onLeaderStop();
     }
     reporter = null;
     archiver = null;

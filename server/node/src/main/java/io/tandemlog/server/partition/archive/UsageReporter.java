@@ -25,11 +25,13 @@ final class UsageReporter {
   private final LoopContext context;
   private final ReplicaArchive owner;
   private final @Nullable Archiver archiver;
+  private final PresenceCheck presenceCheck;
   private boolean isBusy;
   private boolean isClosed;
 
-  UsageReporter(LoopContext context, ReplicaArchive owner, @Nullable Archiver archiver) {
-    this.context = context;
+  UsageReporter(ArchiveService service, ReplicaArchive owner, @Nullable Archiver archiver) {
+    context = service.context;
+    presenceCheck = new PresenceCheck(service, owner);
     this.owner = owner;
     this.archiver = archiver;
   }
@@ -120,6 +122,20 @@ final class UsageReporter {
       context.counters().increment("archive.rewrite_requested");
       archiver.requestRewrite(selector);
     }
-    responder.sendLargeResult(Lane.BULK, scan.getUsage());
+    isBusy = true;
+    presenceCheck.checkObjects(
+        scan.getExcludedObjects(),
+        isComplete -> {
+          isBusy = false;
+          if (isClosed) {
+            return;
+          }
+          if (isComplete) {
+            responder.sendLargeResult(Lane.BULK, scan.getUsage());
+          } else {
+            responder.sendError(
+                ErrorCode.UNAVAILABLE, "an object of the partition may be missing in the archive");
+          }
+        });
   }
 }

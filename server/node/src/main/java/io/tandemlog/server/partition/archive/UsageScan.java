@@ -12,8 +12,10 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.partition.index.UploadTable;
 import io.tandemlog.storage.KeyValueStore;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class UsageScan {
   private final RewriteSelector rewriteSelector;
   private final IndexWalk walk;
   private final Map<Long, ObjectUsage.Builder> usageById = new LinkedHashMap<>();
+  private final Set<ArchivedObject> excludedObjects = new HashSet<>();
 
   /** Null once all streams are counted. */
   private byte @Nullable [] nextStreamKey;
@@ -96,6 +99,11 @@ final class UsageScan {
     return isRewriteDue;
   }
 
+  /** Returns the objects with untrimmed records in the index that {@code objectFilter} rejects. */
+  Set<ArchivedObject> getExcludedObjects() {
+    return excludedObjects;
+  }
+
   ArchiveUsage getUsage() {
     ArchiveUsage.Builder usage = ArchiveUsage.newBuilder();
     usageById.values().forEach(usage::addObjects);
@@ -116,6 +124,9 @@ final class UsageScan {
           chunk.getObject(),
           LongStream.range(liveOffset, chunk.getEndOffset()).mapToInt(chunk::getLength).sum());
       isRewriteDue |= rewriteSelector.isDue(name, chunk);
+      if (!objectFilter.test(chunk.getObject())) {
+        excludedObjects.add(chunk.getObject());
+      }
     }
     return true;
   }

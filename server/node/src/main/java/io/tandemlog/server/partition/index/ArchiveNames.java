@@ -20,16 +20,20 @@ public final class ArchiveNames {
     return "%s/%08x".formatted(cluster, hashStart);
   }
 
+  /** {@code cluster} may be a copy of the cluster that has uploaded {@code object}. */
+  public static String getDirectory(ClusterIdentity cluster, ArchivedObject object) {
+    return getDirectory(
+        new ClusterIdentity(cluster.clusterId(), object.getIncarnationId()), object.getHashStart());
+  }
+
   public static String getIdentityDirectory(ClusterIdentity cluster) {
     return cluster + "/identity";
   }
 
   /** {@code cluster} may be a copy of the cluster that has uploaded {@code object}. */
   public static String getName(ClusterIdentity cluster, ArchivedObject object) {
-    ClusterIdentity uploader = new ClusterIdentity(cluster.clusterId(), object.getIncarnationId());
     return "%s/%09x-%016x"
-        .formatted(
-            getDirectory(uploader, object.getHashStart()), object.getHashEnd(), object.getId());
+        .formatted(getDirectory(cluster, object), object.getHashEnd(), object.getId());
   }
 
   /** Returns null unless the object has records. */
