@@ -25,6 +25,8 @@ Under the ledger, a write without space [waits](../bugs/storage/other-program-fi
 
 ## Not solved
 
+- Moves still ignore bytes (KN41). The controller knows only whether a node is nearly full. A rule that moves replicas off such a node was considered and not built: the balancing of counts would move them back, and among nodes that are almost as full it would fill one after another. It needs the sizes of replicas in the nodes' reports.
+- An import can still use half of the reserve (KN39). `storage/snapshot_fills_disk.py` passed in its one run, as it often did before, so it stays open.
 - The ledger is voluntary. No test fails if a new job does not ask.
 - RocksDB's own compactions do not ask. They have the space that the ledger keeps, unless another program takes it.
 - The simulator's store takes no disk space, so only the fault cases run the compactions.

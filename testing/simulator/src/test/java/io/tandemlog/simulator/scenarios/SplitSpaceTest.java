@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.scenarios;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,7 +76,13 @@ class SplitSpaceTest {
   @Test
   void addedNodeGetsReplicasOfNearlyFullNodes() {
     startCluster(6);
-    cluster.getNodes().forEach(node -> node.getDisk().setNearlyFull(true));
+    // The cleaner first frees the padding of the batches.
+    for (int round = 0; round < 3; round++) {
+      cluster.getNodes().forEach(node -> node.getDisk().setNearlyFull(true));
+      scenario.runFor(5 * SECOND);
+    }
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.getDisk().getStorage().getLog().isNearlyFull());
     split.startSplit(0);
 
     SimulatedNode addedNode = cluster.addNode();
@@ -122,15 +129,29 @@ class SplitSpaceTest {
     assertThat(scenario.readTexts("kept")).hasSize(100);
   }
 
-  /** Returns a node that does not lead partition 0. */
+  @Test
+  void splitFinishesBetweenRoundsThatFollowEachOther() {
+    startCluster(1, 4 * SECOND);
+    cluster.getNodes().forEach(node -> node.getProcess().setWorkDelayNanos(50 * MILLISECOND));
+
+    split.split(0);
+
+    assertThat(scenario.getCount("erasure.round_started")).isPositive();
+  }
+
   private SimulatedNode startCluster(int partitionCount) {
+    return startCluster(partitionCount, DEADLINE_NANOS);
+  }
+
+  /** Returns a node that does not lead partition 0. */
+  private SimulatedNode startCluster(int partitionCount, long deadlineNanos) {
     ClusterSettings settings =
         ClusterSettings.createDefault(3, partitionCount)
             .withReplication(ReplicationSettings.createTiny());
     split =
         new SplitScenario(
             1,
-            settings.withData(settings.data().withEraseDeadline(Duration.ofNanos(DEADLINE_NANOS))));
+            settings.withData(settings.data().withEraseDeadline(Duration.ofNanos(deadlineNanos))));
     scenario = split.scenario;
     cluster = split.cluster;
     writeKeys(0);

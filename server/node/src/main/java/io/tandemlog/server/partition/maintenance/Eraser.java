@@ -26,6 +26,14 @@ final class Eraser {
   /** The delay between attempts doubles, up to this share of the deadline. */
   private static final int RETRY_DIVISOR = 32;
 
+  /** An attempt lets a running split go on for this share of the deadline. */
+  private static final int SPLIT_GRACE_DIVISOR = 16;
+
+  private static final long MIN_SPLIT_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Even a late attempt waits for this many graces, in which a split can free its tables. */
+  private static final int MIN_WAIT_GRACE_COUNT = 3;
+
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int FILLER_BYTES = 64 << 10;
   private static final int FILLERS_PER_SYNC = 16;
@@ -40,6 +48,7 @@ final class Eraser {
   private final long deadlineNanos;
   private final long startDelayNanos;
   private final long intervalNanos;
+  private final long splitGraceNanos;
   private final RunStarter runStarter;
   private final Age erasingAge = new Age();
   private final Age waitingAge = new Age();
@@ -99,6 +108,7 @@ final class Eraser {
     log = context.log();
     deadlineNanos = settings.eraseDeadlineNanos();
     intervalNanos = settings.intervalNanos();
+    splitGraceNanos = Math.max(MIN_SPLIT_GRACE_NANOS, deadlineNanos / SPLIT_GRACE_DIVISOR);
     startDelayNanos = Math.max(0, deadlineNanos / 2 - EARLY_START_INTERVAL_COUNT * intervalNanos);
   }
 
@@ -144,8 +154,7 @@ final class Eraser {
   /** Only a complete segment can be released, and an idle node would never complete it. */
   private void fillLastSegment() {
     if (log.getSyncedPosition() >= endPosition || log.isReserveLow()) {
-      logOwner.setErasing(true);
-      awaitDistinctTables();
+      awaitDistinctTables(loop.getNanos());
       return;
     }
     int fillerBytes = Math.min(FILLER_BYTES, log.getSegmentBytes() / FILLERS_PER_SYNC);
@@ -164,15 +173,18 @@ final class Eraser {
 
   /**
    * While a split has the tables of a parent and its children, the index counts records twice, and
-   * a sealed parent still lists those that the children have deleted. Splits give way to the
-   * attempt. If one cannot, the attempt frees what it can, and does not finish the round.
+   * a sealed parent still lists those that the children have deleted. A split gets {@link
+   * #splitGraceNanos} to finish, and must then free those tables. If it cannot, a late attempt
+   * frees what it can, and does not finish the round.
    */
-  private void awaitDistinctTables() {
+  private void awaitDistinctTables(long startNanos) {
     checkOverlap(
         hasOverlap -> {
+          long waitNanos = loop.getNanos() - startNanos;
           hadOverlappingTables = hasOverlap;
-          if (hasOverlap && !isLate()) {
-            loop.schedule(intervalNanos, this::awaitDistinctTables);
+          logOwner.setErasing(!hasOverlap || waitNanos >= splitGraceNanos);
+          if (hasOverlap && !(isLate() && waitNanos >= MIN_WAIT_GRACE_COUNT * splitGraceNanos)) {
+            loop.schedule(intervalNanos, () -> awaitDistinctTables(startNanos));
           } else {
             countRecords();
           }

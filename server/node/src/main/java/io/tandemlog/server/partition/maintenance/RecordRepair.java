@@ -249,7 +249,9 @@ public final class RecordRepair {
             attempt.address.name,
             attempt.location.offset() + 1,
             attempt.location);
-    if (!attempt.location.matchesRecord(record) || !mover.appendCopies(List.of(move), record)) {
+    if (!attempt.location.matchesRecord(record)
+        || !context.log().getSpaceLedger().admitCleanup(record.readableBytes())
+        || !mover.appendCopies(List.of(move), record)) {
       return false;
     }
     mover.commit(
