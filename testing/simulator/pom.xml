@@ -55,6 +55,13 @@
 
   <build>
     <plugins>
+      <!-- A simulation has one thread and no real clock, so several JVMs cannot disturb each other. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.2C</forkCount>
+        </configuration>
+      </plugin>
       <!-- Collects the class path of bin/simulate. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
