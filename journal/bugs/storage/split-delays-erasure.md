@@ -6,7 +6,8 @@ The testers of splits and of storage found it (SP4 and ST3). A node died in the 
 
 **Fix.** An attempt waits until the store has no tables of both a partition and its descendant, and does not finish its round if it has met any. Meanwhile the node deletes the children of unsealed parents, and asks the controller to retire sealed ones, with the flag that a leaderless parent already sets. If that has not worked after three quarters of the deadline, the attempt frees what it can, and the erasure becomes overdue.
 
-At first a split gave way at once. Deleting its copy counts as a deletion, which starts the next round, so with the simulator's deadline of 4 s the split of seed 22 never finished. An attempt now first waits for a sixteenth of the deadline, and at least 2 s.
+At first a split gave way at once. Deleting its copy counted as a deletion, which started the next round, so with the simulator's deadline of 4 s the split of seed 22 never finished. An attempt now first waits for a sixteenth of the deadline, and at least 2 s.
+That alone left one failure in 300 seeds, again with copies that were cancelled for ever. So the deletion of a copy now starts no round.
 
 The reports suggested dropping the sealed parent's chunks on the node. That parent can still send a snapshot to the lagging voter, which would then lack records.
 

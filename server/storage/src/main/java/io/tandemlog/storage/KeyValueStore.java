@@ -57,6 +57,9 @@ public interface KeyValueStore extends KeyValueReader {
 
     /** Deletes the keys from {@code startKey} (inclusive) to {@code endKey} (exclusive). */
     void deleteRange(byte[] startKey, byte[] endKey);
+
+    /** States that the deleted ranges of this batch hold only copies of entries that stay. */
+    default void markRangesAsCopies() {}
   }
 
   /** An immutable view of the store. */

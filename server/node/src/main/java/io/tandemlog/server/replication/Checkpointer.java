@@ -147,6 +147,7 @@ final class Checkpointer {
     EntryLocations applied =
         state.entries.locations.copyRange(state.checkpointIndex + 1, state.appliedIndex + 1);
     boolean hasStaleTables = state.hasStaleTables;
+    boolean deletesCopies = hasStaleTables && state.areStaleTablesCopies;
     long importPosition = state.importPosition;
     EntryId entryBeforeDamage = state.mayHaveHiddenEntries() ? state.lastEntryBeforeDamage : null;
     state.isDamageStored |= entryBeforeDamage != null;
@@ -182,6 +183,7 @@ final class Checkpointer {
                 writeToStore(
                     state.groupId,
                     hasStaleTables,
+                    deletesCopies,
                     importPosition,
                     checkpoint.getAppliedIndex(),
                     raftWriter,
@@ -234,6 +236,7 @@ final class Checkpointer {
   private Optional<RuntimeException> writeToStore(
       int groupId,
       boolean hasStaleTables,
+      boolean deletesCopies,
       long importPosition,
       long appliedIndex,
       Consumer<KeyValueStore.Batch> raftWriter,
@@ -242,6 +245,9 @@ final class Checkpointer {
         ReplicationTables.findReleasedLocations(store, groupId, log.getStartPosition());
     Consumer<KeyValueStore.Batch> writer =
         batch -> {
+          if (deletesCopies) {
+            batch.markRangesAsCopies();
+          }
           if (hasStaleTables) {
             ReplicationTables.deleteGroupTables(batch, groupId);
             if (importPosition == GroupState.NO_IMPORT) {

@@ -1,6 +1,5 @@
 package io.tandemlog.simulator.scenarios;
 
-import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -130,28 +129,28 @@ class SplitSpaceTest {
   }
 
   @Test
-  void splitFinishesBetweenRoundsThatFollowEachOther() {
-    startCluster(1, 4 * SECOND);
-    cluster.getNodes().forEach(node -> node.getProcess().setWorkDelayNanos(50 * MILLISECOND));
+  void deletionOfACopyStartsNoErasure() {
+    startCluster(1).kill();
+    split.startSplit(0);
+    cluster.waitFor(split.client.delete(SplitScenario.STREAMS.getFirst()));
+    scenario.runFor(DEADLINE_NANOS);
+    long cancelledCount = scenario.getCount("split.copy_cancelled");
 
-    split.split(0);
+    scenario.runFor(2 * DEADLINE_NANOS);
 
-    assertThat(scenario.getCount("erasure.round_started")).isPositive();
-  }
-
-  private SimulatedNode startCluster(int partitionCount) {
-    return startCluster(partitionCount, DEADLINE_NANOS);
+    assertThat(cancelledCount).isPositive();
+    assertThat(scenario.getCount("split.copy_cancelled")).isEqualTo(cancelledCount);
   }
 
   /** Returns a node that does not lead partition 0. */
-  private SimulatedNode startCluster(int partitionCount, long deadlineNanos) {
+  private SimulatedNode startCluster(int partitionCount) {
     ClusterSettings settings =
         ClusterSettings.createDefault(3, partitionCount)
             .withReplication(ReplicationSettings.createTiny());
     split =
         new SplitScenario(
             1,
-            settings.withData(settings.data().withEraseDeadline(Duration.ofNanos(deadlineNanos))));
+            settings.withData(settings.data().withEraseDeadline(Duration.ofNanos(DEADLINE_NANOS))));
     scenario = split.scenario;
     cluster = split.cluster;
     writeKeys(0);

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -34,6 +35,7 @@ public final class CountingStore extends ForwardingStore {
   private final int segmentBytes;
   private final LongSupplier wallMicros;
   private final boolean hadDeletionTimes;
+  private final AtomicLong copyDeletionCount = new AtomicLong();
 
   private SegmentBytes liveBytes;
   private volatile DeletionTimes deletionTimes;
@@ -69,7 +71,8 @@ public final class CountingStore extends ForwardingStore {
     SegmentBytes difference =
         isCounting ? changes.countDifference() : new SegmentBytes(segmentBytes);
     DeletionTimes times = deletionTimes;
-    if (times.waitingMicros() == DeletionTimes.NONE && (changes.hasChunkRange || changes.hasTrim)) {
+    boolean deletesRecords = (changes.hasChunkRange && !changes.areRangesCopies) || changes.hasTrim;
+    if (times.waitingMicros() == DeletionTimes.NONE && deletesRecords) {
       times = times.withDeletion(wallMicros.getAsLong());
       times.storeTimes(changes);
     }
@@ -77,6 +80,14 @@ public final class CountingStore extends ForwardingStore {
     deletionTimes = times;
     liveBytes.addAll(difference);
     needsRecount = needsRecount || changes.hasChunkRange;
+    if (changes.areRangesCopies) {
+      copyDeletionCount.incrementAndGet();
+    }
+  }
+
+  /** Returns how often the copy of a split was deleted, which starts no erasure. Thread-safe. */
+  long getCopyDeletionCount() {
+    return copyDeletionCount.get();
   }
 
   /** Returns whether the times were stored when the node started. */
@@ -157,6 +168,7 @@ public final class CountingStore extends ForwardingStore {
     final Map<ByteBuffer, byte @Nullable []> deletedChunks = new HashMap<>();
 
     boolean hasChunkRange;
+    boolean areRangesCopies;
 
     /** Records that are deleted before their first checkpoint never have a chunk. */
     boolean hasTrim;
@@ -199,6 +211,11 @@ public final class CountingStore extends ForwardingStore {
       operations.add(batch -> batch.deleteRange(startKey, endKey));
       lastDeletedKey = null;
       hasChunkRange |= overlapsChunks(startKey, endKey);
+    }
+
+    @Override
+    public void markRangesAsCopies() {
+      areRangesCopies = true;
     }
 
     void copyTo(Batch batch) {

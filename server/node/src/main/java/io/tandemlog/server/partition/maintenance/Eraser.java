@@ -58,6 +58,7 @@ final class Eraser {
 
   private boolean isAttemptRunning;
   private boolean hadOverlappingTables;
+  private long copyDeletionCount;
   private long roundStartNanos;
   private long nextAttemptNanos;
 
@@ -182,6 +183,7 @@ final class Eraser {
         hasOverlap -> {
           long waitNanos = loop.getNanos() - startNanos;
           hadOverlappingTables = hasOverlap;
+          copyDeletionCount = store.getCopyDeletionCount();
           logOwner.setErasing(!hasOverlap || waitNanos >= splitGraceNanos);
           if (hasOverlap && !(isLate() && waitNanos >= MIN_WAIT_GRACE_COUNT * splitGraceNanos)) {
             loop.schedule(intervalNanos, () -> awaitDistinctTables(startNanos));
@@ -223,7 +225,11 @@ final class Eraser {
     checkOverlap(
         hasOverlap -> {
           logOwner.setErasing(false);
-          finishAttempt(result.segmentsToErase(), !hadOverlappingTables && !hasOverlap);
+          finishAttempt(
+              result.segmentsToErase(),
+              !hadOverlappingTables
+                  && !hasOverlap
+                  && copyDeletionCount == store.getCopyDeletionCount());
         });
   }
 

@@ -71,6 +71,9 @@ public final class GroupState {
   /** Whether the group's tables hold discarded state, which the next checkpoint deletes. */
   public boolean hasStaleTables;
 
+  /** Whether the stale tables were never a replica's, but at most the copy of a split. */
+  public boolean areStaleTablesCopies;
+
   /** Whether damage has cost the replica its tables, and no leader has restored it yet. */
   public boolean hasLostTables;
 
@@ -178,8 +181,10 @@ public final class GroupState {
   }
 
   public void discardLog(boolean isRemoval) {
+    boolean hasOnlyCopies = isRemoved && (!hasStaleTables || areStaleTablesCopies);
     detached.clear();
     replaceLog(RaftLog.Image.EMPTY, AgeMarks.EMPTY);
+    areStaleTablesCopies = hasOnlyCopies;
     isRemoved = isRemoval;
     importPosition = NO_IMPORT;
   }
@@ -211,6 +216,7 @@ public final class GroupState {
     ageMarks = marks;
     checkpointAgeMarks = marks;
     hasStaleTables = true;
+    areStaleTablesCopies = false;
   }
 
   public void onCheckpointWritten(GroupCheckpoint checkpoint) {

@@ -63,6 +63,11 @@ public final class MirroringStore extends ForwardingStore {
       mirrors.forEach(mirror -> mirror.deleteRange(startKey, endKey, batch));
     }
 
+    @Override
+    public void markRangesAsCopies() {
+      batch.markRangesAsCopies();
+    }
+
     private void forEachCopy(byte[] key, Consumer<byte[]> action) {
       action.accept(key);
       for (TableMirror mirror : mirrors) {
