@@ -36,8 +36,14 @@ final class BackupModel {
   final List<Trim> trims = new ArrayList<>();
   private final long minKeyLifetimeNanos;
 
+  /** {@code callEpoch} is the highest epoch in which a partition had served before the call. */
   record Commit(
-      long id, List<String> streams, CommitResult result, long callNanos, long answerNanos) {}
+      long id,
+      List<String> streams,
+      CommitResult result,
+      long callNanos,
+      long answerNanos,
+      int callEpoch) {}
 
   /** One element is added at the call, and another at the answer. */
   record Trim(String stream, long offset, long nanos, boolean isAnswer) {}
@@ -111,7 +117,8 @@ final class BackupModel {
     boolean mayBePartlyLost =
         commit.result.getTimestamp() <= backup.getTimestamp()
             && backup.getPartitionsList().stream()
-                .anyMatch(partition -> partition.getHistory().getRecoveryNumber() > 0);
+                .anyMatch(
+                    partition -> partition.getHistory().getRecoveryNumber() > commit.callEpoch);
     return client
         .commit(createTransaction(commit.id, commit.streams))
         .handle(

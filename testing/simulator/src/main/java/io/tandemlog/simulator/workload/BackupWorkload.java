@@ -110,11 +110,14 @@ public final class BackupWorkload {
     List<String> streams = shuffled.subList(0, random.nextInt(1, 4));
     long id = nextId++;
     long callNanos = scheduler.getNanos();
+    int callEpoch =
+        cluster.getPartitions().getIds().intStream().map(cluster::getServedEpoch).max().orElse(0);
     calls.handleResult(
         client.commit(BackupModel.createTransaction(id, streams)),
         result -> {
           model.commits.add(
-              new BackupModel.Commit(id, streams, result, callNanos, scheduler.getNanos()));
+              new BackupModel.Commit(
+                  id, streams, result, callNanos, scheduler.getNanos(), callEpoch));
           if (random.nextInt(16) == 0) {
             trimStream(streams.getFirst(), random.nextLong(result.getOffset(0) + 2));
           }

@@ -103,6 +103,8 @@ class RangeReadTest {
     assertThat(streams).hasSize(streamCount).isSorted().doesNotHaveDuplicates();
     assertThat(cluster.waitFor(client.listLags("p/", "c", 2)))
         .containsExactly(new StreamLag("p/00000", 2, 0, 0), new StreamLag("p/10499", 2, 0, 0));
+    assertThat(cluster.waitFor(client.listLags("p/", "c", streamCount + 1)))
+        .contains(new StreamLag("p/10000", 1, -10_000, 0), new StreamLag("p/09500", 1, -9500, 0));
     assertThat(cluster.waitFor(client.deletePrefix("p/"))).isEqualTo(streamCount + 1);
     assertThat(cluster.waitFor(client.deletePrefix("p/"))).isZero();
     assertThat(cluster.waitFor(client.listStreams("", "", 10)))

@@ -23,11 +23,13 @@ public record RequestServices(
 
   /**
    * A leader raises its clock to a snapshot's timestamp, so no client may name one above all
-   * clocks.
+   * clocks. Cluster time covers a snapshot that began at another gateway or loop.
    */
   boolean isKnownTimestamp(long timestamp) {
     return timestamp == MIN_TIMESTAMP
-        || (timestamp > 0 && timestamp <= upstream.getSeenTimestamp());
+        || (timestamp > 0
+            && timestamp
+                <= Math.max(upstream.getSeenTimestamp(), context.cluster().getClusterMicros()));
   }
 
   /** Reads the name of a stream on which {@code access} must have {@code right}. */
