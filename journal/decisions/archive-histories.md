@@ -23,5 +23,5 @@ The first version claimed a directory at its first sweep, up to a minute into th
 ## Limits
 
 - An original that is stopped for the whole wait cannot be told from the disks that a restore has replaced. The copy then deletes what only the original needs. The same holds for an original on release 0.3.0, which never replaces an owner.
-- The search looks in the directories of up to four further splits of the lost history.
+- The search and the sweeps look in the directories of up to four further splits of the lost history.
 - A cluster that starts a timeline more often than twice per `erase-deadline` deletes nothing.

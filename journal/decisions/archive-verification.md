@@ -21,6 +21,7 @@ An existing archive gets the nodes' objects as they are upgraded, and its id aft
 ## What format level 1 lacks
 
 - If a majority of the nodes has a wrong location at once, or the only node has, that location counts. Nothing is lost until it is removed.
+- A location also counts if it has the objects of most of one node's partitions, so that [the first upgraded node archives](../bugs/archive/first-upgraded-node-fills-disk.md).
 - A node that keeps an earlier location of the majority gives up its own copies for objects there. The others keep theirs, and the next leader uploads them again.
 
 We first expected the nodes' objects to identify the location that they use now. A test in which two nodes changed their setting showed that the third still counts their old objects. Only the verification by the voters closes that.
