@@ -444,6 +444,12 @@ public final class LoopView implements ClusterView {
       return;
     }
     lostRoutes.keySet().removeAll(retiredIds);
+    for (int partitionId : getPartitions().getIds()) {
+      // A child that has not elected its first leader yet has no outage.
+      if (!previous.containsId(partitionId) && getLeader(partitionId) == NO_NODE) {
+        lostRoutes.putIfAbsent(partitionId, loop.getNanos());
+      }
+    }
     notifyListeners(listener -> listener.onPartitionsRetired(retiredIds));
     for (int partitionId : getPartitions().getIds()) {
       if (!previous.containsId(partitionId) && getLeader(partitionId) != NO_NODE) {
