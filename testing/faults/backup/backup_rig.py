@@ -59,7 +59,7 @@ class Cluster:
         self.root.mkdir()
         self.continuity_directory = tempfile.mkdtemp(prefix="tandem-test-", dir="/dev/shm")
         self.processes, self.node_options, self.environment = {}, {}, {}
-        self.cluster_id = None
+        self.cluster_id = self.join_addresses = None
         RESOURCES.append(self)
 
     def get_addresses(self, nodes=None):
@@ -76,7 +76,10 @@ class Cluster:
         for node in nodes:
             command = [TANDEM, "server", "--data-dir", self.get_data_directory(node)]
             command += ["--listen", self.get_addresses([node])]
-            command += ["--join", self.get_addresses(range(min(3, self.size)))]
+            command += [
+                "--join",
+                self.join_addresses or self.get_addresses(range(min(3, self.size))),
+            ]
             command += ["--cluster-id", self.cluster_id] if self.cluster_id else []
             command += [*self.options, *self.node_options.get(node, ())]
             with (self.root / f"log-{node}").open("a") as log:
