@@ -9,10 +9,10 @@ readable and archived, and the archive must have an identity.
 import shutil
 import time
 
-import outside_rig
 from outside_rig import (
     ROOT,
     Cluster,
+    backup_rig,
     create_appends,
     list_objects,
     log_step,
@@ -25,12 +25,12 @@ from previous_release import find_previous_release  # isort: skip
 
 STREAMS = [f"agent-{index}" for index in range(24)]
 ARCHIVE, WRONG_ARCHIVE = ROOT / "archive", ROOT / "wrong"
-NEW_LAUNCHER = outside_rig.TANDEM
+NEW_LAUNCHER = backup_rig.TANDEM
 
 
 def restart_node(cluster, node, launcher, archive):
     cluster.stop_nodes(node)
-    outside_rig.TANDEM, cluster.node_options[node] = launcher, ["--archive-url", archive]
+    backup_rig.TANDEM, cluster.node_options[node] = launcher, ["--archive-url", archive]
     cluster.start_nodes(node)
     assert cluster.wait_healthy(node), f"the cluster is not healthy after node {node}'s restart"
 
@@ -49,8 +49,8 @@ def count_archived_records():
 
 
 def check_records_survive():
-    outside_rig.run_tandem("--help", timeout=280)
-    old_launcher = outside_rig.TANDEM = str(find_previous_release() / "bin/tandem")
+    backup_rig.run_tandem("--help", timeout=280)
+    old_launcher = backup_rig.TANDEM = str(find_previous_release() / "bin/tandem")
     cluster = Cluster("cluster", 12000, options=["--checkpoint-interval", "2s"])
     cluster.node_options = {node: ["--archive-url", ARCHIVE] for node in range(3)}
     cluster.form_cluster(6)

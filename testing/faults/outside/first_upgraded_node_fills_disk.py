@@ -9,14 +9,13 @@ import asyncio
 import os
 import time
 
-import outside_rig
-from outside_rig import IS_CONTROL, ROOT, Cluster, log_step, run_scenario
+from outside_rig import IS_CONTROL, ROOT, Cluster, backup_rig, log_step, run_scenario
 
 from previous_release import find_previous_release  # isort: skip
 
 import tandemlog
 
-NEW_LAUNCHER = outside_rig.TANDEM
+NEW_LAUNCHER = backup_rig.TANDEM
 ROUND_COUNT = 400
 OPTIONS = [
     *("--archive-url", ROOT / "archive", "--max-log-size", "200MiB", "--disk-reserve", "32MiB"),
@@ -25,13 +24,13 @@ OPTIONS = [
 
 
 async def check_writes_continue():
-    outside_rig.run_tandem("--help", timeout=280)
-    outside_rig.TANDEM = str(find_previous_release() / "bin/tandem")
+    backup_rig.run_tandem("--help", timeout=280)
+    backup_rig.TANDEM = str(find_previous_release() / "bin/tandem")
     cluster = Cluster("cluster", 12000, options=OPTIONS).form_cluster(6)
     cluster.check_command("retention", "set", "--prefix", "agent-", "--archive-after", "1s")
     cluster.stop_nodes(0)
     if not IS_CONTROL:
-        outside_rig.TANDEM = NEW_LAUNCHER
+        backup_rig.TANDEM = NEW_LAUNCHER
     cluster.start_nodes(0)
     assert cluster.wait_healthy(0), "the cluster is not healthy after the restart"
     start_time = time.monotonic()

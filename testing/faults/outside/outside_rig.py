@@ -4,6 +4,7 @@ import json
 import sys
 
 sys.path.append("testing/faults/backup")
+import backup_rig  # noqa: F401
 from backup_rig import (  # noqa: F401
     IS_CONTROL,
     RESOURCES,

@@ -5,12 +5,11 @@ notices that by the empty backup before it, which `prune --keep 1` deletes. --co
 prune.
 """
 
-import outside_rig
-from outside_rig import IS_CONTROL, ROOT, Cluster, run_scenario, run_tandem
+from outside_rig import IS_CONTROL, ROOT, Cluster, backup_rig, run_scenario, run_tandem
 
 from previous_release import find_previous_release  # isort: skip
 
-NEW_LAUNCHER = outside_rig.TANDEM
+NEW_LAUNCHER = backup_rig.TANDEM
 TRANSACTIONS = [
     {"idempotency_key": f"key-{index}", "appends": [{"stream": "inbox", "data": "receipt"}]}
     for index in range(60)
@@ -19,7 +18,7 @@ TRANSACTIONS = [
 
 def check_verdict_stays():
     run_tandem("--help", timeout=280)
-    outside_rig.TANDEM = str(find_previous_release() / "bin/tandem")
+    backup_rig.TANDEM = str(find_previous_release() / "bin/tandem")
     first = Cluster("first", 12000, size=1).form_cluster()
     first.commit_transactions(TRANSACTIONS)
     first.check_command("backup", "create", ROOT / "first-target")
@@ -31,7 +30,7 @@ def check_verdict_stays():
     second.check_command("backup", "create", target)
     second.close()
 
-    outside_rig.TANDEM = NEW_LAUNCHER
+    backup_rig.TANDEM = NEW_LAUNCHER
     assert "lacks any idempotency keys" in run_tandem("backup", "verify", target).stderr
     if not IS_CONTROL:
         assert run_tandem("backup", "prune", target, "--keep", "1").returncode == 0

@@ -11,8 +11,7 @@ import sys
 import threading
 import time
 
-import outside_rig
-from outside_rig import IS_CONTROL, Cluster, log_step, run_scenario, wait_until_indexed
+from outside_rig import IS_CONTROL, Cluster, backup_rig, log_step, run_scenario, wait_until_indexed
 
 import s3_server  # isort: skip
 from previous_release import find_previous_release  # isort: skip
@@ -49,7 +48,7 @@ class SharedLinkHandler(s3_server.Handler):
 
 async def check_replay_finishes():
     if "--previous-release" in sys.argv:
-        outside_rig.TANDEM = str(find_previous_release() / "bin/tandem")
+        backup_rig.TANDEM = str(find_previous_release() / "bin/tandem")
     store = s3_server.S3Server(12900)
     store.RequestHandlerClass = SharedLinkHandler
     options = store.get_archive_options()

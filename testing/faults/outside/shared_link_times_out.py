@@ -10,8 +10,7 @@ import sys
 import threading
 import time
 
-import outside_rig
-from outside_rig import IS_CONTROL, Cluster, log_step, run_scenario
+from outside_rig import IS_CONTROL, Cluster, backup_rig, log_step, run_scenario
 
 import s3_server  # isort: skip
 from previous_release import find_previous_release  # isort: skip
@@ -44,7 +43,7 @@ class SharedLinkHandler(s3_server.Handler):
 
 async def check_commands_finish():
     if "--previous-release" in sys.argv:
-        outside_rig.TANDEM = str(find_previous_release() / "bin/tandem")
+        backup_rig.TANDEM = str(find_previous_release() / "bin/tandem")
     store = s3_server.S3Server(12900)
     store.RequestHandlerClass = SharedLinkHandler
     cluster = Cluster("cluster", 12000, size=1, java_options="-XX:MaxRAM=4g")
