@@ -29,6 +29,16 @@ It found one fault in `safe-to-stop` too. With one member lost, that approved th
 
 A node with a stalled disk also resolved an address by its stored metadata, and so approved the stop of an earlier disk at that address. `safe-to-stop` now refuses if the latest metadata has another node there.
 
+That majority made healthy nodes fail after a pause, for as long as one of their partitions had lost two voters. A voter is now left out if both this node and a peer that accepts writes find it down, because its own probe fails then. The node asks again as soon as that voter is up.
+
+"Every missing voter is blamed on one address" was false after a growth and after a recovery, where a voter has no source or a retired one.
+
+| Option | Result |
+|---|---|
+| Blame the destination of such a move | This was the suggested fix. It misses the groups whose move has not been planned yet, and after a recovery without new nodes every survivor is a destination and leaves the Service. |
+| Blame the remaining voter | It takes the only node with the data out of the Service. |
+| **Blame the newest member** | It follows from the metadata alone, and costs one pod, which is usually an empty one. |
+
 The flag remains only for the leaderships that return after a start, which concern latency and not safety.
 
 Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses. The simulated operator met this once, when a new node joined both sides of a partition. It remains a known issue, with the case `operator/safe_to_stop_relay.py --healthy`.

@@ -221,7 +221,7 @@ public final class ControlPlane {
     tokenVerifier = new RestoredTokenVerifier(context, services, metadata, controller, freshness);
     replicas = new LocalReplicas(services, probes, requester, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
-    rejoinCheck = new RejoinCheck(context, collector);
+    rejoinCheck = new RejoinCheck(context, collector, probes::isUp);
     TokenCommands tokens =
         new TokenCommands(context, services.authenticator(), metadata, controller, collector);
     commands =
@@ -336,7 +336,7 @@ public final class ControlPlane {
   public boolean hasRejoined() {
     return !isExcluded()
         && !requester.isVoterMissing()
-        && rejoinCheck.isConfirmed()
+        && rejoinCheck.isPassing(metadata.getLatestMetadata())
         && requester.hasRejoined();
   }
 

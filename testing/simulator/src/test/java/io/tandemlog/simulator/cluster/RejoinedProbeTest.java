@@ -6,6 +6,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.replication.api.ReplicaStatus;
+import io.tandemlog.simulator.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,74 @@ class RejoinedProbeTest {
 
     assertThat(fixture.findLeaderlessPartitions()).isNotEmpty();
     assertThat(listFailingNodes(fixture)).isEqualTo(killedNodes);
+  }
+
+  @Test
+  void pausedNodePassesAgainBesidePartitionsWithoutAMajority() {
+    ControlFixture fixture = startCluster(1, 5, 10);
+    fixture.measureUntil(() -> listFailingNodes(fixture).isEmpty());
+    List<SimulatedNode> killedNodes = fixture.cluster.getNodes().subList(3, 5);
+    killedNodes.forEach(SimulatedNode::kill);
+    fixture.runFor(5 * SECOND);
+    fixture.cluster.getNode(0).getProcess().pause();
+    fixture.runFor(4 * SECOND);
+    fixture.cluster.getNode(0).getProcess().resume();
+    fixture.runFor(5 * SECOND);
+
+    assertThat(fixture.findLeaderlessPartitions()).isNotEmpty();
+    assertThat(listFailingNodes(fixture)).isEqualTo(killedNodes);
+
+    killedNodes.forEach(SimulatedNode::start);
+    fixture.measureUntil(() -> listFailingNodes(fixture).isEmpty());
+  }
+
+  @Test
+  void newestMemberFailsUntilTheGroupsHaveGrown() {
+    ControlFixture fixture =
+        new ControlFixture(
+            new SimulatedCluster(
+                new Scheduler(1), ClusterSettings.createDefault(2, 12).withReplicaCount(3)));
+    fixture.cluster.initialize();
+    fixture.commitRecords();
+
+    assertProbesAwaitThreeVoters(fixture);
+  }
+
+  @Test
+  void newestMemberFailsUntilRetiredVotersAreRebuilt() {
+    ControlFixture fixture = startCluster(1, 3, 12);
+    fixture.commitRecords();
+    fixture.runFor(SECOND);
+    List.copyOf(fixture.cluster.getNodes().subList(1, 3)).forEach(fixture.cluster::retireNode);
+    fixture.runFor(5 * SECOND);
+    fixture.pollCommand(
+        fixture.cluster.getNode(0),
+        "recover",
+        "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}",
+        "done");
+
+    assertProbesAwaitThreeVoters(fixture);
+  }
+
+  private static void assertProbesAwaitThreeVoters(ControlFixture fixture) {
+    SimulatedNode firstNode = fixture.cluster.getNode(0);
+    fixture.measureUntil(() -> firstNode.getNode().hasRejoined());
+    while (fixture.cluster.getNodes().size() < 3) {
+      SimulatedNode node = fixture.cluster.addNode();
+      node.getDisk().setExtraSyncDelayNanos(100 * MILLISECOND);
+      node.start();
+    }
+    fixture
+        .cluster
+        .getScheduler()
+        .runUntil(
+            () -> listFailingNodes(fixture).isEmpty() || !firstNode.getNode().hasRejoined(),
+            SimulatedCluster.TIMEOUT_NANOS);
+    assertThat(listFailingNodes(fixture)).isEmpty();
+
+    assertThat(firstNode.getReplicaStatuses())
+        .allSatisfy(status -> assertThat(status.configuration().voters()).hasSize(3));
+    fixture.assertAllRecordsRemain();
   }
 
   @Test

@@ -2,10 +2,12 @@ package io.tandemlog.server.control.status;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.server.control.context.ControlContext;
+import io.tandemlog.server.control.metadata.ClusterMetadata;
 import io.tandemlog.server.control.metadata.Placement;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +23,7 @@ public final class RejoinCheck {
 
   private final ControlContext context;
   private final StatusCollector collector;
+  private final IntPredicate isNodeUp;
   private long lastTickNanos;
   private long nextPollNanos;
 
@@ -30,15 +33,22 @@ public final class RejoinCheck {
   private boolean isPolling;
   private boolean isConfirmed;
 
-  public RejoinCheck(ControlContext context, StatusCollector collector) {
+  /** The voters without which the last poll was decided. It is repeated once one of them is up. */
+  private final BitSet absentVoterIds = new BitSet();
+
+  public RejoinCheck(ControlContext context, StatusCollector collector, IntPredicate isNodeUp) {
+    this.isNodeUp = isNodeUp;
     this.context = context;
     this.collector = collector;
     lastTickNanos = context.loop().readClockNanos();
     nextPollNanos = lastTickNanos;
   }
 
-  public boolean isConfirmed() {
-    return isConfirmed && !hasPaused();
+  public boolean isPassing(ClusterMetadata metadata) {
+    return isConfirmed
+        && !hasPaused()
+        && !hasVoterReturned()
+        && !VoterShortage.isAttributedTo(context.nodeId(), metadata);
   }
 
   /**
@@ -53,6 +63,7 @@ public final class RejoinCheck {
       isConfirmed = false;
       absenceCount++;
     }
+    isConfirmed &= !hasVoterReturned();
     lastTickNanos = context.loop().readClockNanos();
     if (!isConfirmed
         && !isExcluded
@@ -68,6 +79,10 @@ public final class RejoinCheck {
     return context.loop().readClockNanos() - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
   }
 
+  private boolean hasVoterReturned() {
+    return !absentVoterIds.isEmpty() && absentVoterIds.stream().anyMatch(isNodeUp);
+  }
+
   private void pollPeers(List<Integer> nodeIds) {
     long expectedAbsenceCount = absenceCount;
     isPolling = true;
@@ -76,20 +91,22 @@ public final class RejoinCheck {
         status -> {
           isPolling = false;
           nextPollNanos = lastTickNanos + RETRY_INTERVAL_NANOS;
+          absentVoterIds.clear();
           isConfirmed =
               absenceCount == expectedAbsenceCount
                   && status.isMetadataCurrent()
                   && status.getMetadata().placements().stream()
                       .filter(placement -> placement.isHostedBy(context.nodeId()))
-                      .allMatch(placement -> isVoteSupplied(status, placement));
+                      .allMatch(placement -> confirmVote(status, placement));
         });
   }
 
   /**
    * Only a majority's reports are certain to show a demotion. A missing leader is no fault of this
-   * node.
+   * node. Nor is a majority that is down, whose own probes fail; it is added to {@link
+   * #absentVoterIds}.
    */
-  private boolean isVoteSupplied(ClusterStatus status, Placement placement) {
+  private boolean confirmVote(ClusterStatus status, Placement placement) {
     int groupId = placement.groupId();
     int nodeId = context.nodeId();
     ReplicaReport leader = status.getReplica(groupId, status.getLeader(groupId));
@@ -100,7 +117,26 @@ public final class RejoinCheck {
     if (!placement.requiresVoteOf(nodeId, configuration)) {
       return true;
     }
-    return configuration.hasQuorum(id -> status.getReplica(groupId, id) != null)
-        && (leader == null ? configuration.isVoter(nodeId) : status.isCountedVoter(leader, nodeId));
+    if (!configuration.hasQuorum(id -> status.getReplica(groupId, id) != null)) {
+      for (int voterId : configuration.voters()) {
+        if (status.getReplica(groupId, voterId) == null) {
+          if (!isDownForPeer(status, voterId)) {
+            return false;
+          }
+          absentVoterIds.set(voterId);
+        }
+      }
+    }
+    return leader == null ? configuration.isVoter(nodeId) : status.isCountedVoter(leader, nodeId);
+  }
+
+  /** This node's own view does not suffice, because it may not have reconnected yet. */
+  private boolean isDownForPeer(ClusterStatus status, int voterId) {
+    return status
+        .findNodes(
+            report ->
+                report.isAcceptingWrites() && report.links().unreachableIds().contains(voterId))
+        .stream()
+        .anyMatch(id -> id != context.nodeId());
   }
 }
