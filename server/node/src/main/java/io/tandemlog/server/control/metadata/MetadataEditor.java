@@ -316,8 +316,8 @@ public final class MetadataEditor {
 
   /**
    * Takes drained and long-down nodes without a placement out of the {@link MemberCount}, and puts
-   * the others back. A controller on a minority side takes none out, because that side would make
-   * itself the majority. Nodes of release 0.3.0 count every member.
+   * the others back once they are up. A controller on a minority side takes none out, because that
+   * side would make itself the majority. Nodes of release 0.3.0 count every member.
    */
   public void updateCountedNodes(IntPredicate isUp) {
     boolean mayShrink =
@@ -325,10 +325,13 @@ public final class MetadataEditor {
             && !MemberCount.countMembers(getResult(), isUp).isMinority();
     BitSet hostIds = getResult().findHostIds();
     for (NodeRecord node : List.copyOf(nodes.values())) {
+      boolean isDispensable =
+          node.state() == NodeState.DRAINING || node.presence() == Presence.LONG_DOWN;
       boolean isUncounted =
-          (mayShrink || node.isUncounted())
-              && !hostIds.get(node.id())
-              && (node.state() == NodeState.DRAINING || node.presence() == Presence.LONG_DOWN);
+          !hostIds.get(node.id())
+              && (node.isUncounted()
+                  ? isDispensable || !isUp.test(node.id())
+                  : isDispensable && mayShrink);
       if (isUncounted != node.isUncounted()) {
         putNode(
             new NodeRecord(

@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.PartitionMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +36,21 @@ class MemberCountTest {
         assertThat(isMinority(after, otherSide) || !isMinority(before, otherSide)).isTrue();
       }
     }
+  }
+
+  @Test
+  void cancelledDrainCountsANodeOnlyOnceItIsUp() {
+    IntPredicate onlyFirstNode = id -> id == 1;
+    MetadataEditor editor = new MetadataEditor(createMetadata(3));
+    IntList.of(2, 3).forEach(id -> editor.setNodeState(id, NodeState.DRAINING));
+    editor.updateCountedNodes(_ -> true);
+    IntList.of(2, 3).forEach(id -> editor.setNodeState(id, NodeState.ACTIVE));
+
+    editor.updateCountedNodes(onlyFirstNode);
+    assertThat(isMinority(editor.getResult(), onlyFirstNode)).isFalse();
+
+    editor.updateCountedNodes(_ -> true);
+    assertThat(editor.getResult().nodes().values()).allMatch(NodeRecord::isCounted);
   }
 
   private static IntPredicate createSide(int mask) {
