@@ -4,6 +4,7 @@ import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -70,7 +71,7 @@ final class StepSelector {
 
   /** Selects only {@link #emptyRanges}. Blocks. */
   void selectEmptyRanges() {
-    addStep(usage.limitCandidates(candidates, 0, 0));
+    addSteps(usage.limitCandidates(candidates, 0, 0), Long.MAX_VALUE, 1);
     hasMoreToFree = false;
   }
 
@@ -87,16 +88,31 @@ final class StepSelector {
       if (segments.isEmpty()) {
         break;
       }
-      addStep(segments);
+      addSteps(segments, Math.max(targetBytes, log.getHeadroomBytes() / 2), maxStepCount);
       candidates = candidates.subList(segments.size(), candidates.size());
     }
     hasMoreToFree |= !candidates.isEmpty();
   }
 
-  private void addStep(List<Long> segments) {
-    LogRanges ranges = new LogRanges();
-    long bytesBefore = remainingBytes;
-    usage.mergeSegments(segments).forEach(range -> addBatches(range, ranges));
+  /**
+   * The batches at the edges of {@code segments} can have several times their live bytes. So a step
+   * ends at {@code targetBytes} of whole batches, or its copies could use up the headroom.
+   */
+  private void addSteps(List<Long> segments, long targetBytes, int maxStepCount) {
+    Iterator<LogRange> mergedRanges = usage.mergeSegments(segments).iterator();
+    while (mergedRanges.hasNext()) {
+      boolean isLastStep = steps.size() + 1 >= maxStepCount;
+      LogRanges ranges = new LogRanges();
+      long bytesBefore = remainingBytes;
+      do {
+        addBatches(mergedRanges.next(), ranges);
+      } while (mergedRanges.hasNext()
+          && (isLastStep || bytesBefore - remainingBytes < targetBytes));
+      addStep(ranges, bytesBefore - remainingBytes, usage.getLiveFraction(segments.getFirst()));
+    }
+  }
+
+  private void addStep(LogRanges ranges, long liveBytes, double liveFraction) {
     selectedRanges.listRanges().forEach(range -> ranges.removeRange(range.start(), range.end()));
     List<LogRange> liveRanges = new ArrayList<>();
     for (LogRange range : ranges.listRanges()) {
@@ -108,11 +124,7 @@ final class StepSelector {
       }
     }
     if (!liveRanges.isEmpty()) {
-      steps.add(
-          new CleaningStep(
-              liveRanges,
-              bytesBefore - remainingBytes,
-              usage.getLiveFraction(segments.getFirst())));
+      steps.add(new CleaningStep(liveRanges, liveBytes, liveFraction));
     }
   }
 
