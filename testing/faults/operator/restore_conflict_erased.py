@@ -20,6 +20,8 @@ from rig import IS_CONTROL, Servers, log_step, run_scenario, wait_until
 
 from tandemlog import Client, Transaction
 
+from rigs.common import restore_directory  # isort: skip
+
 NODES = [0, 1, 2, 3, 4]
 BACKUP_OFFSET = 10
 
@@ -90,7 +92,9 @@ def check_restore():
     copy_running_nodes(servers, paused_nodes)
     servers.kill_nodes(NODES)
     for node in NODES:
-        assert servers.copy_data(BACKUP_OFFSET + node, node) == 0
+        # Nodes that detect their restore would wait for the late one, which hides the trigger.
+        directories = map(servers.get_data_directory, (BACKUP_OFFSET + node, node))
+        restore_directory(*directories, keeps_files=True)
     servers.clear_continuity(NODES)
     if "--after-refusal" in sys.argv:
         return check_refusal_lasts(servers, {older_stream: older_nodes, newer_stream: newer_nodes})
