@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.GroupMember;
 import io.tandemlog.client.GroupOptions;
+import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
@@ -45,7 +46,9 @@ class GroupDeadLetterTest {
 
     assertThat(crashCount).isEqualTo(5);
     assertThat(readDeadLetters()).containsExactly("crash 50");
-    assertThat(scenario.readTexts("caller")).hasSize(30);
+    assertThat(cluster.waitFor(client.readAll(List.of("caller"), Position.earliest())))
+        .extracting(StreamRecord::getSender)
+        .containsExactlyInAnyOrder(listInboxes(30));
   }
 
   @Test
