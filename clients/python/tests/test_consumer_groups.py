@@ -134,6 +134,18 @@ async def test_takes_over_from_a_dead_host(group, real_node):
         assert await group.take_replies(1) == ["input"]
 
 
+async def test_closing_the_client_releases_the_busy_inboxes(group, real_node):
+    group.add_gate("input")
+    await group.send_input("input", "a")
+    await group.set_cursors("a", owner=7)
+    async with connect(real_node.addresses[0]) as client:
+        member = group.join(client)
+        await wait_until(lambda: group.calls)
+    cursors = await group.read_cursors("a")
+    assert (cursors["hosts/owner"], cursors.get("hosts/suspect-attempts")) == (0, None)
+    await assert_error(member, ErrorCode.CLIENT_CLOSED)
+
+
 async def test_reply_of_a_replaced_owner_is_fenced(group):
     gate = group.add_gate("input")
     await group.send_input("input", "a")

@@ -124,6 +124,7 @@ export class Client {
   readonly #consumerContext: ConsumerContext;
   readonly #timeoutMs: number;
   readonly #runningCalls = new Set<Promise<unknown>>();
+  readonly #members = new Set<GroupMember>();
 
   private constructor(
     addresses: string[],
@@ -307,7 +308,10 @@ export class Client {
     this.#checkOpen();
     checkPrefix(prefix);
     const context = new GroupContext(this, this.#commits, this.#consumerContext, prefix, options);
-    return new GroupMember(context, this.#watches, prefix);
+    const member = new GroupMember(context, this.#watches, prefix);
+    this.#members.add(member);
+    member.left.then(() => this.#members.delete(member));
+    return member;
   }
 
   /** Yields one snapshot of `streams`, stream by stream, in bounded memory. */
@@ -379,10 +383,16 @@ export class Client {
     );
   }
 
-  /** Waits for the results or timeouts of the running calls, and then ends the follows. */
+  /** Waits for the results or timeouts of the running calls, and then ends members and follows. */
   async close(): Promise<void> {
     await Promise.allSettled(this.#runningCalls);
-    this.#gateway.close(new TandemError("CLIENT_CLOSED", "the client is closed"));
+    const reason = new TandemError("CLIENT_CLOSED", "the client is closed");
+    if (this.#members.size > 0) {
+      const allLeft = Promise.all(Array.from(this.#members, (member) => member.left));
+      for (const member of this.#members) member.endWithClient(reason, allLeft);
+      await allLeft;
+    }
+    this.#gateway.close(reason);
   }
 
   #createSender(options: CallOptions): RequestSender {

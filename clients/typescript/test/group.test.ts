@@ -280,6 +280,23 @@ test("holds only the large inputs that fit its memory, and delays no small one",
   assert.ok(maxRunningCount <= 4, `${maxRunningCount} handlers of large inputs ran at once`);
 });
 
+test("releases its busy inboxes when its client closes", async (context) => {
+  await sendInputs("release-caller", "release/a", ["input"]);
+  await client.commit(new Transaction().setCursor("release/a", "release/owner", 7));
+  let hasStarted = false;
+  const { host, member } = await startHost(context, "release/", () => {
+    hasStarted = true;
+    return new Promise(() => {});
+  });
+  await waitUntil(() => hasStarted);
+  await Promise.all([assert.rejects(member.waitEnded(), { code: "CLIENT_CLOSED" }), host.close()]);
+  const { cursors } = await client.stat("release/a");
+  assert.deepEqual(
+    [cursors.get("release/owner"), cursors.get("release/suspect-attempts")],
+    [0n, undefined],
+  );
+});
+
 test("ends with the error of its closed client", async (context) => {
   const { host, member } = await startHost(context, "closed/", echoInput);
   await Promise.all([assert.rejects(member.waitEnded(), { code: "CLIENT_CLOSED" }), host.close()]);

@@ -1,7 +1,7 @@
 """Wires a client's state machines to its connection."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from . import _wire as wire
 from ._commits import CommitPipeline
@@ -26,9 +26,13 @@ class ClientCore:
         self.requests = RequestTable(self.gateway, settings.request_timeout)
         self.connected_or_closed = asyncio.Event()
         self.close_reason: TandemError | None = None
+        # `drain_commits` calls these first, and also waits for the commits that they submit.
+        self.drain_listeners: set[Callable[[TandemError], None]] = set()
 
     async def drain_commits(self, reason: TandemError) -> None:
         """Ends follows and new commits with `reason`, and waits for the unfinished commit calls."""
+        for listener in list(self.drain_listeners):
+            listener(reason)
         if self.commits.has_unfinished_calls():
             self.watches.close(reason)
             self.follows.end_all(reason)

@@ -11,6 +11,7 @@ from ._inbox_state import MIN_WAIT_SECONDS, InboxState, StaleFollowError
 from ._input_follow import InputFollow, resolve_position
 from ._input_memory import Reservation, get_input_bytes
 from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError
+from .transaction import Transaction
 from .values import EARLIEST, Ended, Opened, Position, Record
 
 _ERROR_DELAY_SECONDS = 5
@@ -62,13 +63,14 @@ class Inbox(InboxState):
         if self.task:
             self.task.cancel()
 
-    async def release_ownership(self) -> None:
+    def create_release(self) -> Transaction:
+        return create_release(self.context.cursor_names, self.stream, self.context.host_id)
+
+    async def _release_ownership(self) -> None:
         """If this fails, the next host claims the inbox after the handover's timeout."""
-        context = self.context
         if self.may_be_owner:
             with contextlib.suppress(TandemError):
-                release = create_release(context.cursor_names, self.stream, context.host_id)
-                await context.commit_on_inbox(release)
+                await self.context.commit_on_inbox(self.create_release())
 
     async def _run_steps(self) -> None:
         try:
@@ -77,7 +79,7 @@ class Inbox(InboxState):
                     return
             if not self._is_ended:
                 self._close_follow()
-                await self.release_ownership()
+                await self._release_ownership()
                 self._end_inbox(None)
         except (Exception, asyncio.CancelledError) as error:
             if not self.context.is_ended:

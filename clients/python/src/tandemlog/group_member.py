@@ -37,6 +37,7 @@ class GroupMember:
         self._wake_queue: deque[Inbox] = deque()
         self._is_turn_scheduled = False
         self._is_drained = asyncio.Event()
+        self._releases: list[asyncio.Future[Any]] = []
         self._active_ids: frozenset[int] = frozenset()
         self._slots: frozenset[int] = frozenset()
         self._is_joined_or_ended = asyncio.Event()
@@ -133,6 +134,7 @@ class GroupMember:
         rounds = asyncio.create_task(self._membership.run_rounds())
         rounds.add_done_callback(self._on_task_done)
         context.core.watches.add_watch(self._watch)
+        context.core.drain_listeners.add(self._on_client_closing)
         try:
             if error := await self._end:
                 raise error
@@ -142,24 +144,34 @@ class GroupMember:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._is_drained.wait(), _DRAIN_TIMEOUT_SECONDS)
         finally:
-            context.is_ended = True
+            context.core.drain_listeners.discard(self._on_client_closing)
             context.core.watches.remove_watch(self._watch)
             rounds.cancel()
-            await self._cancel_inboxes()
+            self._cancel_inboxes()
+            await asyncio.gather(*self._releases, return_exceptions=True)
             # If this fails, the other hosts remove the cursor after their timeout.
             removal = self._membership.create_removal(context.host_id)
             with contextlib.suppress(TandemError):
                 await context.commit(removal, timeout=_REMOVAL_TIMEOUT_SECONDS)
 
-    async def _cancel_inboxes(self) -> None:
+    def _on_client_closing(self, error: TandemError) -> None:
+        self._request_end(error)
+        self._cancel_inboxes()
+        self._is_drained.set()
+
+    def _cancel_inboxes(self) -> None:
         """Releases the busy inboxes, so that their next host does not suspect their inputs."""
-        releases = [inbox.release_ownership() for inbox in self._inboxes.values() if inbox.task]
+        self._context.is_ended = True
+        commits = self._context.core.commits
         for inbox in self._inboxes.values():
+            if inbox.task and inbox.may_be_owner:
+                release = inbox.create_release()
+                self._releases.append(
+                    commits.submit_for_host(release, _REMOVAL_TIMEOUT_SECONDS, None)
+                )
             inbox.cancel()
         self._inboxes.clear()
         self._wake_queue.clear()
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.gather(*releases), _REMOVAL_TIMEOUT_SECONDS)
 
     def _on_task_done(self, task: asyncio.Task[Any]) -> None:
         if not task.cancelled() and (error := task.exception()):

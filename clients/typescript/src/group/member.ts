@@ -20,7 +20,10 @@ export class GroupMember {
   readonly #inboxes = new Map<string, Inbox>();
   readonly #changed = new ChangeSignal();
   readonly #drained = new ChangeSignal();
+  /** @internal Resolves once the host has left, even if an error has ended it. */
+  readonly left: Promise<void>;
   readonly #ended: Promise<void>;
+  #allLeft: Promise<unknown> | undefined;
   /** The last inbox is woken first, so that a new stream does not wait for all that move. */
   readonly #wakeStack: Inbox[] = [];
   #isTurnScheduled = false;
@@ -41,7 +44,11 @@ export class GroupMember {
       onWatchFailed: (error) => this.#failHost(error),
       isFollowing: (stream) => this.#inboxes.has(stream),
     });
-    this.#ended = this.#runHost();
+    this.left = this.#runHost();
+    this.#ended = this.left.then(async () => {
+      await this.#allLeft;
+      if (this.#failure) throw this.#failure.cause;
+    });
   }
 
   /** The number of hosts that share the inboxes, as this host has last seen it. */
@@ -85,6 +92,15 @@ export class GroupMember {
     }
   }
 
+  /**
+   * @internal Leaves without waiting for handlers. `reason` is reported only after `allLeft`,
+   * because an unhandled rejection would end the process before the other members' releases.
+   */
+  endWithClient(reason: unknown, allLeft: Promise<unknown>): void {
+    this.#allLeft = allLeft;
+    this.#failHost(reason);
+  }
+
   #failHost(cause: unknown): void {
     this.#failure ??= { cause };
     this.#isEnding = true;
@@ -115,7 +131,6 @@ export class GroupMember {
     // If this fails, the other hosts remove the cursor after their timeout.
     const removal = this.#membership.createRemoval(this.#context.hostId);
     await this.#context.commitTransaction(removal, undefined, REMOVAL_TIMEOUT_MS).catch(() => {});
-    if (this.#failure) throw this.#failure.cause;
   }
 
   #onRound(): void {

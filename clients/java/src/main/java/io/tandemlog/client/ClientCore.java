@@ -68,12 +68,14 @@ final class ClientCore implements GatewayConnection.Listener {
     context.postShutdown(
         reason,
         () -> {
+          // This ends the hosts of consumer groups, whose releases are then among the calls.
+          watches.endAll(TandemException.ofFailure(reason));
           List<CompletableFuture<CommitResult>> calls = commits.listUnfinishedCalls();
           if (calls.isEmpty()) {
             shutDown(reason, true);
           } else {
             lastCommits = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
-            endFollows(TandemException.ofFailure(reason));
+            follows.endAll(TandemException.ofFailure(reason));
             // The results arrive on the socket, and a closed client refuses setReading(true).
             gateway.setReading(true);
             commits.setCallsEndedListener(() -> close(reason, true));
@@ -160,10 +162,7 @@ final class ClientCore implements GatewayConnection.Listener {
   /** Commits and requests end by their timeouts, but a follow has none. */
   @Override
   public void onReconnectRefused(ErrorDetail error) {
-    endFollows(TandemException.ofFailure(error));
-  }
-
-  private void endFollows(TandemException reason) {
+    TandemException reason = TandemException.ofFailure(error);
     watches.endAll(reason);
     follows.endAll(reason);
   }

@@ -95,7 +95,8 @@ final class CommitSubmitter {
 
   /**
    * Submits a consumer group's unordered transaction, even if the buffer is full. After any error
-   * it starts again, so its conditions must prevent a second copy. Runs on the loop.
+   * it starts again, so its conditions must prevent a second copy. Runs on the loop, before the
+   * client's shutdown.
    *
    * @param connectionNumber the only connection on which it may be sent, or {@link
    *     #ANY_CONNECTION}. Once that has closed, the result is {@code EXPIRED}.
@@ -106,8 +107,6 @@ final class CommitSubmitter {
     boolean isBound = connectionNumber != ANY_CONNECTION;
     if (content.error != null) {
       return CompletableFuture.failedFuture(TandemException.ofFailure(content.error));
-    } else if (context.isClosed()) {
-      return CompletableFuture.failedFuture(context.createClosedError());
     } else if (isBound && connectionNumber != pipeline.getConnectionNumber()) {
       return CompletableFuture.failedFuture(CommitPipeline.createDisconnectionError());
     }

@@ -123,7 +123,15 @@ final class GroupContext {
 
   /** See {@link CommitSubmitter#submitForHost}. Its future also completes after the host's end. */
   CompletableFuture<CommitResult> submit(Transaction transaction, long timeoutNanos) {
-    return commits.submitForHost(transaction, timeoutNanos, CommitSubmitter.ANY_CONNECTION);
+    return submit(transaction, timeoutNanos, CommitSubmitter.ANY_CONNECTION);
+  }
+
+  /** A closing client still accepts {@code transaction}, so that the host can release inboxes. */
+  private CompletableFuture<CommitResult> submit(
+      Transaction transaction, long timeoutNanos, long connectionNumber) {
+    return core.isShutDown()
+        ? CompletableFuture.failedFuture(clientContext.createClosedError())
+        : commits.submitForHost(transaction, timeoutNanos, connectionNumber);
   }
 
   void commit(
@@ -141,7 +149,7 @@ final class GroupContext {
     commitPermits.acquire(
         release ->
             whenDone(
-                commits.submitForHost(transaction, timeoutNanos, connectionNumber),
+                submit(transaction, timeoutNanos, connectionNumber),
                 result -> {
                   release.run();
                   onResult.accept(result);

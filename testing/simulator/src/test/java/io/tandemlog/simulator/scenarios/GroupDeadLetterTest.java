@@ -122,6 +122,21 @@ class GroupDeadLetterTest {
   }
 
   @Test
+  void closeOfTheClientIsNoDeath() {
+    sendInput("sleep 40000", "inbox/a");
+    for (int index = 0; index < 5; index++) {
+      startHost();
+      scenario.runFor(5 * SECOND);
+      host.client().close();
+      scenario.runFor(SECOND);
+
+      assertThat(cluster.waitFor(client.stat("inbox/a")).cursors())
+          .containsEntry("hosts/owner", 0L)
+          .doesNotContainKey("hosts/suspect-attempts");
+    }
+  }
+
+  @Test
   void countsOfASkippedInputOrOfAnEarlierReleaseAreIgnored() {
     sendInput("crash 0", "inbox/a");
     sendInput("sleep 0", "inbox/a");
