@@ -243,6 +243,20 @@ async def test_outage_in_the_handler_is_no_failure(group, is_wrapped):
         assert await group.take_replies(1) == ["input"]
 
 
+@pytest.mark.parametrize("is_outcome_known", [False, True], ids=["commit", "follow"])
+async def test_changed_history_is_a_failure_only_from_a_follow(group, is_outcome_known):
+    async def fail_once(record, reply):
+        await group.echo_input(record, reply)
+        if group.calls.total() == 1:
+            raise TandemError(ErrorCode.HISTORY_CHANGED, "lost", is_outcome_known=is_outcome_known)
+
+    for text in "stale", "next":
+        await group.send_input(text, "a")
+    expected = ["next"] if is_outcome_known else ["stale", "next"]
+    async with group.join(handler=fail_once, max_attempts=1):
+        assert await group.take_replies(len(expected)) == expected
+
+
 async def test_handler_that_cancels_its_own_task_fails_one_attempt(group):
     async def cancel_once(record, reply):
         await group.echo_input(record, reply)

@@ -189,6 +189,18 @@ test("counts no outage as a failure, and leaves a handler's changes out of a dea
   assert.deepEqual([letter?.text, letter?.headers.added], ["edit", undefined]);
 });
 
+test("counts HISTORY_CHANGED as a failure from a follow, but not from a commit", async (context) => {
+  await sendInputs("stale-caller", "stale/a", ["follow", "commit"]);
+  const failedTexts = new Set<string>();
+  const handler = (input: StreamRecord, reply: Transaction) => {
+    if (failedTexts.has(input.text)) return echoInput(input, reply);
+    failedTexts.add(input.text);
+    throw new TandemError("HISTORY_CHANGED", "", { isOutcomeKnown: input.text === "follow" });
+  };
+  await startHost(context, "stale/", handler, { maxAttempts: 1, retryDelayMs: 1 });
+  assert.deepEqual(await takeTexts(client.follow("stale-caller"), 1), ["commit"]);
+});
+
 test("makes a dead letter only of an input that ran alone at two deaths", async (context) => {
   for (const [name, counted, isolatedCount] of [
     ["fatal", 1, 2],

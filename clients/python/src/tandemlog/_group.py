@@ -115,12 +115,17 @@ def is_transient(error: TandemError) -> bool:
     return error.is_retryable or error.code in _UNRESOLVED_CODES
 
 
+def _is_lost_position(error: TandemError) -> bool:
+    """A follow's HISTORY_CHANGED is permanent. A commit's has an unknown outcome."""
+    return error.code == ErrorCode.HISTORY_CHANGED and error.is_outcome_known
+
+
 def has_transient_cause(error: BaseException) -> bool:
     """Returns whether a handler's `error` is a transient error of a client, or results from one."""
     pending_errors, visited_ids = [error], set()
     while pending_errors:
         error = pending_errors.pop()
-        if isinstance(error, TandemError) and is_transient(error):
+        if isinstance(error, TandemError) and is_transient(error) and not _is_lost_position(error):
             return True
         if id(error) not in visited_ids:
             visited_ids.add(id(error))

@@ -147,7 +147,12 @@ export function hasTransientCause(error: unknown): boolean {
     if (each instanceof Error) errors.add(each.cause);
     if (each instanceof AggregateError) for (const part of each.errors) errors.add(part);
   }
-  return [...errors].some(isTransient);
+  return [...errors].some((each) => isTransient(each) && !isLostPosition(each));
+}
+
+/** A follow's HISTORY_CHANGED is permanent. A commit's has an unknown outcome. */
+function isLostPosition(error: unknown): boolean {
+  return hasCode(error, "HISTORY_CHANGED") && error.isOutcomeKnown;
 }
 
 export function hasCode(error: unknown, code: TandemError["code"]): error is TandemError {

@@ -93,11 +93,16 @@ final class GroupContext {
   static boolean hasTransientCause(Throwable failure) {
     Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Throwable cause = failure; cause != null && visited.add(cause); cause = cause.getCause()) {
-      if (cause instanceof TandemException error && isTransient(error)) {
+      if (cause instanceof TandemException error && isTransient(error) && !isLostPosition(error)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A follow's {@code HISTORY_CHANGED} is permanent. A commit's has an unknown outcome. */
+  private static boolean isLostPosition(TandemException error) {
+    return error.getCode() == ErrorCode.HISTORY_CHANGED && error.isOutcomeKnown();
   }
 
   static Transaction.Builder createBuilder(String sender) {
