@@ -216,9 +216,19 @@ async def test_isolation_ends_after_its_period_without_a_count(group, monkeypatc
     await wait_until(lambda: group.calls)
     await group.send_input("other", "b")
     assert await group.take_replies(1) == ["other"]
-    assert "hosts/isolated-attempts" not in await group.read_cursors("a")
+    cursors = await group.read_cursors("a")
+    assert (cursors["hosts/suspect-attempts"], cursors.get("hosts/isolated-attempts")) == (4, None)
     task.cancel()
     await asyncio.wait([task])
+
+
+async def test_suspect_beside_a_running_attempt_is_not_isolated(monkeypatch):
+    monkeypatch.setattr(_attempt_scheduler, "_MIN_PERIOD_SECONDS", 0.01)
+    scheduler = _attempt_scheduler.AttemptScheduler(asyncio.get_running_loop())
+    scheduler.request_slot(0, lambda: None)
+    slot = scheduler.request_slot(3, lambda: None)
+    await wait_until(lambda: slot.is_granted)
+    assert not slot.is_isolated
 
 
 async def test_counts_of_another_offset_or_an_earlier_release_are_ignored(group):

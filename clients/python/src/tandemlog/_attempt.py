@@ -152,7 +152,8 @@ class Attempt:
             async with asyncio.timeout(slot.get_period_seconds()):
                 await removal_event.wait()
         self._has_isolation_ended = True
-        await self._withdraw_counts(includes_level=removal_event.is_set())
+        # The higher level lets the other suspects run first, even if this handler hangs.
+        await self._withdraw_counts(0 if removal_event.is_set() else slot.level + 1)
 
     async def _release_slot(self) -> None:
         context = self._context
@@ -160,19 +161,21 @@ class Attempt:
             if self._isolation_timer:
                 self._isolation_timer.cancel()
                 if self._inbox.cursors is None and not context.is_ended:
-                    await self._withdraw_counts(includes_level=True)
+                    await self._withdraw_counts(0)
         finally:
             if self._slot:
                 context.attempts.release_slot(self._slot)
 
-    async def _withdraw_counts(self, *, includes_level: bool) -> None:
+    async def _withdraw_counts(self, suspect_attempts: int) -> None:
         """Records that this host has survived the input, even if it is no longer the owner."""
         stream, names = self._inbox.stream, self._context.cursor_names
         withdrawal = Transaction(sender=stream, ordered=False)
         withdrawal.expect_cursor(stream, names.position, self._offset)
         withdrawal.remove_cursor(stream, names.isolated_attempts)
-        if includes_level:
+        if suspect_attempts == 0:
             withdrawal.remove_cursor(stream, names.suspect_attempts)
+        else:
+            withdrawal.set_cursor(stream, names.suspect_attempts, suspect_attempts)
         with contextlib.suppress(TandemError):
             await self._context.commit(withdrawal)
 

@@ -111,6 +111,8 @@ class AttemptScheduler:
     def _grant_slot(self, slot: AttemptSlot) -> None:
         if not (slot.is_granted or slot.is_released):
             slot.is_granted = True
+            # A death beside an attempt that has outlasted the wait counts against neither input.
+            slot.is_isolated &= self._running_count == 0
             self._running_count += 1
             if slot.queue:
                 expiry_seconds = slot.get_period_seconds() + _WITHDRAWAL_SECONDS

@@ -119,6 +119,8 @@ export class AttemptScheduler {
   #grantSlot(slot: AttemptSlot): void {
     if (slot.isGranted) return;
     slot.isGranted = true;
+    // A death beside an attempt that has outlasted the wait counts against neither input.
+    slot.isIsolated &&= this.#runningCount === 0;
     this.#runningCount++;
     clearTimeout(slot.timer);
     if (slot.queue)

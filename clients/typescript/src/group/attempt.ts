@@ -149,8 +149,9 @@ export class Attempt {
       options.logger.warn(
         `${this.#describeInput()} was in progress when several hosts died, and runs alone`,
       );
-      this.#isolationTimer = setTimeout(() => this.#endIsolation(false), slot.getPeriodMs());
-      this.#context.onRemoved = () => this.#endIsolation(true);
+      // The higher level lets the other suspects run first, even if this handler hangs.
+      this.#isolationTimer = setTimeout(() => this.#endIsolation(level + 1), slot.getPeriodMs());
+      this.#context.onRemoved = () => this.#endIsolation(0);
     }
     return slot;
   }
@@ -158,23 +159,24 @@ export class Attempt {
   async #releaseSlot(): Promise<void> {
     clearTimeout(this.#isolationTimer);
     const hasCounts = this.#isolationTimer && !this.#inbox.cursors;
-    if (hasCounts && !this.#context.isEnded) await this.#withdrawCounts(true);
+    if (hasCounts && !this.#context.isEnded) await this.#withdrawCounts(0);
     this.#hasIsolationEnded = true;
     if (this.#slot) this.#context.attempts.releaseSlot(this.#slot);
   }
 
-  #endIsolation(includesLevel: boolean): void {
-    if (!this.#hasIsolationEnded) this.#withdrawCounts(includesLevel);
+  #endIsolation(suspectAttempts: number): void {
+    if (!this.#hasIsolationEnded) this.#withdrawCounts(suspectAttempts);
     this.#hasIsolationEnded = true;
   }
 
   /** Records that this host has survived the input, even if it is no longer the owner. */
-  async #withdrawCounts(includesLevel: boolean): Promise<void> {
+  async #withdrawCounts(suspectAttempts: number): Promise<void> {
     const [stream, names] = [this.#inbox.stream, this.#context.cursorNames];
     const withdrawal = new Transaction({ sender: stream, ordered: false })
       .expectCursor(stream, names.position, this.#offset)
       .removeCursor(stream, names.isolatedAttempts);
-    if (includesLevel) withdrawal.removeCursor(stream, names.suspectAttempts);
+    if (suspectAttempts === 0) withdrawal.removeCursor(stream, names.suspectAttempts);
+    else withdrawal.setCursor(stream, names.suspectAttempts, suspectAttempts);
     await this.#context.commitTransaction(withdrawal).catch(() => {});
   }
 

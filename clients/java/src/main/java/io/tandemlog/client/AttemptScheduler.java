@@ -152,6 +152,8 @@ final class AttemptScheduler {
   private void grantSlot(Slot slot) {
     if (!slot.isGranted && !slot.isReleased) {
       slot.isGranted = true;
+      // A death beside an attempt that has outlasted the wait counts against neither input.
+      slot.isIsolated &= runningCount == 0;
       runningCount++;
       if (slot.queue != null) {
         context.schedule(slot.getPeriodNanos() + WITHDRAWAL_NANOS, () -> unblockOthers(slot));

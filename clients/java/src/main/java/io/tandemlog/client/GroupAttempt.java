@@ -182,29 +182,31 @@ final class GroupAttempt {
           if (requested.isGranted && requested.isIsolated) {
             GroupContext.LOG.warn(
                 "{} was in progress when several hosts died, and runs alone", describeInput());
-            context.schedule(
-                requested.getPeriodNanos(), () -> endIsolation(/* includesLevel= */ false));
-            context.removalListener = () -> endIsolation(/* includesLevel= */ true);
+            // The higher level lets the other suspects run first, even if this handler hangs.
+            context.schedule(requested.getPeriodNanos(), () -> endIsolation(level + 1));
+            context.removalListener = () -> endIsolation(0);
           }
           task.run();
         });
   }
 
-  private void endIsolation(boolean includesLevel) {
+  private void endIsolation(long suspectAttempts) {
     if (!hasIsolationEnded) {
       hasIsolationEnded = true;
-      context.commit(createWithdrawal(includesLevel), result -> {}, error -> {});
+      context.commit(createWithdrawal(suspectAttempts), result -> {}, error -> {});
     }
   }
 
   /** Records that this host has survived the input, even if it is no longer the owner. */
-  private Transaction createWithdrawal(boolean includesLevel) {
+  private Transaction createWithdrawal(long suspectAttempts) {
     Transaction.Builder withdrawal =
         GroupContext.createBuilder(inbox.stream)
             .expectCursor(inbox.stream, names.position(), offset)
             .removeCursor(inbox.stream, names.isolatedAttempts());
-    if (includesLevel) {
+    if (suspectAttempts == 0) {
       withdrawal.removeCursor(inbox.stream, names.suspectAttempts());
+    } else {
+      withdrawal.setCursor(inbox.stream, names.suspectAttempts(), suspectAttempts);
     }
     return withdrawal.build();
   }
@@ -404,9 +406,7 @@ final class GroupAttempt {
     hasIsolationEnded = true;
     if (slot != null && slot.isGranted && slot.isIsolated && inbox.cursors == null) {
       context.commit(
-          createWithdrawal(/* includesLevel= */ true),
-          result -> reportEnd(error),
-          withdrawalError -> reportEnd(error));
+          createWithdrawal(0), result -> reportEnd(error), withdrawalError -> reportEnd(error));
     } else {
       reportEnd(error);
     }

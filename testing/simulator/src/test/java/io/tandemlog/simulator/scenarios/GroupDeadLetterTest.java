@@ -64,15 +64,10 @@ class GroupDeadLetterTest {
 
   @Test
   void suspectsOfALowerLevelRunAloneFirst() {
-    List<String> inboxes = List.of("inbox/a", "inbox/b", "inbox/fatal");
     sendInput("sleep 100", "inbox/a", "inbox/b");
     sendInput("crash 0", "inbox/fatal");
-    Transaction.Builder counts = Transaction.builder();
-    for (String inbox : inboxes) {
-      counts.setCursor(inbox, "hosts/owner", 7).setCursor(inbox, "hosts/counted", 1);
-      counts.setCursor(inbox, "hosts/suspect-attempts", inbox.equals("inbox/fatal") ? 3 : 2);
-    }
-    scenario.commit(client, counts);
+    setSuspectAttempts(2, "inbox/a", "inbox/b");
+    setSuspectAttempts(3, "inbox/fatal");
 
     restartHostsUntil(() -> crashCount > 0, 10);
 
@@ -91,6 +86,34 @@ class GroupDeadLetterTest {
     restartHostsUntil(() -> !scenario.readTexts("caller").isEmpty(), 300);
 
     assertThat(readDeadLetters()).doesNotContain("sleep 30000");
+  }
+
+  @Test
+  void suspectThatStartsBesideASlowFatalInputIsNotBlamed() {
+    sendInput("sleep 60000", "inbox/slow");
+    setSuspectAttempts(2, "inbox/slow");
+    sendInput("crash 15000", "inbox/fatal");
+
+    restartHostsUntil(() -> crashCount == 1, 20);
+
+    assertThat(cluster.waitFor(client.stat("inbox/slow")).cursors())
+        .containsEntry("hosts/suspect-attempts", 3L)
+        .doesNotContainKey("hosts/isolated-attempts");
+    restartHostsUntil(() -> !scenario.readTexts("caller").isEmpty(), 600);
+    restartHostsUntil(() -> !readDeadLetters().isEmpty(), 600);
+    assertThat(readDeadLetters()).containsExactly("crash 15000");
+  }
+
+  @Test
+  void fatalInputIsFoundBesideAHandlerThatHangs() {
+    sendInput("sleep 86400000", "inbox/hanging");
+    sendInput("crash 50", "inbox/fatal");
+    setSuspectAttempts(2, "inbox/hanging");
+    setSuspectAttempts(3, "inbox/fatal");
+
+    restartHostsUntil(() -> !readDeadLetters().isEmpty(), 600);
+
+    assertThat(readDeadLetters()).containsExactly("crash 50");
   }
 
   @Test
@@ -230,6 +253,16 @@ class GroupDeadLetterTest {
 
   private void sendInput(String text, String... inboxes) {
     scenario.commit(client, appendToAll(text, inboxes).sender("caller"));
+  }
+
+  /** Also makes a dead host the owner. */
+  private void setSuspectAttempts(long attemptCount, String... inboxes) {
+    Transaction.Builder counts = Transaction.builder();
+    for (String inbox : inboxes) {
+      counts.setCursor(inbox, "hosts/owner", 7).setCursor(inbox, "hosts/counted", 1);
+      counts.setCursor(inbox, "hosts/suspect-attempts", attemptCount);
+    }
+    scenario.commit(client, counts);
   }
 
   private List<String> readDeadLetters() {

@@ -1,0 +1,14 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { AttemptScheduler } from "../src/group/attempt-scheduler.js";
+
+test("does not isolate a suspect that starts beside a running attempt", (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const scheduler = new AttemptScheduler();
+  scheduler.requestSlot(0, () => {});
+  const slot = scheduler.requestSlot(3, () => {});
+  context.mock.timers.tick(500);
+  assert.equal(slot.isGranted, false);
+  context.mock.timers.tick(slot.getPeriodMs());
+  assert.deepEqual([slot.isGranted, slot.isIsolated], [true, false]);
+});
