@@ -9,10 +9,11 @@ import shutil
 import signal
 import subprocess
 
-from cluster_identity import set_cluster
 from group_rig import IS_CONTROL, Cluster, count_records, run_scenario, send_inputs, wait_for
 
 import tandemlog
+
+from cluster_identity import set_cluster  # isort: skip
 
 
 def copy_directory(cluster, source, target):
