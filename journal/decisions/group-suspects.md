@@ -24,8 +24,10 @@ We expected a paused host to take its count back in time when its period ends. `
 
 We let the isolated attempts of different levels take turns. With Java hosts on oversubscribed cores, one healthy input then waited through both of the fatal input's isolated attempts, and the case had 199 of 200 replies after 90 s. An isolated attempt now waits for the lower levels. Making every level wait would have added about 30 s by our estimate.
 
+We let a suspect count as isolated even if the wait for the running attempts had timed out, which [blamed a healthy input](../bugs/clients/isolated-attempt-is-not-alone.md).
+
 ## Limits
 
 - Two kills from outside, each during an isolated attempt at one input, cannot be told from its own crashes.
-- A handler that blocks a Python or TypeScript host for longer than `host_timeout` and then returns is never a dead letter. With several hosts, it moves from one to the next.
+- A handler that blocks a Python or TypeScript host for longer than `host_timeout` and then returns moves from one host to the next. We expected it never to be a dead letter, but [it can be](../bugs/clients/blocking-handler-becomes-dead-letter.md).
 - A host of 0.3.0 still counts its own takeovers.
