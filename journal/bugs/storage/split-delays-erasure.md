@@ -14,3 +14,5 @@ The reports suggested dropping the sealed parent's chunks on the node. That pare
 **Tests.** `SplitSpaceTest`, `splits/sealed_parent_delays_erasure.py` and `storage/split_parent_keeps_deleted.py`.
 
 **Cost.** The voter that was down needs snapshots of the children. A split's copy starts again after each attempt, so under constant deletes it must take less than half of `erase-deadline`.
+
+The tester of the disk fixes (FM2) met the endless cancellations on real nodes, with a deadline of 10 s, on a build before the deletion of a copy stopped starting a round. Its script is `limits/split_beside_erasure.py`.
