@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.net.URI;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -16,6 +17,23 @@ import software.amazon.awssdk.regions.Region;
 @EnabledIfEnvironmentVariable(named = "TANDEM_TEST_S3_BUCKET", matches = ".+")
 @EnabledIfEnvironmentVariable(named = "AWS_ENDPOINT_URL", matches = "http://127\\.0\\.0\\.1:\\d+")
 class S3StoreTest extends ObjectStoreContract {
+  /** The first write to a new server can take longer than the timeout of a request. */
+  @BeforeAll
+  static void waitUntilWritable() {
+    try (ObjectStore firstStore = openStore(System.getenv("AWS_SECRET_ACCESS_KEY"))) {
+      for (int attemptCount = 1; ; attemptCount++) {
+        try {
+          firstStore.putObject("ready", CONTENT);
+          return;
+        } catch (ObjectStoreException e) {
+          if (attemptCount == 6) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
   @Override
   ObjectStore createEmptyStore() {
     return openStore(System.getenv("AWS_SECRET_ACCESS_KEY"));
