@@ -471,6 +471,16 @@ public final class ControlPlane {
     probes.setOwnDelay(delay);
     boolean wasSlow = slowNodeDetector.isSlow();
     slowNodeDetector.onTick(delay, context.getNanos());
+    if (LOGGER.isDebugEnabled()) {
+      LOGGER.debug(
+          "Node {} has {} and {} leaderships; the medians are {} us, {}% of utilization and {}% of CPU wait",
+          context.nodeId(),
+          delay,
+          views.views().getFirst().getLeaderCount(context.nodeId()),
+          slowNodeDetector.getBaselineMicros(),
+          slowNodeDetector.getMedianUtilizationPercent(),
+          slowNodeDetector.getMedianCpuWaitPercent());
+    }
     if (slowNodeDetector.isSlow() && !wasSlow) {
       context.counters().increment("cluster.node_became_slow");
       LOGGER.warn(

@@ -20,6 +20,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Evens out the gateways' load, which is the byte rate of their clients.
@@ -29,6 +31,8 @@ import java.util.function.LongSupplier;
  * journal/decisions/gateway-balance.md}.
  */
 public final class GatewayBalancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayBalancer.class);
+
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A node that has just started runs uncompiled code, and one that just woke may pause again. */
@@ -228,6 +232,11 @@ public final class GatewayBalancer {
     NodeRecord destination = view.getMetadata().nodes().get(destinationId);
     int loopIndex = findBusiestLoop(maxWeight);
     if (destination != null && loopIndex >= 0) {
+      LOGGER.debug(
+          "Moving clients of at most {} of this node's {} bytes/s to node {}",
+          maxWeight,
+          getLoad(),
+          destinationId);
       context
           .messenger()
           .send(

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures how much this node delays commit messages: the round trip on the commit lane to its
@@ -20,6 +22,8 @@ import java.util.function.DoubleSupplier;
  * delay. See {@code journal/decisions/node-delay.md}.
  */
 public final class DelayMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DelayMonitor.class);
+
   private static final int UTILIZATION_TICK_COUNT = 10;
   private static final int TICKS_PER_CPU_SAMPLE = 2;
   private static final int CPU_SAMPLE_COUNT = 5;
@@ -147,6 +151,13 @@ public final class DelayMonitor {
         link.hasProbe = false;
         link.echoedNanos = nowNanos;
       }
+    }
+    if (LOGGER.isDebugEnabled()) {
+      LOGGER.debug(
+          "The timer was {} us late, the loops and the log waited {} us, and the round trips took {} us",
+          timerLatenessNanos / 1000,
+          progress.getWaitNanos() / 1000,
+          linksByNode.values().stream().map(link -> link.roundTripNanos / 1000).toList());
     }
     long delayNanos =
         localDelays.computeUpperQuartile()
