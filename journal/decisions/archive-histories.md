@@ -20,8 +20,25 @@ No node can tell a restore from a reboot, so every new timeline waits. The wait 
 
 The first version claimed a directory at its first sweep, up to a minute into the term. Nodes that were declared lost could then have swept the survivors' first uploads. A leader now claims it before it uploads.
 
+## The deletion lock
+
+The wait alone still lost records. An original that was stopped for the whole wait, or ran release 0.3.0, never replaced the copy as the owner.
+
+| Option | Verdict |
+|---|---|
+| A longer wait | An original can be stopped for any time. |
+| Take `disk set-cluster` with the cluster's own id as the statement that no original remains | A copy at other addresses cannot start without that command, so the mistake is exactly that statement. |
+| Release the deletions with the confirmation of the tokens | A drill confirms its tokens too. |
+| Keep only the objects from before the restore | A running original of release 0.3.0 uploads further ones. |
+| A stored flag in the timeline | It needs format level 2, and the likeliest copy is the rehearsal of an upgrade. |
+| An object that only an operator deletes, written unless reboots alone separate the owner from the leader (chosen) | A reboot needs no operator, and a restore or a recovery has one already. A restore raises the timeline's number by 2, which release 0.3.0 accepts, so the 64 ancestors show it without a new field. |
+
+Only the last was built. Its cost is that the archive grows, and keeps deleted records, until the operator has deleted the lock. Each deletion takes one more request.
+A cluster that had a recovery under release 0.3.0 gets a needless lock once, and so does one whose owner object is damaged or over 64 timelines old.
+
+In 200 seeds without damaged bytes, no lock was written where the previous owner was an ancestor by reboots alone.
+
 ## Limits
 
-- An original that is stopped for the whole wait cannot be told from the disks that a restore has replaced. The copy then deletes what only the original needs. The same holds for an original on release 0.3.0, which never replaces an owner.
-- The search and the sweeps look in the directories of up to four further splits of the lost history.
+- A copy from volume snapshots, at the same addresses and without `disk set-cluster`, has the disks, the settings and the archive of its original after a power loss. Only a lock after every reboot would cover it, and erasure would then depend on an operator in ordinary operation. `copy_deletes_originals_objects.py --snapshot` is expected to fail.
 - A cluster that starts a timeline more often than twice per `erase-deadline` deletes nothing.

@@ -20,7 +20,7 @@ An existing archive gets the nodes' objects as they are upgraded, and its id aft
 
 ## What format level 1 lacks
 
-- If a majority of the nodes has a wrong location at once, or the only node has, that location counts. Nothing is lost until it is removed.
+- Before the first upload, any location that a majority shares is the archive, as at level 2. Afterwards [a node that misses its objects has a veto](../bugs/archive/majority-with-wrong-location.md).
 - A location also counts if it has the objects of most of one node's partitions, so that [the first upgraded node archives](../bugs/archive/first-upgraded-node-fills-disk.md).
 - A node that keeps an earlier location of the majority gives up its own copies for objects there. The others keep theirs, and the next leader uploads them again.
 

@@ -8,7 +8,7 @@ A leader swept only the directory of its range's start, and no partition started
 
 ## Fix
 
-In a later timeline, a leader lists the directories that up to four splits of its range can have made. It sweeps each that has objects like its own, with the same owner, wait and check for missing objects.
+In a later timeline, a leader lists the directories inside its range. It sweeps each that has objects like its own, with the same owner, wait and check for missing objects.
 
 ## Tests
 
@@ -16,4 +16,6 @@ In a later timeline, a leader lists the directories that up to four splits of it
 
 ## Cost
 
-In a later timeline, each replica makes 15 listings when it first leads after a start. Deeper splits are not found, because a store can only list all objects under a path.
+In a later timeline, each replica lists the cluster's directories when it first leads after a start.
+
+The first version computed the 15 directories that four splits can make, and neither searched nor swept deeper ones. We had believed that a store can only list all objects under a path, but S3 has a delimiter. `ArchiveHistoryTest.objectsOfSixLostSplitsAreSearchedAndSwept` could not read a moved record before `ObjectStore.listDirectories` existed.

@@ -22,6 +22,7 @@ from outside_rig import (
 STREAMS = [f"agent-{index}" for index in range(20)]
 DATA = "a-record-that-must-be-erased"
 ARCHIVE = ROOT / "archive"
+LOCK_PATTERN = "*/identity/deletion-lock"
 
 
 def count_archived_records():
@@ -53,6 +54,9 @@ def check_records_leave():
     )
     cluster.start_nodes(0)
     assert cluster.wait_healthy()
+    assert wait_until(lambda: list(ARCHIVE.glob(LOCK_PATTERN)), 60), "the restore has left no lock"
+    for lock in ARCHIVE.glob(LOCK_PATTERN):
+        lock.unlink()
     cluster.check_command("delete", "--prefix", "agent-", "--yes")
     assert wait_until(lambda: count_archived_records() < len(STREAMS), 400), "no sweep has deleted"
     log_step("a sweep has left", count_archived_records(), "records")

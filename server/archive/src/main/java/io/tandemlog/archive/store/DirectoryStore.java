@@ -17,7 +17,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Stores each object as a file that only its owner can read. The first write creates the root. */
@@ -66,6 +68,30 @@ public final class DirectoryStore implements ObjectStore {
           }
         });
     return sizes;
+  }
+
+  @Override
+  public SortedSet<String> listDirectories(String directory) {
+    return runRequest(
+        "list",
+        directory,
+        0,
+        (parent, progress) -> {
+          SortedSet<String> names = new TreeSet<>();
+          try (DirectoryStream<Path> children = Files.newDirectoryStream(parent)) {
+            for (Path child : children) {
+              progress.recordStep();
+              if (Files.isDirectory(child)) {
+                names.add(root.relativize(child).toString());
+              }
+            }
+          } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+          } catch (NoSuchFileException _) {
+            // Nothing was written under the path.
+          }
+          return names;
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tandemlog.archive.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,14 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Returns the size of each object whose name starts with {@code directory} and a slash. */
   SortedMap<String, Long> listObjects(String directory);
+
+  /**
+   * Returns the names of the directories directly under {@code directory}. It includes each that
+   * has an object, and may include empty ones.
+   */
+  default SortedSet<String> listDirectories(String directory) {
+    return ObjectNames.findDirectories(directory, listObjects(directory).keySet().stream());
+  }
 
   /** Deletes an object, if it exists. */
   void deleteObject(String name);

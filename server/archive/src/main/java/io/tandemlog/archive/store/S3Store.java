@@ -5,12 +5,16 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -185,15 +189,44 @@ public final class S3Store implements ObjectStore, UrlSigner {
   @Override
   public SortedMap<String, Long> listObjects(String directory) {
     SortedMap<String, Long> sizes = new TreeMap<>();
+    visitPages(directory, /* delimiter= */ null, page -> sizes.putAll(getSizes(page)));
+    return sizes;
+  }
+
+  @Override
+  public SortedSet<String> listDirectories(String directory) {
+    List<String> keys = new ArrayList<>();
+    visitPages(
+        directory,
+        "/",
+        page -> {
+          page.commonPrefixes().forEach(common -> keys.add(common.prefix()));
+          // A server that ignores the delimiter lists every object instead.
+          page.contents().forEach(object -> keys.add(object.key()));
+        });
+    return ObjectNames.findDirectories(
+        directory, keys.stream().map(key -> key.substring(keyPrefix.length())));
+  }
+
+  private void visitPages(
+      String directory, @Nullable String delimiter, Consumer<ListObjectsV2Response> visitor) {
     Iterator<ListObjectsV2Response> pages =
         client
             .listObjectsV2Paginator(
-                request -> request.bucket(bucket).prefix(keyPrefix + directory + "/"))
+                request ->
+                    request.bucket(bucket).prefix(keyPrefix + directory + "/").delimiter(delimiter))
             .iterator();
     while (pages.hasNext()) {
-      sizes.putAll(callService("list", directory + "/", PAGE_BYTES, _ -> getSizes(pages.next())));
+      callService(
+          "list",
+          directory + "/",
+          PAGE_BYTES,
+          _ -> {
+            ListObjectsV2Response page = pages.next();
+            visitor.accept(page);
+            return page;
+          });
     }
-    return sizes;
   }
 
   private Map<String, Long> getSizes(ListObjectsV2Response page) {

@@ -76,6 +76,15 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void directoryListingHasOnlyTheDirectChildren() {
+    assertThat(store.listDirectories("a")).isEmpty();
+    List.of("a/1", "a/b/2", "a/b/3", "a/c/d/4", "ab/e/5")
+        .forEach(name -> store.putObject(name, CONTENT));
+
+    assertThat(store.listDirectories("a")).containsExactly("a/b", "a/c");
+  }
+
+  @Test
   void deleteIsIdempotent() {
     store.putObject("a/1", CONTENT);
     store.putObject("a/2", CONTENT);

@@ -47,6 +47,13 @@ public final class ArchiveContents {
     }
   }
 
+  /** Removes the lock of a restore or a recovery, as an operator does. */
+  public static void unlockDeletions(MemoryObjectStore store) {
+    store.listNames().stream()
+        .filter(name -> name.endsWith("/deletion-lock"))
+        .forEach(store::deleteObject);
+  }
+
   /** Returns the untrimmed records that are in a log, counted once for each replica. */
   public long getLocalRecordCount() {
     return localRecordCount;

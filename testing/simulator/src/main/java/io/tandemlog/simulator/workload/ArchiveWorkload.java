@@ -66,6 +66,7 @@ public final class ArchiveWorkload {
         throw new AssertionError("timed out waiting for " + problem);
       }
       ArchiveContents.backdateOwners(cluster.getNetwork().getArchive());
+      ArchiveContents.unlockDeletions(cluster.getNetwork().getArchive());
       scheduler.runFor(SECOND);
     }
   }

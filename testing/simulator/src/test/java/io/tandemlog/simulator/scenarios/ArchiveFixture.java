@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A cluster with an archive, in which records are archived after a second. */
@@ -111,15 +112,17 @@ class ArchiveFixture {
   }
 
   final void splitPartitions() {
-    for (int id = 0; id < 3; id++) {
-      cluster.waitFor(client.admin("split", "{\"partition\":" + id + "}"));
-      cluster.waitUntil(
-          "the split",
-          () ->
-              cluster.getPartitions().listPendingSplits().isEmpty()
-                  && cluster.getPartitions().getCount() > 3);
-      scenario.runFor(5 * SECOND);
-    }
+    IntStream.range(0, 3).forEach(this::splitPartition);
+  }
+
+  final void splitPartition(int id) {
+    cluster.waitFor(client.admin("split", "{\"partition\":" + id + "}"));
+    cluster.waitUntil(
+        "the split",
+        () ->
+            cluster.getPartitions().listPendingSplits().isEmpty()
+                && !cluster.getPartitions().containsId(id));
+    scenario.runFor(5 * SECOND);
   }
 
   static void awaitArchiving(Scenario owner) {
@@ -216,13 +219,20 @@ class ArchiveFixture {
 
   /** Returns a view of the store whose identity objects are those of {@code identityStore}. */
   final ObjectStore redirectIdentity(ObjectStore identityStore) {
+    return redirectObjects(identityStore, name -> name.contains("/identity"));
+  }
+
+  /** Returns a view of the store in which {@code otherStore} has the selected objects. */
+  final ObjectStore redirectObjects(ObjectStore otherStore, Predicate<String> isSelected) {
     return createProxy(
-        (_, method, arguments) ->
-            method.invoke(
-                arguments != null && arguments[0].toString().contains("/identity")
-                    ? identityStore
-                    : store,
-                arguments));
+        (_, method, arguments) -> {
+          boolean isRedirected = arguments != null && isSelected.test(arguments[0].toString());
+          Object result = method.invoke(isRedirected ? otherStore : store, arguments);
+          if (!isRedirected && result instanceof Map<?, ?> sizes) {
+            sizes.keySet().removeIf(name -> isSelected.test(name.toString()));
+          }
+          return result;
+        });
   }
 
   private ObjectStore createProxy(InvocationHandler handler) {

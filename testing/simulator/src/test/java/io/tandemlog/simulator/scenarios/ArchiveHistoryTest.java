@@ -3,6 +3,8 @@ package io.tandemlog.simulator.scenarios;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.archive.memory.MemoryObjectStore;
+import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -54,6 +56,7 @@ class ArchiveHistoryTest extends ArchiveFixture {
     assertThat(listRecordObjects()).containsAll(laterObjects);
     TandemClient restoredClient = restored.connectClient();
     STREAMS.forEach(stream -> restored.cluster.waitFor(restoredClient.trim(stream, 1)));
+    ArchiveContents.unlockDeletions(store);
     for (String stream : STREAMS) {
       assertThat(restored.readTexts(stream)).isEqualTo(listTexts(stream, 1));
     }
@@ -105,8 +108,113 @@ class ArchiveHistoryTest extends ArchiveFixture {
     copy.cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.waitFor(client.delete("s-0"));
     scenario.runFor(SWEEPS_NANOS);
+    assertThat(listRecordObjects()).containsAll(originalNames);
+    ArchiveContents.unlockDeletions(store);
+    scenario.runFor(SWEEPS_NANOS);
     assertExactObjectsAfterSweeps();
     assertThat(readAllObjects()).doesNotContain("<s-0@");
+  }
+
+  @Test
+  void copyWithTheSameIdDeletesNothingOfTheStoppedOriginal() {
+    archiveRounds(3);
+    Scenario copy = copyWithSameId();
+    archiveRounds(3);
+
+    assertStoppedOriginalKeepsItsRecords(copy);
+  }
+
+  @Test
+  void restoredCopyDeletesNothingAfterItsOwnReboot() {
+    archiveRounds(3);
+    Scenario copy = copyWithSameId();
+    // The restored timeline ends before any of its leaders has reached the store.
+    store.setFailurePercent(100);
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    copy.runFor(10 * SECOND);
+    copy.cluster.getNodes().forEach(SimulatedNode::powerOff);
+    store.setFailurePercent(0);
+
+    assertStoppedOriginalKeepsItsRecords(copy);
+  }
+
+  private void assertStoppedOriginalKeepsItsRecords(Scenario copy) {
+    SortedSet<String> originalNames = listRecordObjects();
+    stopCluster();
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    TandemClient copyClient = copy.connectClient();
+    STREAMS.forEach(stream -> copy.cluster.waitFor(copyClient.delete(stream)));
+    copy.runFor(2 * SWEEPS_NANOS);
+
+    assertThat(listRecordObjects()).containsAll(originalNames);
+    assertThat(readStatus(copy)).contains("identity/deletion-lock");
+    cluster.getNodes().forEach(SimulatedNode::start);
+    assertTexts(scenario, STREAMS);
+  }
+
+  @Test
+  void copyOfAnEmptyArchiveDeletesNothingOfAnOriginalThatIgnoresOwners() {
+    Scenario copy = copyWithSameId();
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    copy.runFor(10 * SECOND);
+    // Like release 0.3.0, the original neither reads nor writes owners and locks.
+    MemoryObjectStore privateStore = new MemoryObjectStore(1);
+    ObjectStore previousReleaseStore =
+        redirectObjects(privateStore, name -> name.matches(".*/(owner|deletion-lock)"));
+    cluster.getNodes().forEach(node -> restartWithArchive(node, previousReleaseStore));
+    archiveRounds(3);
+    scenario.runFor(2 * SWEEPS_NANOS);
+
+    assertTexts(scenario, STREAMS);
+  }
+
+  @Test
+  void rebootsAndSplitsLockNoDeletion() {
+    archiveRounds(3);
+    rebootCluster();
+    rebootCluster();
+    splitPartitions();
+    rebootCluster();
+    STREAMS.forEach(stream -> cluster.waitFor(client.delete(stream)));
+    scenario.runFor(SWEEPS_NANOS);
+
+    assertThat(listRecordObjects()).isEmpty();
+  }
+
+  @Test
+  void splitAfterAnUnlockedRestoreLocksNoDeletion() {
+    archiveRounds(3);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.setIdentity(cluster.getIdentity());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(10 * SECOND);
+    assertThat(readStatus(scenario)).contains("identity/deletion-lock");
+    ArchiveContents.unlockDeletions(store);
+    splitPartitions();
+    archiveRounds(1);
+    STREAMS.forEach(stream -> cluster.waitFor(client.delete(stream)));
+    scenario.runFor(SWEEPS_NANOS);
+
+    assertThat(listRecordObjects()).isEmpty();
+  }
+
+  @Test
+  void objectsOfSixLostSplitsAreSearchedAndSwept() {
+    archiveRounds(3);
+    Scenario restored = copyWithSameId();
+    for (int depth = 0; depth < 6; depth++) {
+      splitPartition(cluster.getPartitionId("s-1"));
+    }
+    STREAMS.forEach(stream -> cluster.waitFor(client.trim(stream, 1)));
+    scenario.runFor(SWEEPS_NANOS);
+
+    assertOldDisksRecover(restored, /* damagedResponsePercent= */ 0);
+  }
+
+  private void rebootCluster() {
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntilReplicated();
   }
 
   @Test

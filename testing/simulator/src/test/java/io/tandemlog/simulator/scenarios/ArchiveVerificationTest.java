@@ -101,6 +101,35 @@ class ArchiveVerificationTest {
     }
 
     @Test
+    void emptyLocationOnAllNodesGetsNoRecord() {
+      archiveRounds(3);
+
+      assertLocationGetsNoRecord(new MemoryObjectStore(1));
+    }
+
+    @Test
+    void formerLocationOfAllNodesGetsNoRecord() {
+      scenario.runFor(SECOND);
+      MemoryObjectStore formerStore = copyStore();
+      assertThat(formerStore.listNames()).hasSize(3);
+      archiveRounds(3);
+
+      assertLocationGetsNoRecord(formerStore);
+    }
+
+    private void assertLocationGetsNoRecord(MemoryObjectStore wrongStore) {
+      cluster.getNodes().forEach(node -> restartWithArchive(node, wrongStore));
+      appendRounds(3);
+      scenario.runFor(SWEEPS_NANOS);
+
+      assertThat(ArchiveContents.listRecordObjects(wrongStore)).isEmpty();
+      assertThat(readStatus(scenario)).contains("is not this cluster's archive");
+      cluster.getNodes().forEach(node -> restartWithArchive(node, store));
+      awaitArchiving(scenario);
+      assertTexts(scenario, STREAMS);
+    }
+
+    @Test
     void firstUpgradedNodeGoesOnArchiving() {
       archiveRounds(3);
       // Like nodes of release 0.3.0, the others archive without an identity object in the store.

@@ -19,10 +19,13 @@ final class ArchiveWarnings {
     List<Integer> failingNodeIds = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     SortedSet<String> partitionProblems = new TreeSet<>();
+    SortedSet<String> lockProblems = new TreeSet<>();
     for (int nodeId : status.findNodes(report -> !report.loops().archiveFailures().isEmpty())) {
       for (String problem : requireNonNull(status.getReport(nodeId)).loops().archiveFailures()) {
         if (ArchiveProblems.concernsPartition(problem)) {
           partitionProblems.add(problem);
+        } else if (ArchiveProblems.concernsDeletionLock(problem)) {
+          lockProblems.add(problem);
         } else if (!failingNodeIds.contains(nodeId)) {
           failingNodeIds.add(nodeId);
           failures.add(problem);
@@ -34,6 +37,7 @@ final class ArchiveWarnings {
           "requests to the archive fail, so old records stay on the disks: %s; check archive-url and its store (%s)"
               .formatted(ProblemList.formatIds("node", failingNodeIds), failures.getFirst()));
     }
+    lockProblems.forEach(problems::addWarning);
     partitionProblems.stream().limit(MAX_PARTITION_WARNING_COUNT).forEach(problems::addWarning);
     if (partitionProblems.size() > MAX_PARTITION_WARNING_COUNT) {
       problems.addWarning("further partitions have problems with the archive");

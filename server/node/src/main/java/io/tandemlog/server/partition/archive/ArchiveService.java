@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.PolicyStore;
+import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.Protos;
 import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.kernel.schema.ArchiveUsage;
@@ -72,6 +73,8 @@ public final class ArchiveService {
   private final Map<Integer, ReplicaArchive> replicas = new TreeMap<>();
   private @Nullable IdentityKeeper identityKeeper;
   private long nextWarningNanos;
+  private ObjectSample sample = ObjectSample.EMPTY;
+  private long nextSampleNanos;
 
   /** The last failed request, until {@link #callStore} succeeds. */
   private @Nullable Failure lastFailure;
@@ -91,6 +94,7 @@ public final class ArchiveService {
     long verifiedBytes = uploads.getLimitBytes() / ObjectUploader.OBJECT_COPY_COUNT;
     verifier = new ObjectVerifier(this, new BudgetQueue(context.memory(), verifiedBytes));
     nextWarningNanos = context.loop().getNanos();
+    nextSampleNanos = nextWarningNanos;
     context.messenger().register(VERIFICATION_REQUEST.messageType(), this::onVerificationRequest);
     context.messenger().register(USAGE_REQUEST.messageType(), this::onUsageRequest);
   }
@@ -130,14 +134,40 @@ public final class ArchiveService {
    */
   <T> void callArchive(
       Function<ObjectStore, T> work, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
-    ArchiveIdentity identity = ArchiveIdentity.fromView(context.cluster());
-    callStore(
-        store -> {
-          identity.checkStore(store);
-          return work.apply(store);
-        },
-        onSuccess,
-        onFailure);
+    loadIdentity(
+        identity ->
+            callStore(
+                store -> {
+                  identity.checkStore(store);
+                  return work.apply(store);
+                },
+                onSuccess,
+                onFailure));
+  }
+
+  /** Its sample may be outdated, so it can only repeat the check of {@link #callArchive}. */
+  ArchiveIdentity getIdentity() {
+    return ArchiveIdentity.fromView(context.cluster(), sample);
+  }
+
+  /** Until the archive's id is committed, the identity has a sample of at most one sweep's age. */
+  void loadIdentity(Consumer<ArchiveIdentity> onLoaded) {
+    ArchiveIdentity identity = getIdentity();
+    if (identity.isCommitted() || context.loop().getNanos() - nextSampleNanos < 0) {
+      onLoaded.accept(identity);
+      return;
+    }
+    int[] partitionIds = context.cluster().getPartitions().getIds().toIntArray();
+    context
+        .loop()
+        .runBlocking(
+            Priority.MAINTENANCE,
+            () -> ObjectSample.readFrom(context.store(), partitionIds),
+            newSample -> {
+              sample = newSample;
+              nextSampleNanos = context.loop().getNanos() + getSweepIntervalNanos();
+              onLoaded.accept(getIdentity());
+            });
   }
 
   /** Like {@link #runTransfer}, and records the outcome for {@link #listProblems}. */
@@ -226,11 +256,13 @@ public final class ArchiveService {
                     replicas.values().stream()
                         .flatMap(replica -> replica.findLastingFailure().stream())
                         .findFirst());
-    return Stream.concat(
+    return Stream.of(
             failure.stream(),
+            Optional.ofNullable(identityKeeper).flatMap(IdentityKeeper::findLockProblem).stream(),
             replicas.values().stream()
                 .flatMap(ReplicaArchive::streamProblems)
                 .limit(MAX_REPORTED_PROBLEM_COUNT))
+        .flatMap(Function.identity())
         .toList();
   }
 

@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.schema.ArchiveUsageQuery;
 import io.tandemlog.server.kernel.schema.ObjectUsage;
 import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.partition.index.ArchiveNames;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -26,8 +27,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A sweep lists the objects first, and then asks the leader of every partition that shares their
  * ranges. A listed object that none of them reports can never be referred to again in this history.
- * It may belong to another history, so nothing is deleted while the {@link DirectoryOwner} is new,
- * or while one of those partitions misses an object in any directory.
+ * It may belong to another history, so nothing is deleted beside a {@link DeletionLock}, while the
+ * {@link DirectoryOwner} is new, or while one of those partitions misses an object in any
+ * directory.
  */
 final class ArchiveSweeper {
   /** Bounds the share of time for listings, and for the scans of the index that answer them. */
@@ -104,21 +106,32 @@ final class ArchiveSweeper {
     if (isClosed) {
       return;
     }
-    boolean isOwner = listing.owner.timelineId() == history.timelineId;
-    history.recordOwnership(isOwner);
-    if (isOwner) {
+    if (listing.owner.timelineId() == history.timelineId) {
+      history.recordClaim();
       queryLeaders(listing);
+    } else {
+      // A deposed leader would take its successor's timeline for another cluster's.
+      replica.replica.confirmLeadership(() -> claimDirectory(listing.names));
+    }
+  }
+
+  private void claimDirectory(Map<String, ArchiveNames.ParsedName> names) {
+    if (isClosed) {
       return;
     }
-    DirectoryOwner owner =
-        new DirectoryOwner(history.timelineId, context.cluster().getClusterMicros());
+    DirectoryClaim claim =
+        new DirectoryClaim(
+            context.cluster().getCluster(),
+            directory,
+            replica.state.getTimelines(),
+            context.cluster().getClusterMicros());
     service.callArchive(
-        store -> owner.writeTo(store, directory),
-        _ -> {
+        claim::writeTo,
+        owner -> {
           history.recordClaim();
-          queryLeaders(new Listing(listing.names, owner));
+          queryLeaders(new Listing(names, owner));
         },
-        _ -> scheduleSweep(listing.names.size()));
+        _ -> scheduleSweep(names.size()));
   }
 
   private void queryLeaders(Listing listing) {
@@ -170,14 +183,20 @@ final class ArchiveSweeper {
       return;
     }
     String name = names.next();
+    DeletionLock lock = new DeletionLock(context.cluster().getCluster());
     service.callArchive(
         store -> {
-          store.deleteObject(name);
-          return name;
+          boolean isUnlocked = !lock.existsIn(store);
+          if (isUnlocked) {
+            store.deleteObject(name);
+          }
+          return isUnlocked;
         },
-        _ -> {
-          context.counters().increment("archive.object_deleted");
-          deleteObjects(names, objectCount);
+        isDeleted -> {
+          if (isDeleted) {
+            context.counters().increment("archive.object_deleted");
+          }
+          deleteObjects(isDeleted ? names : Collections.emptyIterator(), objectCount);
         },
         failure -> {
           history.deletionFailure = failure.getMessage();

@@ -45,6 +45,11 @@ record DirectoryOwner(long timelineId, long sinceMicros) {
     return this;
   }
 
+  /** Blocks. */
+  static boolean existsIn(ObjectStore store, String directory) {
+    return ObjectSample.hasObject(store, getName(directory));
+  }
+
   private static String getName(String directory) {
     return directory + "/owner";
   }

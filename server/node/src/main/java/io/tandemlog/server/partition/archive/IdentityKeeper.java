@@ -4,15 +4,14 @@ import io.tandemlog.server.kernel.ArchiveId;
 import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.PolicyStore;
-import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.RetentionPolicy;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the {@link ArchiveIdentity} of this node's store at intervals, which also writes the
- * node's object. At the controller's leader it commits the archive's id. It runs on loop 0.
+ * node's object. It also looks for the {@link DeletionLock}. At the controller's leader it commits
+ * the archive's id. It runs on loop 0.
  */
 final class IdentityKeeper {
   private final ArchiveService service;
@@ -21,6 +20,7 @@ final class IdentityKeeper {
   private long nextCheckNanos;
   private int failureCount;
   private @Nullable String failure;
+  private @Nullable String lockProblem;
 
   /** The id whose object this node has written. */
   private @Nullable ArchiveId storedId;
@@ -42,48 +42,42 @@ final class IdentityKeeper {
                     || !context.cluster().getArchiveId().equals(ArchiveId.NONE));
   }
 
+  Optional<String> findLockProblem() {
+    return Optional.ofNullable(lockProblem);
+  }
+
   private void scheduleTick() {
     context.loop().schedule(service.intervalNanos, this::runTick);
   }
 
   private void runTick() {
-    ArchiveIdentity identity = ArchiveIdentity.fromView(context.cluster());
     RetentionPolicy leaderPolicy = policies.getLeaderPolicy();
     if (context.loop().getNanos() - nextCheckNanos >= 0) {
-      checkStore(identity);
+      service.loadIdentity(this::checkStore);
     } else if (failure == null
-        && !identity.isCommitted()
+        && !context
+            .cluster()
+            .getArchiveId()
+            .isCommittedBy(context.cluster().getCluster().incarnationId())
         && leaderPolicy != null
         && leaderPolicy.hasArchiveRule()
         && context.cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1) {
-      commitId(identity);
+      service.loadIdentity(this::commitId);
     } else {
       scheduleTick();
     }
   }
 
   private void checkStore(ArchiveIdentity identity) {
-    if (failure == null || !identity.allowsAdoption()) {
-      checkStore(identity, new ObjectSample(List.of()));
-      return;
-    }
-    int[] partitionIds = context.cluster().getPartitions().getIds().toIntArray();
-    context
-        .loop()
-        .runBlocking(
-            Priority.MAINTENANCE,
-            () -> ObjectSample.readFrom(context.store(), partitionIds),
-            sample -> checkStore(identity, sample));
-  }
-
-  private void checkStore(ArchiveIdentity identity, ObjectSample sample) {
     service.runTransfer(
         store -> {
-          identity.adoptStore(store, sample);
           identity.checkStore(store);
-          return identity;
+          return new DeletionLock(identity.cluster()).findProblem(store);
         },
-        _ -> finishCheck(null),
+        problem -> {
+          lockProblem = problem.orElse(null);
+          finishCheck(null);
+        },
         cause -> finishCheck(String.valueOf(cause.getMessage())));
   }
 

@@ -75,7 +75,7 @@ final class LostSplitSweeps {
     HashRange range = service.context.cluster().getPartitions().getRange(replica.partitionId);
     service.callArchive(
         store ->
-            ObjectInventory.listSplitHashes(range).stream()
+            ObjectInventory.listDirectoryHashes(store, cluster, range).stream()
                 .filter(hash -> hash != range.start() && hasRecords(store, cluster, hash))
                 .toList(),
         hashes -> {

@@ -10,6 +10,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,8 +23,6 @@ import java.util.TreeSet;
  * thread at a time uses it.
  */
 final class ObjectInventory {
-  /** A lost history's objects are searched in the directories of this many further splits. */
-  private static final int MAX_SPLIT_DEPTH = 4;
 
   private final ClusterIdentity cluster;
   private final HashRange range;
@@ -76,7 +75,7 @@ final class ObjectInventory {
         .distinct()
         .forEach(
             uploader ->
-                listSplitHashes(range)
+                listDirectoryHashes(store, uploader, range)
                     .forEach(
                         hash -> otherDirectories.add(ArchiveNames.getDirectory(uploader, hash))));
     otherDirectories.removeAll(directories);
@@ -143,19 +142,13 @@ final class ObjectInventory {
     return parsed != null && parsed.hashEnd() > range.start();
   }
 
-  /** Returns the starts of {@code range} and of the partitions that splits may have made of it. */
-  static Set<Long> listSplitHashes(HashRange range) {
-    Set<Long> hashes = new TreeSet<>();
-    addSplitHashes(hashes, range.start(), range.end(), MAX_SPLIT_DEPTH);
-    return hashes;
-  }
-
-  /** A split halves its partition's range. */
-  private static void addSplitHashes(Set<Long> hashes, long start, long end, int depth) {
-    hashes.add(start);
-    if (depth > 0) {
-      addSplitHashes(hashes, start, (start + end) / 2, depth - 1);
-      addSplitHashes(hashes, (start + end) / 2, end, depth - 1);
-    }
+  /** Returns the hashes in {@code range} at which any history has started a directory. Blocks. */
+  static List<Long> listDirectoryHashes(
+      ObjectStore store, ClusterIdentity cluster, HashRange range) {
+    return store.listDirectories(cluster.toString()).stream()
+        .flatMapToLong(directory -> ArchiveNames.parseDirectory(directory).stream())
+        .filter(hash -> hash >= range.start() && hash < range.end())
+        .boxed()
+        .toList();
   }
 }

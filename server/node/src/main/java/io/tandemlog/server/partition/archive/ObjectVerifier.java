@@ -29,7 +29,7 @@ final class ObjectVerifier {
   /** Reads the object whole, or only its footer if this loop has read the rest before. */
   void verifyObject(
       ArchiveUpload upload, Runnable onVerified, Consumer<RuntimeException> onFailure) {
-    ArchiveIdentity identity = ArchiveIdentity.fromView(service.context.cluster());
+    ArchiveIdentity identity = service.getIdentity();
     ObjectReference expected =
         ObjectReference.newBuilder()
             .setName(ArchiveNames.getName(identity.cluster(), upload.getObject()))

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * partition whose leader changes often still gets to a second sweep.
  */
 final class SweepHistory {
-  /** Two clusters do not sweep in strict turns, so one sweep without a conflict ends none. */
-  private static final int CONFLICT_SWEEP_COUNT = 3;
 
   final long timelineId;
   long nextSweepNanos;
@@ -33,19 +31,10 @@ final class SweepHistory {
   private boolean hasFoundNoReferences;
   private long missingCount;
   private boolean hasOwnedDirectory;
-  private int remainingConflictSweepCount;
 
   SweepHistory(long timelineId, long nextSweepNanos) {
     this.timelineId = timelineId;
     this.nextSweepNanos = nextSweepNanos;
-  }
-
-  void recordOwnership(boolean isOwner) {
-    remainingConflictSweepCount =
-        hasOwnedDirectory && !isOwner
-            ? CONFLICT_SWEEP_COUNT
-            : Math.max(0, remainingConflictSweepCount - 1);
-    hasOwnedDirectory |= isOwner;
   }
 
   /** Until then a cluster in another timeline would take this one's uploads for garbage. */
@@ -106,11 +95,6 @@ final class SweepHistory {
 
   /** Returns a predicate about the partition. */
   Optional<String> findProblem() {
-    if (remainingConflictSweepCount > 0) {
-      return Optional.of(
-          "deletes no objects, because another cluster with this cluster's id uses the archive;"
-              + " stop that copy, or give it an id of its own");
-    }
     return missingCount == 0
         ? Optional.empty()
         : Optional.of(

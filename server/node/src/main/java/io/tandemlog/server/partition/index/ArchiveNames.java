@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.index;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
 import java.util.HexFormat;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The names of the archive's objects: {@code CLUSTER_ID/HASH_START/HASH_END-ID}. */
 public final class ArchiveNames {
   private static final Pattern NAME = Pattern.compile(".*/(\\p{XDigit}{9})-(\\p{XDigit}{16})");
+  private static final Pattern DIRECTORY = Pattern.compile(".*/(\\p{XDigit}{8})");
 
   private ArchiveNames() {}
 
@@ -24,6 +26,14 @@ public final class ArchiveNames {
   public static String getDirectory(ClusterIdentity cluster, ArchivedObject object) {
     return getDirectory(
         new ClusterIdentity(cluster.clusterId(), object.getIncarnationId()), object.getHashStart());
+  }
+
+  /** Returns the hash of a directory of records, or nothing for any other directory. */
+  public static OptionalLong parseDirectory(String directory) {
+    Matcher matcher = DIRECTORY.matcher(directory);
+    return matcher.matches()
+        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(matcher.group(1)))
+        : OptionalLong.empty();
   }
 
   public static String getIdentityDirectory(ClusterIdentity cluster) {

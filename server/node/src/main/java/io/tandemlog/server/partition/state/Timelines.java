@@ -35,6 +35,9 @@ public record Timelines(
   private static final int MAX_ANCESTOR_COUNT = 64;
   private static final int RANDOM_BITS = 40;
 
+  /** Only a reboot raises the number by 1, so the numbers show a restore without a stored flag. */
+  private static final int RESTORE_INCREMENT = 2;
+
   /**
    * An ended timeline.
    *
@@ -55,6 +58,7 @@ public record Timelines(
   public Timelines createSuccessor(
       long newUnprovenTerm,
       int newEpoch,
+      boolean isRestored,
       long lastEntryIndex,
       long ceiling,
       RandomGenerator random) {
@@ -65,7 +69,8 @@ public record Timelines(
         new ArrayList<>(ancestors.subList(ancestors.size() - keptCount, ancestors.size()));
     kept.add(new Ancestor(id, lastEntryIndex, ceiling));
     // Other partitions may depend on lost timelines, which a recovery's id must exceed.
-    long number = getNumber(id) + (isRecovered ? MAX_ANCESTOR_COUNT : 1L);
+    int increment = isRecovered ? MAX_ANCESTOR_COUNT : isRestored ? RESTORE_INCREMENT : 1;
+    long number = getNumber(id) + (long) increment;
     long newId = number << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS);
     return new Timelines(
         newId,
@@ -96,6 +101,12 @@ public record Timelines(
                 ancestor ->
                     ancestor.id == dependency.timelineId()
                         && ancestor.lastEntryIndex >= dependency.entryIndex());
+  }
+
+  /** Returns whether {@code earlierId} has led to this timeline without a restore or a recovery. */
+  public boolean continuesTimeline(long earlierId) {
+    int index = ancestors.stream().map(Ancestor::id).toList().indexOf(earlierId);
+    return index >= 0 && getNumber(id) - getNumber(earlierId) == ancestors.size() - index;
   }
 
   public @Nullable Ancestor findAncestor(long ancestorId) {

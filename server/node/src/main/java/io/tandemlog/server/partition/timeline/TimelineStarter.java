@@ -50,6 +50,7 @@ public final class TimelineStarter {
           current.createSuccessor(
               replica.getUnprovenTerm(),
               epoch,
+              verifier.restoredDisk.isMarked(),
               state.getLastEntryIndex(),
               state.getCeiling(),
               context.loop().getRandom());
