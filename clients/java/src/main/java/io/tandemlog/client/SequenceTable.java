@@ -6,9 +6,7 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns sequences, and tells the cluster which of them it may forget. Runs on the loop. */
@@ -18,10 +16,8 @@ final class SequenceTable {
   private final EventLoop loop;
   private final GatewayConnection gateway;
 
-  /** Insertion order is ascending order. */
-  private final Map<Long, PendingCommit> unfinished = new LinkedHashMap<>();
+  private final SequenceMap<PendingCommit> unfinished = new SequenceMap<>();
 
-  private long nextSequence = 1;
   private long lastSubmitMicros;
   private long watermarkAtLastCheck;
   private boolean isReportScheduled;
@@ -34,14 +30,13 @@ final class SequenceTable {
 
   void assign(PendingCommit commit) {
     lastSubmitMicros = Math.max(lastSubmitMicros, gateway.getClusterMicros());
-    commit.sequence = nextSequence++;
+    commit.sequence = unfinished.addValue(commit);
     commit.submitMicros = lastSubmitMicros;
     commit.isRetransmitted = false;
     commit.abandonedPredecessor = 0;
     if (commit.callTime != null) {
       commit.pendingMillis = ClockReading.read(loop).getMillisSince(commit.callTime);
     }
-    unfinished.put(commit.sequence, commit);
   }
 
   /** Drops a submit time that came from a node with a wrong clock, and that no gateway accepts. */
@@ -53,25 +48,25 @@ final class SequenceTable {
   }
 
   void finishCommit(PendingCommit commit) {
-    unfinished.remove(commit.sequence);
+    unfinished.removeValue(commit.sequence);
     scheduleReport();
   }
 
   @Nullable PendingCommit get(long sequence) {
-    return unfinished.get(sequence);
+    return unfinished.findValue(sequence);
   }
 
-  Collection<PendingCommit> getUnfinished() {
-    return unfinished.values();
+  Stream<PendingCommit> streamUnfinished() {
+    return unfinished.streamValues();
   }
 
   long getWatermark() {
-    return unfinished.isEmpty() ? nextSequence : unfinished.keySet().iterator().next();
+    return unfinished.getLowestSequence();
   }
 
   /** Schedules FINISHED. It is also needed after a reconnect, which may have lost the last one. */
   void scheduleReport() {
-    hasUnreportedProgress = nextSequence > 1;
+    hasUnreportedProgress = unfinished.getNextSequence() > 1;
     if (hasUnreportedProgress && !isReportScheduled) {
       isReportScheduled = true;
       watermarkAtLastCheck = getWatermark();
@@ -86,15 +81,16 @@ final class SequenceTable {
     }
     hasUnreportedProgress = false;
     long[] lowest =
-        unfinished.keySet().stream()
+        streamUnfinished()
             .limit(Limits.MAX_FINISHED_EXCEPTIONS + 1)
-            .mapToLong(Long::longValue)
+            .mapToLong(commit -> commit.sequence)
             .toArray();
     int exceptionCount = Math.min(lowest.length, Limits.MAX_FINISHED_EXCEPTIONS);
     ByteBuf output = gateway.getOutput();
     int startIndex = Wire.beginFrame(output, FrameType.FINISHED);
     Wire.writeVarint(
-        output, exceptionCount < lowest.length ? lowest[exceptionCount] : nextSequence);
+        output,
+        exceptionCount < lowest.length ? lowest[exceptionCount] : unfinished.getNextSequence());
     output.writeLong(lastSubmitMicros);
     Wire.writeVarints(output, Arrays.copyOf(lowest, exceptionCount));
     Wire.endFrame(output, startIndex);
