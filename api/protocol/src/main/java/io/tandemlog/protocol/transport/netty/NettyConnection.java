@@ -1,6 +1,7 @@
 package io.tandemlog.protocol.transport.netty;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -70,6 +71,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   static String describe(Throwable cause) {
     return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+  }
+
+  ByteBufAllocator getAllocator() {
+    return loop.getAllocator();
   }
 
   void open() {

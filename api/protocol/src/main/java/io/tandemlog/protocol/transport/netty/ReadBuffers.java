@@ -50,7 +50,7 @@ final class ReadBuffers implements RecvByteBufAllocator {
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
-      if (!(channel.pipeline().first() instanceof NettyConnection)) {
+      if (!(channel.pipeline().first() instanceof NettyConnection connection)) {
         return sizes.allocate(allocator);
       }
       int readBytes = sizes.guess();
@@ -58,7 +58,7 @@ final class ReadBuffers implements RecvByteBufAllocator {
       // A further reference means that a handler has kept some of the previous read.
       if (buffer.refCnt() > 1 || buffer.capacity() < readBytes) {
         buffer.release();
-        buffer = Sockets.ALLOCATOR.directBuffer(readBytes);
+        buffer = connection.getAllocator().directBuffer(readBytes);
         LOOP_BUFFER.set(buffer);
       }
       int startIndex = buffer.capacity() - readBytes;

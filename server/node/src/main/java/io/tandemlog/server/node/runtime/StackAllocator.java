@@ -26,6 +26,9 @@ final class StackAllocator extends AbstractByteBufAllocator {
   private static final int MIN_BUFFER_BYTES = 512;
   private static final int SIZE_CLASS_COUNT = 7;
 
+  /** A smaller buffer of the pool has too few accesses to pay for a {@link LoopBuffer}. */
+  private static final int MIN_WRAPPED_BYTES = 4 << 10;
+
   private final ByteBufAllocator pool;
   private final List<SizeClass> sizeClasses;
 
@@ -36,7 +39,7 @@ final class StackAllocator extends AbstractByteBufAllocator {
   StackAllocator(ByteBufAllocator pool, long maxBytes) {
     super(/* preferDirect= */ true);
     this.pool = pool;
-    long classBytes = PlatformDependent.hasUnsafe() ? maxBytes / SIZE_CLASS_COUNT : 0;
+    long classBytes = maxBytes / SIZE_CLASS_COUNT;
     sizeClasses =
         IntStream.range(0, SIZE_CLASS_COUNT)
             .mapToObj(index -> new SizeClass(MIN_BUFFER_BYTES << index, classBytes))
@@ -58,24 +61,28 @@ final class StackAllocator extends AbstractByteBufAllocator {
     int index =
         Integer.SIZE
             - Integer.numberOfLeadingZeros(Math.max(initialCapacity - 1, 0) / MIN_BUFFER_BYTES);
-    ByteBuf buffer =
-        index < SIZE_CLASS_COUNT && maxCapacity == Integer.MAX_VALUE && isLoopThread()
-            ? sizeClasses.get(index).takeBuffer()
-            : null;
-    return buffer != null ? buffer : pool.directBuffer(initialCapacity, maxCapacity);
+    if (maxCapacity != Integer.MAX_VALUE || !PlatformDependent.hasUnsafe() || !isLoopThread()) {
+      return pool.directBuffer(initialCapacity, maxCapacity);
+    }
+    ByteBuf buffer = index < SIZE_CLASS_COUNT ? sizeClasses.get(index).takeBuffer() : null;
+    if (buffer != null) {
+      return buffer;
+    }
+    ByteBuf pooledBuffer = pool.directBuffer(initialCapacity, maxCapacity);
+    return initialCapacity < MIN_WRAPPED_BYTES ? pooledBuffer : new LoopBuffer(pooledBuffer);
   }
 
   private static boolean isLoopThread() {
     return Thread.currentThread() instanceof FastThreadLocalThread;
   }
 
-  private final class SizeClass extends FastThreadLocal<ArrayDeque<ReusedBuffer>> {
+  private final class SizeClass extends FastThreadLocal<ArrayDeque<LoopBuffer>> {
     private final int bufferBytes;
     private final int maxStackSize;
     private final AtomicInteger uncreatedCount;
 
     /** Returns buffers from the threads that release more than they allocate. */
-    private final ConcurrentLinkedDeque<ReusedBuffer> sharedBuffers = new ConcurrentLinkedDeque<>();
+    private final ConcurrentLinkedDeque<LoopBuffer> sharedBuffers = new ConcurrentLinkedDeque<>();
 
     SizeClass(int bufferBytes, long maxBytes) {
       this.bufferBytes = bufferBytes;
@@ -84,22 +91,22 @@ final class StackAllocator extends AbstractByteBufAllocator {
     }
 
     @Override
-    protected ArrayDeque<ReusedBuffer> initialValue() {
+    protected ArrayDeque<LoopBuffer> initialValue() {
       return new ArrayDeque<>();
     }
 
     @Nullable ByteBuf takeBuffer() {
-      ReusedBuffer buffer = get().pollLast();
+      LoopBuffer buffer = get().pollLast();
       buffer = buffer != null ? buffer : sharedBuffers.pollLast();
       if (buffer != null) {
         return buffer.reset();
       }
       return uncreatedCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0
-          ? new ReusedBuffer(this)
+          ? new LoopBuffer(this)
           : null;
     }
 
-    void returnBuffer(ReusedBuffer buffer) {
+    void returnBuffer(LoopBuffer buffer) {
       if (isLoopThread() && get().size() < maxStackSize) {
         get().addLast(buffer);
       } else {
@@ -108,12 +115,31 @@ final class StackAllocator extends AbstractByteBufAllocator {
     }
   }
 
-  private final class ReusedBuffer extends UnpooledUnsafeDirectByteBuf {
-    private final SizeClass sizeClass;
+  /**
+   * The one class of nearly all buffers that a loop reads or writes field by field. The compiler
+   * inlines the accessors only if one class dominates, so the pool's memory gets this class too.
+   */
+  private final class LoopBuffer extends UnpooledUnsafeDirectByteBuf {
+    private final @Nullable SizeClass sizeClass;
 
-    ReusedBuffer(SizeClass sizeClass) {
+    /** The pool's buffer that has this one's memory until its capacity changes. */
+    private @Nullable ByteBuf initialMemory;
+
+    LoopBuffer(SizeClass sizeClass) {
       super(StackAllocator.this, sizeClass.bufferBytes, Integer.MAX_VALUE);
       this.sizeClass = sizeClass;
+    }
+
+    /** Takes over {@code pooledBuffer}, and is not reused. */
+    LoopBuffer(ByteBuf pooledBuffer) {
+      super(
+          pool,
+          /* slice= */ false,
+          pooledBuffer.nioBuffer(0, pooledBuffer.capacity()),
+          Integer.MAX_VALUE);
+      sizeClass = null;
+      initialMemory = pooledBuffer;
+      clear();
     }
 
     ByteBuf reset() {
@@ -124,12 +150,31 @@ final class StackAllocator extends AbstractByteBufAllocator {
     /** A buffer can grow to any size, and the pool's pages need no page faults. */
     @Override
     protected CleanableDirectBuffer allocateDirectBuffer(int capacity) {
-      return new PooledMemory(((StackAllocator) alloc()).pool.directBuffer(capacity, capacity));
+      return new PooledMemory(pool.directBuffer(capacity, capacity));
+    }
+
+    @Override
+    public ByteBuf capacity(int newCapacity) {
+      if (newCapacity != capacity()) {
+        super.capacity(newCapacity);
+        releaseInitialMemory();
+      }
+      return this;
+    }
+
+    private void releaseInitialMemory() {
+      if (initialMemory != null) {
+        initialMemory.release();
+        initialMemory = null;
+      }
     }
 
     @Override
     protected void deallocate() {
-      if (capacity() == sizeClass.bufferBytes) {
+      if (sizeClass == null) {
+        super.deallocate();
+        releaseInitialMemory();
+      } else if (capacity() == sizeClass.bufferBytes) {
         sizeClass.returnBuffer(this);
       } else {
         super.deallocate();

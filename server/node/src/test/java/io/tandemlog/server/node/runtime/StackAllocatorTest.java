@@ -56,6 +56,29 @@ class StackAllocatorTest {
   }
 
   @Test
+  void largeBufferHasTheSameClassAndReturnsItsMemoryToThePool() {
+    byte[] bytes = new byte[MAX_BYTES];
+    new Random(1).nextBytes(bytes);
+    int capacity = 100_000;
+    ByteBuf small = runOnLoopThread(() -> allocator.buffer(512));
+    ByteBuf large = runOnLoopThread(() -> allocator.buffer(capacity));
+    assertThat(large).hasSameClassAs(small);
+    assertThat(large.readableBytes()).isZero();
+    assertThat(pool.metric().usedDirectMemory()).isEqualTo(capacity);
+    large.release();
+    assertThat(pool.metric().usedDirectMemory()).isZero();
+
+    ByteBuf resized = runOnLoopThread(() -> allocator.buffer(capacity));
+    resized.capacity(capacity).writeBytes(bytes, 0, 500).capacity(bytes.length);
+    assertThat(pool.metric().usedDirectMemory()).isEqualTo(bytes.length);
+    assertThat(ByteBufUtil.getBytes(resized.writeBytes(bytes, 500, bytes.length - 500)))
+        .isEqualTo(bytes);
+    resized.release();
+    assertThat(pool.metric().usedDirectMemory()).isZero();
+    small.release();
+  }
+
+  @Test
   void keepsAtMostItsLimitAfterOtherThreadsReleaseABurst() {
     Random random = new Random(1);
     List<ByteBuf> buffers = new ArrayList<>();
