@@ -4,8 +4,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the bytes in flight of an outage's backlog, so that it uses only the cluster's spare
- * capacity. The limit grows while the backlog's commits are about as fast as the commits before it,
- * and shrinks otherwise. Runs on the loop.
+ * capacity. The limit grows while the backlog's commits take about the usual time, and shrinks
+ * otherwise. A latency that remains at the smallest limit is not the backlog's queue, so it becomes
+ * the usual one. Runs on the loop. See {@code journal/bugs/clients/backlog-never-drains.md}.
  */
 final class BacklogWindow {
   private static final long MIN_LIMIT_BYTES = 16 << 10;
@@ -28,7 +29,7 @@ final class BacklogWindow {
   private long limitBytes = MIN_LIMIT_BYTES;
   private long inFlightBytes;
 
-  /** The mean of the recent commits that ran beside no backlog, or 0 before the first. */
+  /** The mean of the recent commits that ran beside no backlog, or at its smallest limit. */
   private long usualLatencyNanos;
 
   private int sampleCount;
@@ -58,6 +59,9 @@ final class BacklogWindow {
   void recordAnswer(PendingCommit commit, boolean isCommitted, long nowNanos) {
     long latencyNanos = nowNanos - commit.sentNanos;
     if (isCommitted && commit.isBacklog) {
+      if (limitBytes == MIN_LIMIT_BYTES) {
+        usualLatencyNanos += (latencyNanos - usualLatencyNanos) / SAMPLE_COUNT;
+      }
       long limitNanos = usualLatencyNanos + QUEUEING_NANOS;
       if (latencyNanos > (commit.wasSentAsSuccessor ? SUCCESSOR_LATENCY_FACTOR : 1) * limitNanos) {
         limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - commit.chargedBytes / 2);

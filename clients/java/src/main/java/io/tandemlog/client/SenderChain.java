@@ -57,7 +57,7 @@ final class SenderChain {
   /** Null until a transaction checks a stream other than the sender. */
   private @Nullable StreamUses streamUses;
 
-  /** The transactions with lower ordinals have waited for an outage, or behind its backlog. */
+  /** The transactions with lower ordinals have waited for an outage. */
   private long backlogEndOrdinal;
 
   private long bufferBytes;
@@ -107,9 +107,6 @@ final class SenderChain {
 
   void append(PendingCommit commit) {
     OutageChains index = leaveOutageChains();
-    if (sendCursor != null && hasBacklog()) {
-      backlogEndOrdinal = commit.ordinal + 1;
-    }
     bufferBytes += commit.content.getBufferBytes();
     commit.chain = this;
     commit.previous = tail;

@@ -17,6 +17,8 @@ import io.tandemlog.protocol.Wire;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client does while one partition accepts no writes, and afterwards. */
 class OutageContainmentTest extends ScriptedClientFixture {
@@ -84,12 +86,40 @@ class OutageContainmentTest extends ScriptedClientFixture {
   @Test
   void backlogGrowsOnlyWhileItsCommitsAreFast() {
     TandemClient client = connect(createBuilder());
-    createBacklog(client, 1500);
+    createBacklog(client, 3000);
     endOutage(/* windowBytes= */ 1 << 20);
 
-    assertThat(answerRounds(4, 50 * MILLISECOND)).isLessThan(40);
     assertThat(answerRounds(8, 10 * MILLISECOND)).isGreaterThan(100);
     assertThat(answerRounds(4, 50 * MILLISECOND)).isLessThan(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3000})
+  void backlogGrowsIfCommitsAreSlowAtItsSmallestLimit(int senderCount) {
+    TandemClient client = connect(createBuilder());
+    for (int index = 0; index < 3000; index++) {
+      var _ = client.commit(createAppend("s" + index % senderCount, "a").build());
+    }
+    refuseCommits(OUTAGE, 2 * SECOND);
+    endOutage(/* windowBytes= */ 1 << 20);
+
+    assertThat(answerRounds(18, 100 * MILLISECOND)).isGreaterThan(100);
+  }
+
+  @Test
+  void transactionsAfterAnOutageAreNoBacklog() {
+    TandemClient client = connect(createBuilder());
+    for (int index = 0; index < 100; index++) {
+      var _ = client.commit(createAppend("sender", "a").build());
+    }
+    refuseCommits(OUTAGE, 2 * SECOND);
+    endOutage(/* windowBytes= */ 20_000);
+    runUntilQuiet();
+    for (int index = 0; index < 1000; index++) {
+      var _ = client.commit(createAppend("sender", "b").build());
+    }
+
+    assertThat(answerRounds(12, 10 * MILLISECOND)).isGreaterThan(30);
   }
 
   @Test
