@@ -88,7 +88,7 @@ public final class InitialPlacement {
             .getIds()
             .intStream()
             .boxed()
-            .sorted(Comparator.comparingInt(id -> MessageTargets.getLoopIndex(id, 1 << 30)))
+            .sorted(Comparator.comparingLong(MessageTargets::getLoopHash))
             .toList();
     Placement[] placements = new Placement[partitionCount + 1];
     List<IntList> copysets = listCopysets(ring, partitionCount, replicaCount, zoneRule);

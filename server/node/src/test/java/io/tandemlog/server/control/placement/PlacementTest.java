@@ -100,6 +100,20 @@ class PlacementTest {
         .isLessThanOrEqualTo(limit);
   }
 
+  @Property(generation = GenerationMode.EXHAUSTIVE)
+  void eachLoopOfThreeNodesLeadsOnePartition(@ForAll @IntRange(min = 2, max = 31) int loopCount) {
+    formCluster(3, InitialPlacement.getDefaultPartitionCount(3, loopCount), 3, _ -> "");
+
+    assertThat(getPartitions())
+        .map(
+            placement ->
+                List.of(
+                    placement.target().getInt(0),
+                    MessageTargets.getLoopIndex(placement.groupId(), loopCount)))
+        .hasSize(3 * loopCount)
+        .doesNotHaveDuplicates();
+  }
+
   @Property(tries = 30)
   void balancedClusterPlansNoMove(@ForAll @IntRange(min = 1, max = 60) int nodeCount) {
     formCluster(
