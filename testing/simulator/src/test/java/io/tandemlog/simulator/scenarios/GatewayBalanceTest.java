@@ -86,6 +86,22 @@ class GatewayBalanceTest {
   }
 
   @Test
+  void fullGatewaysTakeNoClients() {
+    scenario.cluster.getNodes().forEach(node -> node.getHost().setLoopUtilization(0.85));
+    scenario.runFor(3 * SECOND);
+    for (int i = 0; i < 8; i++) {
+      scenario.commit(scenario.connectClient(restarted), appendToAll("a", "inbox"));
+      scenario.commit(scenario.connectClient(), appendToAll("b", "inbox"));
+    }
+    scenario.runFor(15 * SECOND);
+    assertThat(scenario.getCount("connection.moved")).isZero();
+
+    scenario.cluster.getNode(0).getHost().setLoopUtilization(0.5);
+    scenario.runFor(15 * SECOND);
+    assertThat(scenario.getCount("connection.moved")).isPositive();
+  }
+
+  @Test
   void pinnedClientsCountButStay() {
     SimulatedNode crowded = scenario.cluster.getNode(0);
     List<TandemClient> pinned =

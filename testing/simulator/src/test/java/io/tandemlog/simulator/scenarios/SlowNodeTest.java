@@ -169,12 +169,54 @@ class SlowNodeTest {
   @Test
   void bottleneckOfABusyClusterKeepsItsWork() {
     startCluster(3, 0);
-    nodes.forEach(node -> node.getHost().setLoopUtilization(0.9));
+    setUtilization(0.9);
     load.runFor(3 * SECOND);
     setSlow(nodes.get(1), Cause.CPU, true);
     load.runFor(10 * SECOND);
 
     assertNothingMoved();
+  }
+
+  /** The full windows of an overload turn a stall of one node into idle time on all nodes. */
+  @Test
+  void stallsInAnOverloadMoveNothingButALastingFaultDoes() {
+    startCluster(3, 0);
+    SimulatedNode node = nodes.get(1);
+    for (int round = 0; round < 3; round++) {
+      setSlow(node, Cause.LINK, false);
+      setUtilization(0.72);
+      load.runFor(4 * SECOND);
+      setSlow(node, Cause.LINK, true);
+      setUtilization(0.5);
+      load.runFor(2500 * MILLISECOND);
+    }
+    assertNothingMoved();
+
+    load.runUntil(() -> countLeaderships(node) == 0, 4 * SECOND);
+  }
+
+  @Test
+  void moderateCpuWaitInAnOverloadMovesNothing() {
+    startCluster(3, 0);
+    setUtilization(0.8);
+    load.runFor(3 * SECOND);
+    nodes.get(1).getHost().setCpuWaitShare(0.3);
+    setSlow(nodes.get(1), Cause.LINK, true);
+    load.runFor(6 * SECOND);
+
+    assertNothingMoved();
+  }
+
+  @Test
+  void nodeReturnsEarlyIfTheOthersAreFull() {
+    startCluster(3, 0);
+    SimulatedNode node = nodes.get(1);
+    setSlow(node, Cause.LINK, true);
+    load.runUntil(() -> countLeaderships(node) == 0, 4 * SECOND);
+    setSlow(node, Cause.LINK, false);
+    scenario.listOtherNodes(node).forEach(other -> other.getHost().setLoopUtilization(0.85));
+
+    load.runUntil(() -> countLeaderships(node) > 0, 8 * SECOND);
   }
 
   @Test
@@ -278,7 +320,7 @@ class SlowNodeTest {
     nodes.get(1).getHost().setCpuWaitShare(0.6);
     scenario.runFor(2 * SECOND);
     nodes.get(1).getHost().setCpuWaitShare(0.3);
-    nodes.forEach(node -> node.getHost().setLoopUtilization(0.6));
+    setUtilization(0.6);
     scenario.runFor(3 * SECOND);
     for (int index = 0; index < 8; index += 2) {
       nodes.get(index).getHost().setCpuWaitShare(0.6);
@@ -287,7 +329,7 @@ class SlowNodeTest {
     assertNothingMoved();
 
     nodes.forEach(node -> node.getHost().setCpuWaitShare(0.3));
-    nodes.forEach(node -> node.getHost().setLoopUtilization(0.3));
+    setUtilization(0.3);
     scenario.runFor(3 * SECOND);
     for (int index = 0; index < 8; index += 2) {
       nodes.get(index).getHost().setCpuWaitShare(0.6);
@@ -329,7 +371,7 @@ class SlowNodeTest {
   @Test
   void starvedNodeOfABusyClusterShedsItsWorkToNodesWithProcessors() {
     startCluster(6, 0);
-    nodes.forEach(node -> node.getHost().setLoopUtilization(0.9));
+    setUtilization(0.9);
     nodes.subList(1, 3).forEach(node -> node.getHost().setCpuWaitShare(0.6));
     load.runFor(3 * SECOND);
     setSlow(nodes.get(1), Cause.CPU, true);
@@ -370,10 +412,14 @@ class SlowNodeTest {
         ClusterSettings.createDefault(nodeCount, PARTITIONS_PER_NODE * nodeCount);
     scenario = new Scenario(1, settings.withPlacement(zoneCount, Duration.ofMinutes(10)));
     nodes = scenario.cluster.getNodes();
-    nodes.forEach(node -> node.getHost().setLoopUtilization(0.3));
+    setUtilization(0.3);
     load = new SteadyLoad(scenario, 3 * nodeCount, 100);
     load.runFor(6 * SECOND);
     initialTransferCount = scenario.getCount(TRANSFER_COUNTER);
+  }
+
+  private void setUtilization(double utilization) {
+    nodes.forEach(node -> node.getHost().setLoopUtilization(utilization));
   }
 
   private void setSlow(SimulatedNode node, Cause cause, boolean isSlow) {

@@ -193,7 +193,7 @@ public final class GatewayBalancer {
         || wasPaused()
         || !view.isAcceptingWrites()
         || view.isNodeAvoided(context.nodeId())
-        || !requester.canTakeWork()
+        || !requester.canTakeLoad()
         || !view.getMetadata().hasState(context.nodeId(), NodeState.ACTIVE)) {
       return;
     }

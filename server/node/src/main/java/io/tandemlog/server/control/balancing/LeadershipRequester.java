@@ -69,9 +69,12 @@ public final class LeadershipRequester {
     return isCatchingUp;
   }
 
-  /** Returns whether this node is fast and has applied its log, and no peer has just failed. */
-  public boolean canTakeWork() {
-    return canTakeWork;
+  /**
+   * Returns whether this node is fast, is not full and has applied its log, and no peer has just
+   * failed. A full node serves fewer bytes and records than its clients offer, so it looks light.
+   */
+  public boolean canTakeLoad() {
+    return canTakeWork && !detector.isFull();
   }
 
   /**
@@ -128,7 +131,7 @@ public final class LeadershipRequester {
     if (!requestedIds.isEmpty()) {
       view.expectLoad();
     }
-    boolean acceptsLoad = canTakeWork && total.missingGroups.isEmpty() && !detector.isBusy();
+    boolean acceptsLoad = canTakeLoad() && total.missingGroups.isEmpty() && !detector.isBusy();
     readiness =
         new LeaderReadiness(
             detector.isSlow(),

@@ -44,8 +44,26 @@ public final class SlowNodeDetector {
 
   private static final int MIN_AVAILABLE_PERCENT = 50;
 
-  /** Above this median utilization, only a starved node limits the rate more than its absence. */
+  /** A node whose busiest loop is above this utilization is full. */
   private static final int MAX_UTILIZATION_PERCENT = 75;
+
+  /**
+   * Each of two successors gains about a quarter of this node's utilization, because it has done a
+   * follower's work before. The demand of a full node may be twice what its utilization shows.
+   */
+  private static final int INHERITED_UTILIZATION_DIVISOR = 4;
+
+  /**
+   * A stall of one overloaded node lowers the utilization of all nodes, so their spare capacity
+   * counts only after it has lasted this long.
+   */
+  private static final long SPARE_CAPACITY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * Two nodes carry about 70% of the rate of three, so only a node that is this far above the
+   * median CPU wait limits the rate more than its absence.
+   */
+  private static final int BOTTLENECK_MARGIN_PERCENT = 35;
 
   /** A node is busy from this utilization on, if it is also this far above the median. */
   private static final int BUSY_UTILIZATION_PERCENT = 60;
@@ -87,6 +105,9 @@ public final class SlowNodeDetector {
   private int starvedTickCount;
   private boolean isStarved;
   private @Nullable Long lastStarvedNanos;
+
+  /** The last time at which the successors could not have carried this node's load. */
+  private @Nullable Long lastOverloadNanos;
 
   /** The baseline when {@link #slowTickCount} started. */
   private int firstBaselineMicros;
@@ -145,6 +166,11 @@ public final class SlowNodeDetector {
         >= Math.max(BUSY_UTILIZATION_PERCENT, medianUtilizationPercent + BUSY_MARGIN_PERCENT);
   }
 
+  /** Returns whether further work would only wait at this node's busiest loop. */
+  public boolean isFull() {
+    return getOwnDelay().utilizationPercent() > MAX_UTILIZATION_PERCENT;
+  }
+
   /** Records whether this node leads more partitions than prefer it. */
   public void setHasInheritedWork(boolean hasInheritedWork) {
     this.hasInheritedWork = hasInheritedWork;
@@ -196,12 +222,13 @@ public final class SlowNodeDetector {
       baselineMicros = Math.max(baselineMicros, computeMedian(zoneDelays, NodeDelay::delayMicros));
     }
     // Slow nodes are nearly idle, but offer no capacity.
-    List<NodeDelay> workingDelays = clusterDelays.stream().filter(NodeDelay::isAvailable).toList();
     medianUtilizationPercent =
-        computeMedian(
-            workingDelays.isEmpty() ? clusterDelays : workingDelays, NodeDelay::utilizationPercent);
+        computeMedian(listWorkingDelays(clusterDelays), NodeDelay::utilizationPercent);
     medianCpuWaitPercent = computeMedian(clusterDelays, NodeDelay::cpuWaitPercent);
-    updateStarvation(ownDelay.cpuWaitPercent() - medianCpuWaitPercent, nowNanos);
+    updateStarvation(getExcessCpuWaitPercent(), nowNanos);
+    if (wouldOverloadOthers()) {
+      lastOverloadNanos = nowNanos;
+    }
     boolean isNearBaseline =
         ownDelay.delayMicros()
             <= FAST_FACTOR * baselineMicros + toleranceFactor * FAST_MARGIN_MICROS;
@@ -219,6 +246,10 @@ public final class SlowNodeDetector {
     updateState(slowTickCount == requiredTickCount || (isStarved && isAboveLimit), nowNanos);
   }
 
+  private int getExcessCpuWaitPercent() {
+    return getOwnDelay().cpuWaitPercent() - medianCpuWaitPercent;
+  }
+
   private void updateStarvation(int excessPercent, long nowNanos) {
     int marginPercent = toleranceFactor * STARVED_MARGIN_PERCENT;
     starvedTickCount =
@@ -234,7 +265,7 @@ public final class SlowNodeDetector {
   }
 
   private void updateState(boolean hasHighDelay, long nowNanos) {
-    if (!isSlow && shouldShed(hasHighDelay)) {
+    if (!isSlow && shouldShed(hasHighDelay, nowNanos)) {
       if (wasAvailable) {
         backoffNanos =
             Math.clamp(
@@ -244,42 +275,47 @@ public final class SlowNodeDetector {
       }
       isSlow = true;
       changeNanos = nowNanos;
-    } else if (isSlow
-        && fastTickCount == FAST_TICK_COUNT
-        && nowNanos - changeNanos >= Math.max(backoffNanos, START_BACKOFF_NANOS)
-        && !wasRecentlyStarved(nowNanos)) {
+    } else if (isSlow && fastTickCount == FAST_TICK_COUNT && hasBackoffEnded(nowNanos)) {
       isSlow = false;
       changeNanos = nowNanos;
     }
   }
 
-  private boolean wasRecentlyStarved(long nowNanos) {
-    return lastStarvedNanos != null
-        && nowNanos - lastStarvedNanos
-            < (wasAvailable ? STARVED_BACKOFF_NANOS : START_BACKOFF_NANOS);
+  /** Full nodes shorten the backoff. It still grows with each relapse, which ends a cycle. */
+  private boolean hasBackoffEnded(long nowNanos) {
+    int divisor = medianUtilizationPercent > MAX_UTILIZATION_PERCENT ? BACKOFF_FACTOR : 1;
+    return nowNanos - changeNanos >= Math.max(backoffNanos / divisor, START_BACKOFF_NANOS)
+        && !isRecent(
+            lastStarvedNanos,
+            wasAvailable ? STARVED_BACKOFF_NANOS / divisor : START_BACKOFF_NANOS,
+            nowNanos);
   }
 
-  private boolean shouldShed(boolean hasHighDelay) {
+  private static boolean isRecent(@Nullable Long eventNanos, long periodNanos, long nowNanos) {
+    return eventNanos != null && nowNanos - eventNanos < periodNanos;
+  }
+
+  private boolean shouldShed(boolean hasHighDelay, long nowNanos) {
+    boolean hasSpareCapacity = !isRecent(lastOverloadNanos, SPARE_CAPACITY_NANOS, nowNanos);
     if (baselineMicros > MAX_BASELINE_MICROS) {
       return false;
     } else if (hasHighDelay) {
       // The work that a busy node has inherited would fill its successor too.
-      boolean isLoadTheCause = wouldOverloadOthers() || (isBusy() && hasInheritedWork);
-      return (isStarved || !isLoadTheCause) && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
+      boolean isLoadTheCause = !hasSpareCapacity || (isBusy() && hasInheritedWork && !isStarved);
+      return (!isLoadTheCause || getExcessCpuWaitPercent() > BOTTLENECK_MARGIN_PERCENT)
+          && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
     }
     return starvedTickCount == STARVED_TICK_COUNT
+        && hasSpareCapacity
         && medianUtilizationPercent <= SPARE_MAX_UTILIZATION_PERCENT
         && computeAvailablePercent() >= SPARE_MIN_AVAILABLE_PERCENT;
   }
 
-  /** A node that is nearly full itself also counts the share that each other node would inherit. */
+  /** The utilization of a starved node includes its waits, so it is no sign of a higher demand. */
   private boolean wouldOverloadOthers() {
-    int ownPercent = getOwnDelay().utilizationPercent();
-    int inheritedPercent =
-        ownPercent > MAX_UTILIZATION_PERCENT
-            ? ownPercent / Math.max(1, delaysByNode.size() - 1)
-            : 0;
-    return medianUtilizationPercent + inheritedPercent > MAX_UTILIZATION_PERCENT;
+    int demandPercent = getOwnDelay().utilizationPercent() * (isFull() && !isStarved ? 2 : 1);
+    return medianUtilizationPercent + demandPercent / INHERITED_UTILIZATION_DIVISOR
+        > MAX_UTILIZATION_PERCENT;
   }
 
   /** Returns the share of the nodes that would be available without this one. */
@@ -295,8 +331,18 @@ public final class SlowNodeDetector {
     return 100 * availableCount / delaysByNode.size();
   }
 
-  /** Of two middle values it returns the higher, so under half of the nodes are above it. */
+  /**
+   * Returns the median, in which an unavailable node ranks above all others. So a node that sheds
+   * and becomes idle does not lower it. Of two middle values it returns the higher.
+   */
   private static int computeMedian(List<NodeDelay> delays, ToIntFunction<NodeDelay> field) {
-    return delays.stream().mapToInt(field).sorted().toArray()[delays.size() / 2];
+    int[] values = listWorkingDelays(delays).stream().mapToInt(field).sorted().toArray();
+    return values[Math.min(delays.size() / 2, values.length - 1)];
+  }
+
+  /** Returns the reports of the available nodes, or all reports if no node is available. */
+  private static List<NodeDelay> listWorkingDelays(List<NodeDelay> delays) {
+    List<NodeDelay> workingDelays = delays.stream().filter(NodeDelay::isAvailable).toList();
+    return workingDelays.isEmpty() ? delays : workingDelays;
   }
 }

@@ -36,7 +36,14 @@ class SlowNodeDetectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 90, 45, false", "3, 90, 25, true", "3, 60, 60, true", "20, 90, 60, true"})
+  @CsvSource({
+    "3, 90, 45, false",
+    "3, 90, 25, true",
+    "3, 60, 60, true",
+    "3, 67, 67, false",
+    "20, 90, 60, false",
+    "20, 90, 25, true"
+  })
   void fullNodeShedsOnlyIfTheOthersCanCarryItsShare(
       int nodeCount, int ownPercent, int otherPercent, boolean isSlow) {
     SlowNodeDetector detector = new SlowNodeDetector(1, _ -> "a", _ -> true);
