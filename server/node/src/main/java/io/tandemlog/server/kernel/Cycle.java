@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.LongAdder;
  * Decides when a node's loops iterate, seal entries, sync the log and write to their sockets. An
  * idle node does each at once. On a busy node a wake-up, an entry, a sync and a packet cost more
  * than the records that they carry, so each waits for a point of one time grid, and those that are
- * due together share a wake-up. All loops of a node use one instance, from any thread. See {@code
- * journal/decisions/cycle.md}.
+ * due together share a wake-up. A node with {@link Headroom} keeps its intervals short. All loops
+ * of a node use one instance, from any thread. See {@code journal/decisions/cycle.md}.
  */
 public final class Cycle {
 
@@ -74,6 +74,7 @@ public final class Cycle {
   private volatile long expectedLoadEndNanos;
   private volatile int scale;
   private volatile boolean isDense;
+  private volatile Headroom headroom = Headroom.NONE;
 
   /** {@code originNanos} is a past time that fixes the grid, and differs between nodes. */
   public Cycle(CycleSettings settings, long originNanos) {
@@ -95,6 +96,10 @@ public final class Cycle {
     lengthFactor =
         Integer.highestOneBit(
             Math.clamp((long) (messageWeight / WEIGHT_PER_LENGTH_FACTOR), 1, MAX_LENGTH_FACTOR));
+  }
+
+  public void setHeadroom(Headroom headroom) {
+    this.headroom = headroom;
   }
 
   /** Returns by how much the full intervals exceed their settings in a cluster of this size. */
@@ -157,7 +162,7 @@ public final class Cycle {
 
   /** Returns the interval between the iterations of a loop, or 0 if it reacts to every event. */
   public long getLengthNanos() {
-    return scaleInterval(fullLengthNanos) / (isDense ? 2 : 1);
+    return scaleWakeUpInterval(fullLengthNanos);
   }
 
   /** Returns when the iteration may start that follows one which began at {@code startNanos}. */
@@ -167,12 +172,12 @@ public final class Cycle {
 
   /** Returns when a leader may seal its next entry. */
   public long getSealNanos(long lastSealNanos) {
-    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos));
+    return getNextMultiple(lastSealNanos, scalePacketInterval(fullLengthNanos));
   }
 
   /** Returns when {@link #tryStartSync} can succeed. */
   public long getSyncNanos() {
-    return getNextMultiple(lastSyncNanos.get(), scaleInterval(fullSyncNanos) / (isDense ? 2 : 1));
+    return getNextMultiple(lastSyncNanos.get(), scaleWakeUpInterval(fullSyncNanos));
   }
 
   /** Returns whether the caller may request a sync. Only one loop may in each interval. */
@@ -196,7 +201,7 @@ public final class Cycle {
 
   /** Each hold counts from its own last write, so the writes of a node spread over the cycles. */
   private long getHoldEndNanos(long lastWriteNanos, long fullHoldNanos) {
-    long holdNanos = scaleInterval(Math.min(fullHoldNanos, maxHoldNanos));
+    long holdNanos = scalePacketInterval(Math.min(fullHoldNanos, maxHoldNanos));
     long lengthNanos = getLengthNanos();
     if (lengthNanos == 0) {
       return lastWriteNanos + holdNanos;
@@ -205,8 +210,21 @@ public final class Cycle {
     return getNextMultiple(lastWriteNanos, lengthNanos) + (cycleCount - 1) * lengthNanos;
   }
 
-  private long scaleInterval(long fullNanos) {
-    return fullNanos / FULL_SCALE * scale * lengthFactor;
+  private long scaleWakeUpInterval(long fullNanos) {
+    return Math.min(
+        scaleInterval(fullNanos, scale) / (isDense ? 2 : 1),
+        scaleInterval(fullNanos, FULL_SCALE / headroom.getDivisor()));
+  }
+
+  /**
+   * A packet costs its receiver too, so the intervals that set their number shrink one step later.
+   */
+  private long scalePacketInterval(long fullNanos) {
+    return scaleInterval(fullNanos, Math.min(scale, 2 * FULL_SCALE / headroom.getDivisor()));
+  }
+
+  private long scaleInterval(long fullNanos, int eighthCount) {
+    return fullNanos / FULL_SCALE * eighthCount * lengthFactor;
   }
 
   private long getNextMultiple(long nanos, long intervalNanos) {

@@ -58,7 +58,11 @@ public final class LoopGroup implements AutoCloseable {
         new LoopScheduler(
             new Cycle(cycleSettings, nowNanos),
             loopCount,
-            new ThreadCountPolicy(loopCount, nowNanos));
+            new ThreadCountPolicy(loopCount, nowNanos),
+            new HeadroomPolicy(
+                new MachineUtilizationMeter(Path.of("/proc")),
+                Runtime.getRuntime().availableProcessors(),
+                nowNanos));
     for (int index = 0; index < loopCount; index++) {
       loops.add(new ThreadedLoop(index, scheduler, tls, workers, this::fail));
     }

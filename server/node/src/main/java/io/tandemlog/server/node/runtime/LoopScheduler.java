@@ -16,6 +16,7 @@ final class LoopScheduler {
   private final Cycle cycle;
   private final List<LoopThread> threads = new ArrayList<>();
   private final Policy policy;
+  private final HeadroomPolicy headroomPolicy;
   private volatile long lastSampleNanos = System.nanoTime();
   private volatile int threadCount;
 
@@ -46,7 +47,8 @@ final class LoopScheduler {
     }
   }
 
-  LoopScheduler(Cycle cycle, int loopCount, Policy policy) {
+  LoopScheduler(Cycle cycle, int loopCount, Policy policy, HeadroomPolicy headroomPolicy) {
+    this.headroomPolicy = headroomPolicy;
     this.cycle = cycle;
     this.policy = policy;
     threadCount = loopCount;
@@ -146,6 +148,7 @@ final class LoopScheduler {
       utilization = Math.max(utilization, thread.load.getOwnUtilization());
       usedCores += thread.load.getUsedCores();
     }
+    cycle.setHeadroom(headroomPolicy.selectHeadroom(nowNanos, usedCores));
     cycle.recordLoad(elapsedNanos, utilization);
     setThreadCount(
         policy.selectThreadCount(

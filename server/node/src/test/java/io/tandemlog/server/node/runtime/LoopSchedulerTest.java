@@ -40,7 +40,12 @@ class LoopSchedulerTest {
   @BeforeEach
   void startLoops() throws IOException {
     Cycle cycle = new Cycle(CycleSettings.DEFAULT, System.nanoTime());
-    LoopScheduler scheduler = new LoopScheduler(cycle, LOOP_COUNT, (_, _, _, _) -> threadCount);
+    LoopScheduler scheduler =
+        new LoopScheduler(
+            cycle,
+            LOOP_COUNT,
+            (_, _, _, _) -> threadCount,
+            new HeadroomPolicy(() -> 1, 4, System.nanoTime()));
     for (int index = 0; index < LOOP_COUNT; index++) {
       loops.add(new ThreadedLoop(index, scheduler, null, workers, failures::add));
     }
