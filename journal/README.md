@@ -183,6 +183,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Busy loops run on a cadence](decisions/loop-pacing.md) | Superseded by [cycle](decisions/cycle.md) |
 | [One protocol thread, and why a node still has several loops](decisions/duty-cycle.md) | Superseded by [cycle](decisions/cycle.md) |
 | [One cycle, and loops that share threads](decisions/cycle.md) | Current |
+| [Idle cores buy latency](decisions/headroom.md) | Current |
 | [Small buffers from a stack](decisions/buffer-reuse.md) | Current |
 
 ### Memory
@@ -263,6 +264,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 
 ### Speed since release 0.2.0
 
+- [Where the time goes](measurements/where-time-goes.md)
 - [The main job on 48 machines](measurements/main-job-on-48-machines.md)
 - [Release 0.3.0 beside earlier releases and Kafka](measurements/release-0-3-0.md)
 - [Against 0.2.0 and Kafka](measurements/against-0-2-0-and-kafka.md)

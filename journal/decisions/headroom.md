@@ -1,0 +1,50 @@
+# Idle cores buy latency
+
+## Problem
+
+On 48 machines, the median exchange took 33 to 38 ms against a limit of 11, while over half of the cores were idle ([the table](../measurements/where-time-goes.md)). [The cycle](cycle.md) reached its full intervals at 15,000 messages a second, whatever the machine had to spare.
+
+## Which interval buys what
+
+One warm cluster of 695038bc switched its intervals every 5 s, at 150,000/s. Each row has four slots, or three in the second row, and the latency is that of the sampled exchanges. Intervals are in ms, and the clients wrote every 1 ms instead of 2 in all rows but the first. Nodes shed and took back their work throughout, which made most of the spread between slots.
+
+| Cycle | Seal | Sync | Hold of replication | Other holds | p50 | Each slot's p99 | Servers' cores; all busy cores | Packets per second, thousands | Round trip |
+|---|---|---|---|---|---|---|---|---|---|
+| 2 | 2 | 4 | 2 | 8 | 33.3 | 81, 98, 79, 62 | 26; 65 | 344 | 2.5 |
+| 0.5 | 1 | 1 | 1 | 8 | 26.7 | 63, 66, 64 | 35; 86 | 495 | 2.4 |
+| **0.5** | **1** | **1** | **1** | **4** | **23.2** | 91, 60, 75, 59 | 34; 90 | 625 | 2.8 |
+| 0.5 | 1 | 1 | 1 | 2 | 24.8 | 117, 65, 75, 72 | 34; 93 | 822 | 3.4 |
+| 1 | 1 | 1 | 1 | 4 | 24.9 | 112, 78, 64, 55 | 33; 87 | 581 | 2.7 |
+| 0.5 | 0.5 | 0.5 | 0 | 4 | 23.7 | 92, 61, 60, 75 | 35; 94 | 664 | 2.9 |
+| 0.25 | 0.5 | 0.5 | 0 | 4 | 24.5 | 123, 138, 82, 51 | 38; 96 | 697 | 2.8 |
+| 0.5 | 2 | 0.5 | 0.5 | 3 | 22.8 | 78, 60, 62, 48 | 34; 88 | 622 | 2.9 |
+| The bold row on three threads | | | | | 23.7 | 109, 92, 75, 98 | 42; 97 | 611 | 2.8 |
+
+- The cycle, seals and syncs take 6.6 ms off the median, and holds of 4 ms another 3.5.
+- **Shorter intervals than those gain nothing.** Each further packet lengthens the round trip by as much as its hold saves.
+- Loops that share a thread are still better at p99, and save a fifth of the CPU.
+- At 300,000/s with real tool results, the bold row still had a p50 of 35.4 against 38.7 ms, although the busiest machines were 65% full.
+
+## Decision
+
+[The manual](../../docs/internals/cycle.md#headroom) has the rule. It only limits the scale that the cycle already had, so a nearly idle node still reacts at once, and all deadlines stay on one grid.
+
+| Chosen | Alternative, and why not |
+|---|---|
+| The utilization of the allowed processors, from `/proc/stat` | The process's own CPU misses the tunnels, which use more than the server. The JDK's `getCpuLoad` counts stolen time as idle, and ignores an affinity mask. |
+| Also the loops' CPU | Three nodes at 100,000/s leave over half of their cores idle too. They are on time with 12 ms, and their dense cycle is short already, so more wake-ups would only cost CPU. |
+| Three steps, with a doubling delay of each rise | A continuous controller would move the grid all the time, and the table shows a plateau and no optimum to search for. |
+| Each node decides alone | A receiver could ask its peers for longer holds. That needs a new frame, and a starved node sheds its work anyway. |
+
+## Wrong guess: the loops need a higher priority
+
+With the short cycle, a loop's thread waited in the run queue for 0.3 to 0.5 s per second, although two of four cores were idle. So one run switched the scheduling of the loops and the log's writer every 5 s. The hosts withheld 8 cores by then.
+
+| Scheduling | p50, ms | The loops' wait on all servers, in cores | Round trip, ms |
+|---|---|---|---|
+| Unchanged | 28.2 | 20 | 3.8 |
+| Nice −8; −20 | 27.9; 27.3 | 20; 20 | 3.9; 3.7 |
+| `SCHED_FIFO` | 31.3 | 1 | 5.8 |
+| The loops pinned to one processor | 74.2 | 38 | 3.3 |
+
+A real-time priority only moves the wait into the tunnels, whose threads evidently run on the same processor as the loop that wakes them. The node sets no priority for its loops.
