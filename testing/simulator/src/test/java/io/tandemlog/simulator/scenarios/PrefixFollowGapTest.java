@@ -69,6 +69,35 @@ class PrefixFollowGapTest {
     assertEvents(later + "@0", later + "@1");
   }
 
+  /** The leader restarts, so only the stream's row tells when its trimmed records were appended. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trimBeforeALateOpeningIsReportedOnlyForALaterRecord(boolean hasOldRecord) {
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedNode stopped = cluster.getNode(2);
+    String old = scenario.findStream(stopped, "job/old");
+    String later = scenario.findStream(stopped, "job/later");
+    TandemClient writer = scenario.connectClient(cluster.getNode(1));
+    TandemClient reader = scenario.connectClient(cluster.getNode(0));
+    scenario.commit(writer, hasOldRecord ? appendToAll("", old, later) : appendToAll("", old));
+    stopped.kill();
+    PrefixFollow follow = reader.followPrefix("job/", FollowOptions.from(Position.tail()), handler);
+    scenario.runFor(2 * SECOND);
+
+    reader.setReading(false);
+    reader.reconnect();
+    stopped.start();
+    long offset = scenario.commit(writer, appendToAll("", later)).getOffset(0);
+    cluster.waitFor(writer.trim(later, offset + 1));
+    cluster.waitFor(writer.trim(old, 1));
+    scenario.runFor(30 * SECOND);
+    scenario.restartNode(stopped);
+    reconnect(reader);
+    cluster.waitFor(follow.whenOpened());
+
+    assertEvents(later + " OFFSET_TRIMMED");
+  }
+
   @Test
   void transactionInDoubtDelaysOnlyItsOwnStreams() {
     SimulatedCluster cluster = scenario.cluster;

@@ -105,8 +105,8 @@ final class EndOffsetSearch {
     if (value != null) {
       StreamValue stored = StreamValueCodec.decode(value);
       TrimBoundary boundary = TrimBoundary.readFields(stored);
-      if (boundary.timestamp() > timestamp && boundary.ordinal() > 0) {
-        trimmedTransactionOffset = stored.getFirstOffset() - boundary.ordinal();
+      if (boundary.timestamp() > timestamp) {
+        trimmedTransactionOffset = stored.getFirstOffset() - Math.max(boundary.ordinal(), 1);
       }
     }
     return this;
@@ -124,6 +124,14 @@ final class EndOffsetSearch {
    */
   long getTrimmedEndOffset() {
     return trimmedTransactionOffset >= 0 ? trimmedTransactionOffset : maxOffset;
+  }
+
+  /**
+   * Returns whether a trimmed record below {@link #getEndOffset} is known to be above {@code
+   * timestamp}. Unlike {@link #isExact}, this needs no history of the stream's trims.
+   */
+  boolean hasSkippedLaterRecord() {
+    return trimmedTransactionOffset >= 0 && trimmedTransactionOffset < maxOffset;
   }
 
   /** {@code pastFirstOffset} is the stream's first offset at the timestamp. */

@@ -165,7 +165,7 @@ final class StreamListing {
       long startOffset =
           history.undoExpiriesAfter(candidate.name, candidate.startOffset, timestamp);
       boolean isListed = nextOffset > startOffset;
-      if (!candidate.search.isExact(firstOffset)) {
+      if (!candidate.search.isExact(firstOffset) || candidate.search.hasSkippedLaterRecord()) {
         // Without the index entries that it removed, the later trim or delete cannot be undone.
         isExact = false;
         nextOffset = candidate.search.getTrimmedEndOffset();
