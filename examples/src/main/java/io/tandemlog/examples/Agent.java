@@ -14,11 +14,15 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.client.TransactionSeries;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -33,9 +37,10 @@ import java.util.function.UnaryOperator;
  * pipelined in one series, and each checks {@code position}, so none can move it past a reply that
  * has failed.
  *
- * <p>A restore can remove an input whose reply then commits, which moves {@code position} past a
- * later input. A reply therefore also stores its input's timestamp, and each epoch starts no later
- * than at the first newer record.
+ * <p>A restore can remove an input, and bring back both cursors. Before it replies to a batch of
+ * inputs, the agent therefore sets {@code received} to the timestamp of the last one, and then
+ * checks that the inbox still has that input. The replies expect this value, so a restore that
+ * removes an input also fails its reply.
  */
 public final class Agent {
   public static final String POSITION_CURSOR = "position";
@@ -50,9 +55,7 @@ public final class Agent {
   /** Identifies the claim that set the epoch, for a host whose claim has an unknown outcome. */
   private static final String CLAIM_CURSOR = "claim";
 
-  // The timestamp of the latest answered input, and the position that its reply has set.
-  private static final String ANSWERED_TIMESTAMP_CURSOR = "answered-timestamp";
-  private static final String ANSWERED_POSITION_CURSOR = "answered-position";
+  private static final String RECEIVED_CURSOR = "received";
 
   private static final System.Logger LOGGER = System.getLogger(Agent.class.getName());
   private static final long UNCHANGED_POSITION = -1;
@@ -84,6 +87,8 @@ public final class Agent {
     return fenced.copy();
   }
 
+  private record Reply(StreamRecord input, Transaction.Builder builder) {}
+
   /** Answers the inputs under one epoch. */
   private final class InputHandler implements FollowHandler {
     private final long epoch;
@@ -91,7 +96,10 @@ public final class Agent {
     private final AtomicBoolean hasEnded = new AtomicBoolean();
     private final CompletableFuture<Follow> follow = new CompletableFuture<>();
 
-    /** Keeps the replies in order while they wait for space in the submission buffer. */
+    /** The replies that belong to no batch yet. */
+    private final Queue<Reply> unconfirmedReplies = new ConcurrentLinkedQueue<>();
+
+    /** Keeps the replies in order while they wait for their batch, or for the submission buffer. */
     private CompletableFuture<Void> lastSubmission = CompletableFuture.completedFuture(null);
 
     /** Handles the results in order, because the first failure causes the later ones. */
@@ -115,29 +123,47 @@ public final class Agent {
               .createBuilder()
               .expectCursor(inbox, EPOCH_CURSOR, epoch)
               .expectCursor(inbox, POSITION_CURSOR, input.getOffset())
-              .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1)
-              .setCursor(inbox, ANSWERED_POSITION_CURSOR, input.getOffset() + 1)
-              .setCursor(inbox, ANSWERED_TIMESTAMP_CURSOR, input.getTimestamp());
+              .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
       // A reply gets no reply, or two agents would answer each other forever.
       if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER) && !deletedSenders.contains(sender)) {
         appendAnswer(reply, input);
       }
-      Transaction transaction = reply.build();
-      lastSubmission =
-          lastSubmission
-              .thenCompose(unused -> client.whenWritable())
-              .thenRun(() -> submitReply(transaction, sender));
+      unconfirmedReplies.add(new Reply(input, reply));
+      lastSubmission = lastSubmission.thenCompose(unused -> submitBatch());
     }
 
-    private void submitReply(Transaction reply, String sender) {
-      CompletableFuture<CommitResult> commit = client.commit(reply);
+    private CompletableFuture<Void> submitBatch() {
+      List<Reply> batch = new ArrayList<>();
+      while (!unconfirmedReplies.isEmpty()) {
+        batch.add(unconfirmedReplies.remove());
+      }
+      if (batch.isEmpty()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      StreamRecord lastInput = batch.get(batch.size() - 1).input();
+      CompletableFuture<Void> submission = confirmInput(epoch, lastInput);
+      handleResult(submission, batch.get(0), () -> {});
+      for (Reply reply : batch) {
+        reply.builder().expectCursor(inbox, RECEIVED_CURSOR, lastInput.getTimestamp());
+        submission =
+            submission.thenCompose(unused -> client.whenWritable()).thenRun(() -> submitReply(reply));
+      }
+      return submission;
+    }
+
+    private void submitReply(Reply reply) {
+      handleResult(client.commit(reply.builder().build()), reply, () -> follow.join().request(1));
+    }
+
+    private void handleResult(CompletableFuture<?> step, Reply reply, Runnable onSuccess) {
+      String sender = reply.input().getSender();
       lastResult =
           lastResult
-              .thenCompose(unused -> commit)
+              .thenCompose(unused -> step)
               .whenComplete(
                   (result, error) -> {
                     if (error == null) {
-                      follow.join().request(1);
+                      onSuccess.run();
                     } else if (!hasEnded.get()) {
                       onReplyFailed(sender, TandemException.unwrap(error));
                     }
@@ -156,7 +182,8 @@ public final class Agent {
           isSenderDeleted
               || error.isRetryable()
               || isUnresolved(error)
-              || error.getCode() == ErrorCode.CONDITION_FAILED;
+              || error.getCode() == ErrorCode.CONDITION_FAILED
+              || error.getCode() == ErrorCode.OFFSET_TRIMMED;
       endEpoch(error, canRestart, UNCHANGED_POSITION);
     }
 
@@ -278,42 +305,22 @@ public final class Agent {
 
   /** Raises the epoch cursor from {@code epoch - 1} to {@code epoch}, and follows the inbox. */
   private CompletableFuture<Void> startEpoch(long epoch, long position) {
-    return raiseEpoch(epoch, position)
-        .thenCompose(unused -> findSkippedOffset())
-        .thenCompose(
-            skippedOffset -> {
-              if (skippedOffset != UNCHANGED_POSITION) {
-                return renewEpoch(epoch, skippedOffset);
-              }
-              new InputHandler(epoch).followInbox();
-              return CompletableFuture.completedFuture(null);
-            });
+    return raiseEpoch(epoch, position).thenRun(() -> new InputHandler(epoch).followInbox());
   }
 
-  /** Returns the offset to which the position must move back, or {@link #UNCHANGED_POSITION}. */
-  private CompletableFuture<Long> findSkippedOffset() {
-    return client
-        .stat(inbox)
-        .thenCompose(
-            state -> {
-              Map<String, Long> cursors = state.cursors();
-              Long position = cursors.get(POSITION_CURSOR);
-              if (position == null || !position.equals(cursors.get(ANSWERED_POSITION_CURSOR))) {
-                return CompletableFuture.completedFuture(UNCHANGED_POSITION);
-              }
-              return resolveTime(cursors.getOrDefault(ANSWERED_TIMESTAMP_CURSOR, 0L) + 1)
-                  .thenApply(offset -> offset < position ? offset : UNCHANGED_POSITION);
-            })
-        .exceptionallyCompose(
-            error ->
-                TandemException.unwrap(error).isRetryable() || isUnresolved(error)
-                    ? findSkippedOffset()
-                    : CompletableFuture.failedFuture(error));
+  /** Once this has succeeded, every copy of the inbox with that {@code received} has the input. */
+  private CompletableFuture<Void> confirmInput(long epoch, StreamRecord input) {
+    Transaction receipt =
+        Transaction.builder()
+            .expectCursor(inbox, EPOCH_CURSOR, epoch)
+            .setCursor(inbox, RECEIVED_CURSOR, input.getTimestamp())
+            .build();
+    return commitUntilKnown(receipt).thenCompose(unused -> checkPosition(input.getNextPosition()));
   }
 
-  /** Returns the offset of the first record at or after {@code timestamp}, or else the tail. */
-  private CompletableFuture<Long> resolveTime(long timestamp) {
-    CompletableFuture<Long> result = new CompletableFuture<>();
+  /** Fails with {@code HISTORY_CHANGED} if the inbox lacks the record before {@code position}. */
+  private CompletableFuture<Void> checkPosition(Position position) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
     FollowHandler handler =
         new FollowHandler() {
           @Override
@@ -321,7 +328,7 @@ public final class Agent {
 
           @Override
           public void onOpened(String stream, long offset) {
-            result.complete(offset);
+            result.complete(null);
           }
 
           @Override
@@ -329,9 +336,8 @@ public final class Agent {
             result.completeExceptionally(error);
           }
         };
-    FollowOptions options = FollowOptions.from(Position.time(timestamp)).withManualDemand(0);
-    Follow follow = client.follow(inbox, options, handler);
-    return result.whenComplete((offset, error) -> follow.close());
+    Follow follow = client.follow(inbox, FollowOptions.from(position).withManualDemand(0), handler);
+    return result.whenComplete((unused, error) -> follow.close());
   }
 
   private CompletableFuture<Void> raiseEpoch(long epoch, long position) {

@@ -42,11 +42,11 @@ class AgentInputTest {
     sendInput("sender", "first");
     sendInput("sender", "second");
     sendInput("sender", "third");
-    // The first commit is the claim, so the third is the second reply.
+    // The second reply follows the claim, the first reply, and the receipts of two batches.
     int[] commitCount = {0};
     InvocationHandler refuseSecondReply =
         (_, method, arguments) ->
-            method.getName().equals("commit") && ++commitCount[0] == 3
+            method.getName().equals("commit") && ++commitCount[0] == 5
                 ? failAfterRoundTrip()
                 : method.invoke(client, arguments);
     var host =

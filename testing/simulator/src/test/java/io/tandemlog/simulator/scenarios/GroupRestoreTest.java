@@ -12,6 +12,8 @@ import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -130,22 +132,36 @@ class GroupRestoreTest {
     assertThat(scenario.readTexts("caller")).containsExactly("copied");
   }
 
-  /** The transaction is what the agent's reply to a lost input leaves after a restore. */
-  @Test
-  void agentSkipsNoInputThatHasTheOffsetOfALostOne() {
-    long lostTimestamp = scenario.commit(client, appendToAll("copied", INBOX)).getTimestamp();
-    scenario.commit(
-        client,
-        Transaction.builder()
-            .setCursor(INBOX, Agent.POSITION_CURSOR, 2)
-            .setCursor(INBOX, "answered-position", 2)
-            .setCursor(INBOX, "answered-timestamp", lostTimestamp));
+  /** The first commit after an input sets the cursor {@code received}, and the second replies. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void agentsReplyToALostInputDoesNotCommit(int delayedCommitNumber) {
+    int[] remainingCount = {0};
+    InvocationHandler delayCommit =
+        (_, method, arguments) ->
+            method.getName().equals("commit") && --remainingCount[0] == 0
+                ? gate.thenCompose(_ -> host.client().commit((Transaction) arguments[0]))
+                : method.invoke(host.client(), arguments);
+    var delayingClient =
+        (TandemClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {TandemClient.class}, delayCommit);
+    cluster.waitFor(Agent.start(delayingClient, INBOX, text -> text));
+    sendInput("copied");
+    List<MemoryStorage> backup = copyDisks();
+    gate = new CompletableFuture<>();
+    remainingCount[0] = delayedCommitNumber;
+    sendInput("lost");
+
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    gate.complete(null);
+    scenario.runFor(SECOND);
+    remainingCount[0] = 0;
+    restoreDisks(backup);
     sendInput("new-1");
     sendInput("new-2");
 
-    startAgent();
-
-    assertThat(scenario.readTexts("caller")).containsExactly("new-1", "new-2");
+    assertThat(scenario.readTexts("caller")).containsExactly("copied", "new-1", "new-2");
   }
 
   private void startGroup() {
