@@ -76,7 +76,4 @@ Most of its first 9 failures in 500 seeds were mistakes of the test: its transac
 
 It has no damaged, old or full disks and no wrong clocks. It cuts single links only for `safe-to-stop`, and reboots no other node while a replaced disk is rebuilt.
 
-Seeds 1 to 1,000 passed before the last fix, and seeds 1,001 to 2,500 ran after it, with the code of "Do not approve the stop of an earlier disk at the given address" before its rebase. None lost a record. Two failed, and are open:
-
-- In seed 1638, every node passed `/rejoined`, although one had syncs of 640 ms. Two groups that needed its vote reached terms 230 and 404 without a leader. It was not checked why the limit on the delay missed that node.
-- In seed 2048, `safe-to-stop` approved a node 14 ms after a split was requested, and 12 ms after a one-way cut had ended. The parent's other follower then stayed at entry 950 for 90 s, while its leader had 984. It was not traced.
+Seeds 1 to 1,000 passed before the last fix, and seeds 1,001 to 2,500 ran after it, with the code of "Do not approve the stop of an earlier disk at the given address" before its rebase. None lost a record. Two failed, and neither was a fault of a signal: [an election that outran a slow voter](../bugs/membership/election-outruns-slow-voter.md), and [a new leader with a backlog](../bugs/membership/new-leader-with-apply-backlog.md).

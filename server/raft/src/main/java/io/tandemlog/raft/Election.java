@@ -27,6 +27,9 @@ final class Election {
   private boolean hasYielded;
   private int attemptCount;
 
+  /** The votes that this member has cast, and that still wait for a sync. */
+  private int unsyncedVoteCount;
+
   private long deadlineNanos;
 
   Election(MemberState state, Consumer<Tally> onElected) {
@@ -159,8 +162,10 @@ final class Election {
         suspectLeader(leaderId);
       }
     }
+    // A new term would void the unsynced vote, so no election would outlast a slow voter's sync.
     boolean isGranted =
         leaderId == Raft.NO_MEMBER
+            && unsyncedVoteCount == 0
             && request.term() > state.getTerm()
             && state.getVoterState().canVoteFor(request.lastEntry());
     environment.send(senderId, createVoteResponse(request, isGranted));
@@ -193,7 +198,7 @@ final class Election {
       deadlineNanos = Raft.NO_DEADLINE;
     }
     VoteResponse response = createVoteResponse(request, true);
-    state.runWhenDurableInTerm(
+    runWhenVoteIsDurable(
         () -> {
           environment.send(senderId, response);
           if (leaderId == Raft.NO_MEMBER) {
@@ -280,7 +285,7 @@ final class Election {
     deadlineNanos = Raft.NO_DEADLINE;
     ReplicaProof claim = environment.getReplicaProof();
     // The request describes the log, so the log as well as the vote must be durable first.
-    state.runWhenDurableInTerm(
+    runWhenVoteIsDurable(
         () -> {
           if (role == Role.CANDIDATE) {
             startTimeout(Timing.computeBackoffNanos(Timing.VOTE_TIMEOUT_NANOS, attemptCount / 2));
@@ -288,6 +293,12 @@ final class Election {
             countVote(state.id, claim, getOwnLoss());
           }
         });
+  }
+
+  private void runWhenVoteIsDurable(Runnable task) {
+    unsyncedVoteCount++;
+    environment.runWhenDurable(() -> unsyncedVoteCount--);
+    state.runWhenDurableInTerm(task);
   }
 
   private void requestVotes(long term, boolean isPreVote) {

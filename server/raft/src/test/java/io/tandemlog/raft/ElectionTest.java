@@ -66,6 +66,23 @@ class ElectionTest {
         .containsExactly("1 9 true", "2 9 false", "1 9 false");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void termWaitsForTheSyncOfAVoteThatItsElectionNeeds(int slowId) {
+    TestGroup large = new TestGroup(1, 5, 5);
+    large.runMillis(500);
+    long term = large.findLeader().raft.getTerm();
+    large.stalledDiskIds.add(slowId);
+    large.partition(3, 4, 5);
+
+    large.runMillis(5000);
+    assertThat(large.getMember(slowId).raft.getTerm()).isEqualTo(term + 1);
+    large.stalledDiskIds.clear();
+    large.runMillis(10);
+
+    assertThat(large.members.subList(2, 5)).anyMatch(member -> member.raft.isLeader());
+  }
+
   @Test
   void voteForAnEarlierStartOfTheCandidateDoesNotCount() {
     long earlierStartId = third.getReplicaProof().startId();

@@ -45,6 +45,11 @@ final class LocalReplica implements Replica {
 
   private static final int MAX_BACKLOG_WINDOW_COUNT = 4;
 
+  /**
+   * A follower at its backlog limit waits this long to apply half, because a quorum may need it.
+   */
+  private static final long BACKLOG_PAUSE_NANOS = 500_000_000;
+
   private final HostServices host;
   private final GroupMember member;
   private final Raft raft;
@@ -76,6 +81,7 @@ final class LocalReplica implements Replica {
   private boolean isReloading;
   private boolean isProposerWaiting;
   private boolean isLeaderWaiting;
+  private long backlogPauseEndNanos;
   private boolean isCheckpointRequested;
 
   private record PendingRead(long round, long commitIndex, Runnable callback) {}
@@ -290,6 +296,7 @@ final class LocalReplica implements Replica {
     if (isBacklogAbove(1)) {
       host.counters.increment("replication.apply_backlog_full");
       isLeaderWaiting = true;
+      backlogPauseEndNanos = host.loop.getNanos() + BACKLOG_PAUSE_NANOS;
     }
     return !isLeaderWaiting && !member.integrity.isHalted();
   }
@@ -364,7 +371,9 @@ final class LocalReplica implements Replica {
     while (isActiveLeader() && !reads.isEmpty() && isConfirmed(reads.getFirst())) {
       reads.removeFirst().callback().run();
     }
-    if (isLeaderWaiting && !member.isClosed() && !isBacklogAbove(2)) {
+    if (isLeaderWaiting
+        && !member.isClosed()
+        && !isBacklogAbove(host.loop.getNanos() - backlogPauseEndNanos < 0 ? 2 : 1)) {
       isLeaderWaiting = false;
       raft.onStorageReady();
     }

@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicaStatus;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -59,8 +60,10 @@ final class LeadershipHandover {
   /**
    * Starts the transfers that are due, and returns whether this loop leads any group that should
    * leave.
+   *
+   * @param earlierCommitIndexes each replica's commit index at the previous tick, by group id
    */
-  boolean startTransfers(List<ReplicaStatus> statuses) {
+  boolean startTransfers(List<ReplicaStatus> statuses, Int2LongMap earlierCommitIndexes) {
     NodeCondition condition = view.getCondition(view.getLocalNodeId());
     boolean isFaulty = condition.isDiskStalled() || condition.readiness().isSlow();
     long nowNanos = view.getLoop().getNanos();
@@ -75,6 +78,12 @@ final class LeadershipHandover {
       // On a faulty node, a new leader may never become active.
       boolean isLeader = isFaulty ? status.role() == Role.LEADER : status.isActiveLeader();
       List<Integer> betterIds = isLeader ? listVoters(status, this::isBetterLeader) : List.of();
+      if (!isLeader
+          && status.role() == Role.LEADER
+          && status.appliedIndex() < earlierCommitIndexes.get(status.groupId())) {
+        // An election ignores the unapplied entries, and its winner serves only after them.
+        betterIds = listVoters(status, id -> getRank(id) == Rank.AVAILABLE);
+      }
       leavingCount += betterIds.isEmpty() ? 0 : 1;
       if (isFaulty && betterIds.stream().anyMatch(id -> hasAppliedLog(id, status))) {
         resignIfOverdue(status.groupId(), nowNanos);
@@ -85,8 +94,8 @@ final class LeadershipHandover {
       }
       if (isLeader) {
         returnIfRequested(status);
-        transferToBest(status, betterIds);
       }
+      transferToBest(status, betterIds);
     }
     transfersPerStep =
         leavingCount == 0

@@ -152,7 +152,7 @@ public final class ReplicaManager {
 
   /** See {@link LeadershipHandover#startTransfers}. */
   boolean startTransfers() {
-    return handover.startTransfers(listPlacedStatuses());
+    return handover.startTransfers(listPlacedStatuses(), commitIndexes);
   }
 
   void transferForLoad(LeaderLoadBalancer.Transfer transfer) {
@@ -205,7 +205,7 @@ public final class ReplicaManager {
     }
     List<ReplicaStatus> statuses = listPlacedStatuses();
     if (!view.getCondition(nodeId).isStopping()) {
-      handover.startTransfers(statuses);
+      handover.startTransfers(statuses, commitIndexes);
     }
     reportSummary(statuses);
     for (ReplicaStatus status : host.getStatuses()) {
