@@ -29,5 +29,5 @@ We let a suspect count as isolated even if the wait for the running attempts had
 ## Limits
 
 - Two kills from outside, each during an isolated attempt at one input, cannot be told from its own crashes.
-- A handler that blocks a Python or TypeScript host for longer than `host_timeout` and then returns moves from one host to the next. We expected it never to be a dead letter, but [it can be](../bugs/clients/blocking-handler-becomes-dead-letter.md).
+- A handler that blocks a Python or TypeScript host for longer than `host_timeout` and then returns moves from one host to the next. We expected it never to be a dead letter, but [it was](../bugs/clients/blocking-handler-becomes-dead-letter.md), so an isolated attempt now has heartbeats from a thread.
 - A host of 0.3.0 still counts its own takeovers.

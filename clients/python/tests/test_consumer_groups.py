@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -205,6 +206,45 @@ async def test_suspect_runs_alone_and_two_such_deaths_make_a_dead_letter(group, 
         gate.set_result(None)
         assert await group.take_replies(3) == ["suspect", "other", "suspect"]
     assert letter.text == "killer"
+
+
+async def test_isolated_attempt_sends_heartbeats_while_it_blocks_the_loop(group):
+    async def block_loop(record, reply):
+        stream = member._context.settings.get_members_stream()
+        name = str(member._context.host_id ^ 1)
+
+        async def wait_for_heartbeat():
+            async with connect(address) as client, asyncio.timeout(60):
+                first_count = (await client.stat(stream)).cursors[name]
+                while (await client.stat(stream)).cursors[name] >= first_count:
+                    await asyncio.sleep(0.05)
+
+        with ThreadPoolExecutor() as executor:
+            executor.submit(asyncio.run, wait_for_heartbeat()).result()
+        reply.append(record.sender, record.text)
+
+    address = group.client.gateway_address
+    await group.send_input("suspect", "a")
+    await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 2})
+    async with group.join(handler=block_loop, max_attempts=1) as member:
+        assert await group.take_replies(1) == ["suspect"]
+
+
+async def test_suspect_waits_for_an_owner_with_background_heartbeats(group):
+    stream = f"consumer-groups/hosts/members/{group.prefix}"
+    await group.client.commit(Transaction().set_cursor(stream, "6", -1))
+    for inbox, owner in ("blocked", 7), ("dead", 9):
+        await group.send_input(inbox, inbox)
+        counts = {"suspect-attempts": 4, "isolated-attempts": 2, "counted": 1}
+        await group.set_cursors(inbox, owner=owner, **counts)
+    async with group.join(host_timeout=3600) as member:
+        await group.take_records(group.dead_letters, 1)
+        round_count = member._context.round_count
+        await wait_until(lambda: member._context.round_count > round_count + 5)
+        assert (await group.read_cursors("blocked"))["hosts/owner"] == 7
+        await group.client.commit(Transaction().remove_cursor(stream, "6"))
+        letters = await group.take_records(group.dead_letters, 2)
+    assert [letter.text for letter in letters] == ["dead", "blocked"]
 
 
 async def test_isolation_ends_after_its_period_without_a_count(group, monkeypatch):

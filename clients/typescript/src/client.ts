@@ -4,6 +4,7 @@ import { GatewayConnection } from "./connection.js";
 import type { ConsumerContext } from "./consumer.js";
 import { createTimeoutError, TandemError } from "./errors.js";
 import { Follow } from "./follow.js";
+import type { HeartbeatStarter } from "./group/background-heartbeat.js";
 import { GroupContext, type GroupOptions } from "./group/context.js";
 import { GroupMember } from "./group/member.js";
 import {
@@ -125,6 +126,7 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #runningCalls = new Set<Promise<unknown>>();
   readonly #members = new Set<GroupMember>();
+  #heartbeatStarter: HeartbeatStarter | undefined;
 
   private constructor(
     addresses: string[],
@@ -180,8 +182,10 @@ export class Client {
     settings: ClientSettings,
     openTransport: TransportOpener,
     hasTls: boolean,
+    heartbeatStarter?: HeartbeatStarter,
   ): Promise<Client> {
     const client = new Client(parseAddresses(addresses), settings, openTransport, hasTls);
+    client.#heartbeatStarter = heartbeatStarter;
     const gateway = client.#gateway;
     const timer = setTimeout(
       () =>
@@ -307,7 +311,15 @@ export class Client {
   consume(prefix: string, options: GroupOptions): GroupMember {
     this.#checkOpen();
     checkPrefix(prefix);
-    const context = new GroupContext(this, this.#commits, this.#consumerContext, prefix, options);
+    const context = new GroupContext(
+      this,
+      this.#commits,
+      this.#consumerContext,
+      prefix,
+      options,
+      (stream, cursorName) =>
+        this.#heartbeatStarter?.({ addresses: this.#gateway.listAddresses(), stream, cursorName }),
+    );
     const member = new GroupMember(context, this.#watches, prefix);
     this.#members.add(member);
     member.left.then(() => this.#members.delete(member));

@@ -161,6 +161,10 @@ export class GatewayConnection {
     this.leaveGateway(new TandemError("OVERLOADED", "no memory for more follows"), nextAddress);
   }
 
+  listAddresses(): string[] {
+    return this.#addresses.listKnownAddresses();
+  }
+
   countAddresses(): number {
     return this.#addresses.listKnownAddresses().length;
   }

@@ -1,7 +1,10 @@
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { connect as connectTcp, type Socket } from "node:net";
 import { type ConnectionOptions, connect as connectTls, TLSSocket } from "node:tls";
+import { Worker } from "node:worker_threads";
 import { Client, type ClientSettings, SETTING_TYPES } from "./client.js";
+import type { BackgroundHeartbeat, HeartbeatTarget } from "./group/background-heartbeat.js";
 import { checkOptions, checkType } from "./options.js";
 import {
   isWebSocketAddress,
@@ -38,7 +41,24 @@ export async function connect(
     isWebSocketAddress(address)
       ? openWebSocket(address, handler)
       : openSocket(address, handler, tls);
-  return Client.connect(addresses, settings, openTransport, tls !== undefined);
+  return Client.connect(addresses, settings, openTransport, tls !== undefined, (target) =>
+    startHeartbeatWorker(target, settings),
+  );
+}
+
+/** Throws if `settings` cannot be copied to a worker, as with a function in `tls`. */
+function startHeartbeatWorker(
+  target: HeartbeatTarget,
+  settings: NodeClientSettings,
+): BackgroundHeartbeat {
+  const worker = new Worker(new URL("./group/heartbeat-worker.js", import.meta.url), {
+    workerData: { ...target, settings },
+  });
+  worker.on("error", () => {});
+  return {
+    started: once(worker, "message").finally(() => worker.unref()),
+    stop: () => worker.postMessage("stop"),
+  };
 }
 
 function openSocket(

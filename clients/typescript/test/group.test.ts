@@ -229,6 +229,24 @@ test("makes a dead letter only of an input that ran alone at two deaths", async 
   ]);
 });
 
+test("sends background heartbeats during an isolated attempt", async (context) => {
+  await client.commit(
+    new Transaction({ sender: "isolated-caller" })
+      .append("isolated/a", "input")
+      .setCursor("isolated/a", "isolated/owner", 7)
+      .setCursor("isolated/a", "isolated/suspect-attempts", 2)
+      .setCursor("isolated/a", "isolated/counted", 1),
+  );
+  const listCounts = async () => [
+    ...(await client.stat("consumer-groups/isolated/members/isolated/")).cursors.values(),
+  ];
+  await startHost(context, "isolated/", async (input, reply) => {
+    reply.append(input.sender, `${(await listCounts()).filter((count) => count < 0).length}`);
+  });
+  assert.deepEqual(await takeTexts(client.follow("isolated-caller"), 1), ["1"]);
+  await waitUntil(async () => (await listCounts()).length === 1);
+});
+
 test("commits a reply after a reconnect only if the inbox still has its input", async (context) => {
   const proxy = await TcpProxy.start(Number(cluster.addresses[0]?.split(":")[1]));
   const inbox = "reconnect/a";

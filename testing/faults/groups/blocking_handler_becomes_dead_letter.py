@@ -1,8 +1,8 @@
 """An input whose handler blocks its host and then returns becomes a dead letter, with no death.
 
 Three hosts share a group. One input blocks the event loop for 15 s, as a synchronous call of a
-model does. No host exits. The input must get its reply, or at least be no dead letter.
---control awaits the 15 s instead. Options: --language python|typescript.
+model does. No host exits. The input must get its reply.
+--control awaits the 15 s instead. Options: --language python|typescript, --hosts N.
 """
 
 from group_rig import (
@@ -24,7 +24,7 @@ LANGUAGE = get_option("--language", "python")
 
 async def run_case():
     cluster = Cluster(1).form_cluster()
-    hosts = [Host(cluster, LANGUAGE) for _ in range(3)]
+    hosts = [Host(cluster, LANGUAGE) for _ in range(int(get_option("--hosts", "3")))]
     for host in hosts:
         await host.wait_joined()
     async with tandemlog.connect(cluster.get_addresses()) as client:
@@ -38,7 +38,7 @@ async def run_case():
         reply_count = await count_records(client, "out/")
         dead_letters = await read_dead_letters(client)
     assert all(host.is_running() for host in hosts), "a host has exited"
-    return dead_letters, (
+    return dead_letters or reply_count != 1, (
         f"no {LANGUAGE} host has exited; {sum(len(host.list_runs()) for host in hosts)} calls of"
         f" the handler; {reply_count} replies; dead letters {dead_letters}"
     )

@@ -5,6 +5,7 @@ import contextlib
 import traceback
 
 from ._attempt_scheduler import AttemptSlot
+from ._background_heartbeat import BackgroundHeartbeat, get_background_id
 from ._group import COMMIT_TIMEOUT_SECONDS, has_transient_cause, is_transient, logger
 from ._inbox_cursors import InboxCursors
 from ._inbox_state import MIN_WAIT_SECONDS, InboxState, InputId, StaleFollowError
@@ -27,6 +28,7 @@ _MAX_COPIED_HEADER_BYTES = 60_000
 
 class Attempt:
     __slots__ = (
+        "_background_heartbeat",
         "_batch",
         "_context",
         "_end_position",
@@ -55,6 +57,7 @@ class Attempt:
         self._slot: AttemptSlot | None = None
         self._isolation_timer: asyncio.Task[None] | None = None
         self._has_isolation_ended = False
+        self._background_heartbeat: BackgroundHeartbeat | None = None
 
     async def consume_input(self) -> bool:
         """Returns whether the position is past the input, so that the follow can go on."""
@@ -90,7 +93,8 @@ class Attempt:
             if self._offset < inbox.skipped_end_offset:
                 return None
             has_live_owner = stored.owner != context.host_id and stored.owner in context.members
-            if has_live_owner and context.round_count - first_round < _HANDOVER_ROUNDS:
+            is_handover = has_live_owner and context.round_count - first_round < _HANDOVER_ROUNDS
+            if is_handover or self._is_owner_blocked(stored):
                 await inbox.sleep(wait_seconds)
                 wait_seconds = min(2 * wait_seconds, _MAX_WAIT_SECONDS)
                 continue
@@ -99,6 +103,16 @@ class Attempt:
             if not stored.position == stored.owner == 0:
                 return claimed
         return None
+
+    def _is_owner_blocked(self, stored: InboxCursors) -> bool:
+        """Returns whether the owner is silent during a suspect's attempt, but its process lives."""
+        members = self._context.members
+        return (
+            stored.get_counts_at(self._offset).suspect_attempts > 0
+            and stored.owner != self._context.host_id
+            and stored.owner not in members
+            and get_background_id(stored.owner) in members
+        )
 
     async def _commit_claim(
         self, stored: InboxCursors, connection_number: int
@@ -144,6 +158,8 @@ class Attempt:
         if slot.is_granted and slot.is_isolated:
             logger.warning("%s was in progress when several hosts died, and runs alone", self)
             self._isolation_timer = asyncio.create_task(self._end_isolation_later(slot))
+            self._background_heartbeat = BackgroundHeartbeat(self._context)
+            await self._background_heartbeat.start()
         return slot
 
     async def _end_isolation_later(self, slot: AttemptSlot) -> None:
@@ -163,6 +179,8 @@ class Attempt:
                 if self._inbox.cursors is None and not context.is_ended:
                     await self._withdraw_counts(0)
         finally:
+            if self._background_heartbeat:
+                self._background_heartbeat.stop()
             if self._slot:
                 context.attempts.release_slot(self._slot)
 

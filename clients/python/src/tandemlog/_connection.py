@@ -161,6 +161,9 @@ class GatewayConnection:
             self._detach_attempt()
             self._connect(target)
 
+    def list_addresses(self) -> list[str]:
+        return sorted(self._addresses.known)
+
     def get_address_count(self) -> int:
         return len(self._addresses.known)
 

@@ -4,6 +4,7 @@ import type { StreamRecord } from "../record.js";
 import { Transaction } from "../transaction.js";
 import { encodeUtf8 } from "../wire.js";
 import type { AttemptSlot } from "./attempt-scheduler.js";
+import { type BackgroundHeartbeat, getBackgroundId } from "./background-heartbeat.js";
 import {
   CALL_OPTIONS,
   type GroupContext,
@@ -46,6 +47,7 @@ export class Attempt {
   #slot: AttemptSlot | undefined;
   #isolationTimer: ReturnType<typeof setTimeout> | undefined;
   #hasIsolationEnded = false;
+  #backgroundHeartbeat: BackgroundHeartbeat | undefined;
 
   constructor(inbox: InboxState, queue: InputQueue, input: StreamRecord, reservation: Reservation) {
     this.#inbox = inbox;
@@ -92,7 +94,8 @@ export class Attempt {
       inbox.skippedEndOffset = Math.max(position, state.startOffset);
       if (this.#offset < inbox.skippedEndOffset) return undefined;
       const hasLiveOwner = stored.owner !== context.hostId && context.members.has(stored.owner);
-      if (hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS) {
+      const isHandover = hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS;
+      if (isHandover || this.#isOwnerBlocked(stored)) {
         await inbox.sleep(waitMs);
         continue;
       }
@@ -101,6 +104,14 @@ export class Attempt {
       if (stored.position !== 0 || stored.owner !== 0) return claimed;
     }
     return undefined;
+  }
+
+  /** Returns whether the owner is silent during a suspect's attempt, but its process lives. */
+  #isOwnerBlocked({ countedEndOffset, suspectAttempts, owner }: Cursors): boolean {
+    const { hostId, members } = this.#context;
+    const isSuspect = countedEndOffset === this.#offset + 1 && suspectAttempts > 0;
+    const isSilent = owner !== hostId && !members.has(owner);
+    return isSuspect && isSilent && members.has(getBackgroundId(owner));
   }
 
   /** Returns undefined if the inbox is stopped, or the input has become a dead letter. */
@@ -152,8 +163,20 @@ export class Attempt {
       // The higher level lets the other suspects run first, even if this handler hangs.
       this.#isolationTimer = setTimeout(() => this.#endIsolation(level + 1), slot.getPeriodMs());
       this.#context.onRemoved = () => this.#endIsolation(0);
+      await this.#startBackgroundHeartbeat();
     }
     return slot;
+  }
+
+  async #startBackgroundHeartbeat(): Promise<void> {
+    const { hostId, membersStream, options, startBackgroundHeartbeat } = this.#context;
+    try {
+      const cursorName = `${getBackgroundId(hostId)}`;
+      this.#backgroundHeartbeat = startBackgroundHeartbeat(membersStream, cursorName);
+      await this.#backgroundHeartbeat?.started;
+    } catch (error) {
+      options.logger.warn(`${this.#describeInput()} runs without background heartbeats`, error);
+    }
   }
 
   async #releaseSlot(): Promise<void> {
@@ -161,6 +184,7 @@ export class Attempt {
     const hasCounts = this.#isolationTimer && !this.#inbox.cursors;
     if (hasCounts && !this.#context.isEnded) await this.#withdrawCounts(0);
     this.#hasIsolationEnded = true;
+    this.#backgroundHeartbeat?.stop();
     if (this.#slot) this.#context.attempts.releaseSlot(this.#slot);
   }
 

@@ -8,6 +8,7 @@ import type { StreamRecord } from "../record.js";
 import type { SubscriptionTable } from "../subscriptions.js";
 import type { Transaction } from "../transaction.js";
 import { AttemptScheduler } from "./attempt-scheduler.js";
+import type { BackgroundHeartbeat } from "./background-heartbeat.js";
 import { type CursorNames, listCursorNames } from "./cursors.js";
 import { InputMemory } from "./input-memory.js";
 import { ExpiringPermits } from "./permits.js";
@@ -65,6 +66,11 @@ export class GroupContext {
     { subscriptions, bufferLimitBytes }: ConsumerContext,
     readonly prefix: string,
     options: GroupOptions,
+    /** Returns undefined in a browser. */
+    readonly startBackgroundHeartbeat: (
+      stream: string,
+      cursorName: string,
+    ) => BackgroundHeartbeat | undefined = () => undefined,
   ) {
     const { group, handler } = checkOptions(options, {
       group: ["string"],

@@ -110,9 +110,15 @@ final class GroupAttempt {
     if (isTakeover || (counts.failures() > 0 && !isOwner)) {
       inbox.unbatchedEndOffset = offset + context.options.maxBatchSize();
     }
+    // A Python or TypeScript host has a second member while an isolated attempt may block it.
+    boolean isOwnerBlocked =
+        isTakeover
+            && counts.suspectAttempts() > 0
+            && context.members.containsKey(stored.owner() ^ 1);
     if (offset < inbox.skippedEndOffset) {
       endAttempt(null);
-    } else if (hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS) {
+    } else if (isOwnerBlocked
+        || (hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS)) {
       inbox.waitThen(waitNanos, this::readInbox);
       waitNanos = Math.min(2 * waitNanos, MAX_WAIT_NANOS);
     } else if (!isTakeover) {

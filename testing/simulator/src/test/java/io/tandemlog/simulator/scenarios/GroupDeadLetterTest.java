@@ -145,6 +145,25 @@ class GroupDeadLetterTest {
   }
 
   @Test
+  void suspectWaitsForAnOwnerWithBackgroundHeartbeats() {
+    sendInput("sleep 0", "inbox/a");
+    setSuspectAttempts(4, "inbox/a");
+
+    for (int count = 1; count <= 100; count++) {
+      scenario.commit(
+          client,
+          Transaction.builder().setCursor("consumer-groups/hosts/members/inbox/", "6", -count));
+      if (!isHostRunning) {
+        startHost();
+      }
+      scenario.runFor(500 * MILLISECOND);
+    }
+
+    assertThat(scenario.readTexts("caller")).isEmpty();
+    restartHostsUntil(() -> !scenario.readTexts("caller").isEmpty(), 10);
+  }
+
+  @Test
   void closeOfTheClientIsNoDeath() {
     sendInput("sleep 40000", "inbox/a");
     for (int index = 0; index < 5; index++) {

@@ -1,0 +1,19 @@
+/** Where a thread sends heartbeats while an isolated attempt may block its host's event loop. */
+export interface HeartbeatTarget {
+  addresses: string[];
+  stream: string;
+  cursorName: string;
+}
+
+export interface BackgroundHeartbeat {
+  /** Resolves once the first heartbeat has committed or failed, and rejects if the thread ends. */
+  started: Promise<unknown>;
+  stop(): void;
+}
+
+export type HeartbeatStarter = (target: HeartbeatTarget) => BackgroundHeartbeat;
+
+/** Returns `hostId` with its lowest bit inverted. */
+export function getBackgroundId(hostId: number): number {
+  return hostId % 2 === 0 ? hostId + 1 : hostId - 1;
+}
