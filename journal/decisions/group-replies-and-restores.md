@@ -20,7 +20,7 @@ Only the last two were built, so the others have no measurements.
 
 A recovery or `trust-disk` can leave the connection open. A reply that has waited for 5 s is therefore checked again before each retry, and the repair covers the remaining seconds. There the host keeps the timestamp in its memory, so that a reply sets no further cursor. A host that dies between such a reply and its repair leaves a wrong position, which its successor corrects only while it is past the stream's end.
 
-The example `Agent` uses the public interface, which cannot bind a transaction. It has the repair alone, with the timestamp in a cursor.
+The example `Agent` uses the public interface, which cannot bind a transaction. It first had the repair alone, and now has [a claim and a check for each batch](../bugs/clients/agent-replies-to-lost-input.md).
 
 ## Wrong guesses
 

@@ -6,8 +6,8 @@ The tester of a user's first week found this (US1). It is also the groups' part 
 
 **Cause.** A reply expected only the position and the owner. The restore brought both back, and the client sent the reply again on its next connection.
 
-**Fix.** A reply is sent only on a connection on which a leader has confirmed the input's stamp. A recovery can leave the connection open, so the host also repairs its position by the input's timestamp afterwards. The example `Agent` has only that repair, with the timestamp in a cursor. [The decision](../../decisions/group-replies-and-restores.md) has the options.
+**Fix.** A reply is sent only on a connection on which a leader has confirmed the input's stamp. A recovery can leave the connection open, so the host also repairs its position by the input's timestamp afterwards. The example `Agent` has [another fix](agent-replies-to-lost-input.md). [The decision](../../decisions/group-replies-and-restores.md) has the options.
 
 **Tests.** `GroupRestoreTest`, `test_reply_after_a_reconnect_needs_its_input`, "commits a reply after a reconnect only if the inbox still has its input", and `user/restore_skips_new_input.py` in three languages.
 
-**Cost.** A reply that is unfinished at a reconnect takes one more round trip. The `Agent` sets two more cursors in each reply, and its reply to a lost input can still commit.
+**Cost.** A reply that is unfinished at a reconnect takes one more round trip.

@@ -4,11 +4,10 @@ A handler runs for an input that the restore removes. Its reply then commits, an
 past the end of the inbox. The next input must still be answered.
 
 --language python|java|typescript selects the host, and --language agent the example agent.
-The reply to the removed input must not commit either, unless --allow-lost-reply is given.
+The reply to the removed input must not commit either.
 --control lets the handler finish before the restore.
 """
 
-import sys
 import time
 
 from host_rig import IS_CONTROL, Host, Servers, get_option, log_step, run_scenario, wait_until
@@ -70,8 +69,6 @@ def run_case():
     )
     replies = list_replies(servers)
     inputs = list(servers.read_records(0, ["inbox/1"]).values())
-    if "--allow-lost-reply" in sys.argv:
-        replies = [reply for reply in replies if reply != "removed"]
     return replies != inputs, f"the inputs are {inputs}, and the replies are {replies}"
 
 

@@ -146,7 +146,9 @@ public final class Agent {
       for (Reply reply : batch) {
         reply.builder().expectCursor(inbox, RECEIVED_CURSOR, lastInput.getTimestamp());
         submission =
-            submission.thenCompose(unused -> client.whenWritable()).thenRun(() -> submitReply(reply));
+            submission
+                .thenCompose(unused -> client.whenWritable())
+                .thenRun(() -> submitReply(reply));
       }
       return submission;
     }
