@@ -330,7 +330,7 @@ final class Election {
 
   /** Sets the deadline to between one and two times {@code timeoutNanos} from now. */
   private void startTimeout(long timeoutNanos) {
-    deadlineNanos =
-        environment.getNanos() + timeoutNanos + environment.getRandom().nextLong(timeoutNanos);
+    long minNanos = timeoutNanos + environment.getTimeoutExtensionNanos() / 2;
+    deadlineNanos = environment.getNanos() + minNanos + environment.getRandom().nextLong(minNanos);
   }
 }

@@ -41,7 +41,8 @@ final class LogLeader {
         follower.mode = Mode.REPLICATE;
         // A probe would void the first acknowledgement, which is slow on a node that is busy with a
         // failover.
-        follower.retryDeadlineNanos = environment.getNanos() + Timing.CONTACT_TIMEOUT_NANOS;
+        follower.retryDeadlineNanos =
+            environment.computeDeadlineNanos(Timing.CONTACT_TIMEOUT_NANOS);
       }
     }
     appendDueEntry();
@@ -127,7 +128,7 @@ final class LogLeader {
     follower.nextIndex += entryCount;
     follower.sentCommitIndex = state.commitIndex;
     if (follower.retryDeadlineNanos == Raft.NO_DEADLINE) {
-      follower.retryDeadlineNanos = environment.getNanos() + Timing.STALL_TIMEOUT_NANOS;
+      follower.retryDeadlineNanos = environment.computeDeadlineNanos(Timing.STALL_TIMEOUT_NANOS);
     }
   }
 
@@ -151,7 +152,8 @@ final class LogLeader {
     follower.matchIndex = Math.max(follower.matchIndex, matchIndex);
     follower.nextIndex = Math.max(follower.nextIndex, follower.matchIndex + 1);
     boolean isIdle = follower.nextIndex == follower.matchIndex + 1;
-    follower.retryDeadlineNanos = isIdle ? Raft.NO_DEADLINE : nowNanos + Timing.STALL_TIMEOUT_NANOS;
+    follower.retryDeadlineNanos =
+        isIdle ? Raft.NO_DEADLINE : environment.computeDeadlineNanos(Timing.STALL_TIMEOUT_NANOS);
     follower.advanceRound(log.getLastIndex(), nowNanos);
     follower.hasProof = state.acceptsProof(follower.memberId, accepted.claim());
     follower.isCounted =
@@ -325,7 +327,7 @@ final class LogLeader {
 
   private void scheduleProbe(Progress follower) {
     follower.retryDeadlineNanos =
-        environment.getNanos()
-            + Timing.computeBackoffNanos(Timing.PROBE_TIMEOUT_NANOS, follower.probeCount++);
+        environment.computeDeadlineNanos(
+            Timing.computeBackoffNanos(Timing.PROBE_TIMEOUT_NANOS, follower.probeCount++));
   }
 }

@@ -80,7 +80,7 @@ final class Membership {
     }
     successor = target;
     isTimeoutNowSent = false;
-    transferDeadlineNanos = state.environment.getNanos() + Timing.TRANSFER_TIMEOUT_NANOS;
+    transferDeadlineNanos = state.environment.computeDeadlineNanos(Timing.TRANSFER_TIMEOUT_NANOS);
     return ChangeResult.STARTED;
   }
 

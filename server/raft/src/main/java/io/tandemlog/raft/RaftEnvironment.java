@@ -15,6 +15,18 @@ public interface RaftEnvironment {
    */
   boolean isAlive(int memberId);
 
+  /** Returns what to add to the timeout of a member's answer. It is 0 without congestion. */
+  default long getTimeoutExtensionNanos() {
+    return 0;
+  }
+
+  /**
+   * Returns when an answer is overdue that takes at most {@code timeoutNanos} without congestion.
+   */
+  default long computeDeadlineNanos(long timeoutNanos) {
+    return getNanos() + timeoutNanos + getTimeoutExtensionNanos();
+  }
+
   /** Returns whether the member's node is alive, but its heartbeat is overdue. */
   default boolean isSuspect(int memberId) {
     return false;

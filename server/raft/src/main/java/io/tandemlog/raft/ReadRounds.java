@@ -56,7 +56,7 @@ final class ReadRounds {
 
   private void sendRound() {
     boolean isRetry = deadlineNanos != Raft.NO_DEADLINE;
-    deadlineNanos = state.environment.getNanos() + Timing.READ_TIMEOUT_NANOS;
+    deadlineNanos = state.environment.computeDeadlineNanos(Timing.READ_TIMEOUT_NANOS);
     for (Progress follower : leader.getFollowers()) {
       if (state.log.getConfiguration().isVoter(follower.memberId)
           && (isRetry || state.environment.isAlive(follower.memberId))) {

@@ -437,7 +437,13 @@ public final class ControlPlane {
 
   private void onTick() {
     progress.onTick();
+    long oldExtensionNanos = peers.getTimeoutExtensionNanos();
     peers.onTick();
+    long extensionNanos = peers.getTimeoutExtensionNanos();
+    if (extensionNanos != oldExtensionNanos) {
+      sessions.setTimeoutExtensionNanos(extensionNanos);
+      views.publishUpdate(view -> view.setTimeoutExtensionNanos(extensionNanos));
+    }
     boolean hasBecomeSlow = updateDelay();
     requester.onTick(services.isWarmingUp().getAsBoolean());
     long newStepNanos = requester.getStepNanos();
@@ -445,7 +451,7 @@ public final class ControlPlane {
       handoverStepNanos = newStepNanos;
       views.publishUpdate(view -> view.setHandoverStepNanos(newStepNanos));
     }
-    int timedOutCount = probes.checkTimeouts();
+    int timedOutCount = probes.checkTimeouts(extensionNanos);
     minority.onTick(metadata.getMetadata(), timedOutCount);
     if (timedOutCount > 0) {
       onReachabilityChanged();

@@ -197,6 +197,11 @@ public interface ClusterView {
     return false;
   }
 
+  /** Returns what to add to the timeout of any node's answer. It is 0 without congestion. */
+  default long getTimeoutExtensionNanos() {
+    return 0;
+  }
+
   /** Returns whether the node, a live replica peer, reports that its disk is nearly full. */
   boolean isPeerDiskNearlyFull(int nodeId);
 

@@ -7,6 +7,7 @@ import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.LatencyTimeout;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PartitionMap;
@@ -121,7 +122,8 @@ public final class PartitionHost
             leaderSettings,
             new PeerWatermarks(context.cluster()),
             new CommittedPrepares(context.loop()),
-            new LeaderBudgets(context.memory(), settings.memory().transactionBytes() / loopCount));
+            new LeaderBudgets(context.memory(), settings.memory().transactionBytes() / loopCount),
+            new LatencyTimeout(context.loop().getNanos()));
     undoQueue =
         new UndoQueue(
             context.loop(),

@@ -37,13 +37,13 @@ final class Dial implements NodeConnector.Caller {
     shard.loop.schedule(getTimeoutNanos(), this::checkTimeout);
   }
 
+  /**
+   * Dials directly. Once the connection is open, the answer may take longer: the link works, and
+   * another dial or a relay would only add load to a node that is starting or overloaded.
+   */
   void connect(String address) {
-    NodeConnector.connect(shard.loop, address, shard.layer.authenticator, this);
-  }
-
-  /** Lets the answer take longer, provided that the connection opens in time. */
-  void extendAnswerTimeout() {
     isTimeoutExtended = true;
+    NodeConnector.connect(shard.loop, address, shard.layer.authenticator, this);
   }
 
   /** Returns whether the remote process answered with an error, so the link itself works. */
@@ -162,7 +162,8 @@ final class Dial implements NodeConnector.Caller {
   }
 
   private long getTimeoutNanos() {
-    return shard.layer.settings.handshakeTimeout().toNanos();
+    return shard.layer.settings.handshakeTimeout().toNanos()
+        + shard.layer.getTimeoutExtensionNanos();
   }
 
   private void checkTimeout() {

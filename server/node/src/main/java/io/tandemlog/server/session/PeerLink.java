@@ -63,6 +63,7 @@ final class PeerLink implements ConnectionHandler {
         new SilenceDetector(
             shard.loop,
             shard::estimateNodeSessionCount,
+            shard.layer::getTimeoutExtensionNanos,
             shard.layer.settings,
             this::sendPing,
             () ->

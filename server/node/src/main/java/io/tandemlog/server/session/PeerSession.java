@@ -49,7 +49,10 @@ final class PeerSession implements Dial.Outcome {
   private @Nullable PeerLink link;
   private @Nullable DirectLinkProbe directLinkProbe;
   private long linkStartNanos;
-  private boolean hasConnected;
+
+  /** Whether no link has opened since this node started, or since a direct dial got an error. */
+  private boolean mayPeerBeStarting = true;
+
   private boolean hasLostMessages;
   private boolean isRelayPreferred;
 
@@ -221,10 +224,11 @@ final class PeerSession implements Dial.Outcome {
     Dial failedDial = requireNonNull(dial);
     dial = null;
     // A relay or a quick retry would only add load to a node that is starting or overloaded.
+    mayPeerBeStarting |= failedDial.hasErrorAnswer() && !isRelayPreferred;
     boolean isPeerNotReady =
-        failedDial.hasErrorAnswer() || (!hasConnected && failedDial.hasOpened());
+        failedDial.hasErrorAnswer() || (mayPeerBeStarting && failedDial.hasOpened());
     if (isPeerNotReady) {
-      redialTimer.skipShortDelays();
+      redialTimer.skipShortDelays(shard.estimateNodeSessionCount());
     }
     if (isRelayPreferred) {
       shard.counters.increment("session.relayed_dial_failed");
@@ -280,10 +284,6 @@ final class PeerSession implements Dial.Outcome {
     if (isRelayPreferred) {
       shard.relay.connect(dial, hasTimedOut ? MAX_RELAY_CANDIDATES : 1, hasRelayedDialFailed);
     } else {
-      // When a whole cluster starts, abandoning slow handshakes would make all of them slower.
-      if (!hasConnected) {
-        dial.extendAnswerTimeout();
-      }
       dial.connect(address);
     }
   }
@@ -315,7 +315,8 @@ final class PeerSession implements Dial.Outcome {
     connection.setProbing(false);
     PeerLink newLink = new PeerLink(shard, this, connection);
     link = newLink;
-    hasConnected = true;
+    mayPeerBeStarting = false;
+    redialTimer.clearMinDelay();
     hasRelayedDialFailed = false;
     linkStartNanos = shard.loop.getNanos();
     this.peer = peer;

@@ -36,6 +36,7 @@ public final class SessionLayer {
   private final Map<Integer, ReassemblyBudget> reassemblyByDepth = new ConcurrentHashMap<>();
   private final ClusterTime clusterTime;
   private final List<SessionShard> shards = new ArrayList<>();
+  private volatile long timeoutExtensionNanos;
   private volatile PeerRules rules = PeerRules.WITHOUT_METADATA;
 
   /** {@code counters} has one element for each loop. */
@@ -91,6 +92,15 @@ public final class SessionLayer {
 
     rules = newRules;
     shards.forEach(shard -> shard.loop.execute(shard::onRulesChanged));
+  }
+
+  /** Sets what congestion adds to the timeouts of dials and of silent links. */
+  public void setTimeoutExtensionNanos(long nanos) {
+    timeoutExtensionNanos = nanos;
+  }
+
+  long getTimeoutExtensionNanos() {
+    return timeoutExtensionNanos;
   }
 
   PeerRules getRules() {

@@ -2,6 +2,7 @@ package io.tandemlog.server.session;
 
 import io.tandemlog.protocol.transport.EventLoop;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Detects a link that has gone silent. A link in use is probed along with a message, which costs no
@@ -21,6 +22,7 @@ final class SilenceDetector {
 
   private final EventLoop loop;
   private final IntSupplier sessionCount;
+  private final LongSupplier timeoutExtensionNanos;
   private final SessionSettings settings;
   private final Runnable sendPing;
   private final Runnable onTimeout;
@@ -36,11 +38,13 @@ final class SilenceDetector {
   SilenceDetector(
       EventLoop loop,
       IntSupplier sessionCount,
+      LongSupplier timeoutExtensionNanos,
       SessionSettings settings,
       Runnable sendPing,
       Runnable onTimeout) {
     this.loop = loop;
     this.sessionCount = sessionCount;
+    this.timeoutExtensionNanos = timeoutExtensionNanos;
     this.settings = settings;
     this.sendPing = sendPing;
     this.onTimeout = onTimeout;
@@ -112,7 +116,7 @@ final class SilenceDetector {
       onTimeout.run();
     } else {
       loop.schedule(
-          settings.silenceTimeout().toNanos() / 2,
+          (settings.silenceTimeout().toNanos() + timeoutExtensionNanos.getAsLong()) / 2,
           () -> awaitAnswer(pingNanos, remainingStepCount - 1));
     }
   }

@@ -132,6 +132,56 @@ class SessionLifeCycleTest {
   }
 
   @Test
+  void restartedNodeThatIsSlowToAnswerIsDialedOnce() {
+    SessionCluster cluster = new SessionCluster(8, 3);
+    List<TestNode> nodes = startMesh(cluster);
+    TestNode sender = nodes.get(0);
+    nodes.get(1).process.crash();
+    TestNode restarted = cluster.startNode(2, 1);
+    restarted.process.pause();
+    sendHeartbeats(cluster, sender, 2);
+    cluster.runForMillis(6000);
+    restarted.process.resume();
+
+    cluster.waitUntil(() -> !restarted.messages.isEmpty(), 50);
+    assertThat(sender.getCount("session.dial_failed")).isZero();
+    assertThat(sender.getCount("session.relayed")).isZero();
+  }
+
+  @Test
+  void nodeThatWasNotReadyIsNotDialedThroughARelay() {
+    SessionCluster cluster = new SessionCluster(8, 3);
+    List<TestNode> nodes = startMesh(cluster);
+    TestNode sender = nodes.get(0);
+    nodes.get(1).process.crash();
+    TestNode starting = startRefusingNode(cluster);
+    sendHeartbeats(cluster, sender, 2);
+    cluster.runForMillis(1000);
+
+    starting.process.pause();
+    cluster.runForMillis(30_000);
+
+    assertThat(sender.linkEvents).contains("2 TIMED_OUT");
+    assertThat(sender.getCount("session.relayed_dial_failed")).isZero();
+  }
+
+  @Test
+  void nodeThatIsNotReadyIsDialedLessOftenInALargeCluster() {
+    SessionCluster cluster = new SessionCluster(3, 401);
+    TestNode hub = cluster.startNode(1, 1);
+    for (int nodeId = 3; nodeId <= 401; nodeId++) {
+      cluster.startNode(nodeId, 1).send(1, COMMIT, 10);
+    }
+    cluster.runForMillis(100);
+    startRefusingNode(cluster);
+
+    sendHeartbeats(cluster, hub, 2);
+    cluster.runForMillis(10_000);
+
+    assertThat(hub.getCount("session.dial_failed")).isBetween(2L, 3L);
+  }
+
+  @Test
   void unknownNodeIsDialedAtItsAdvertisedAddress() {
     SessionCluster cluster = new SessionCluster(5, 2);
     TestNode member = cluster.startNode(1, 2);
@@ -196,6 +246,11 @@ class SessionLifeCycleTest {
 
     nodes.get(1).process.crash();
     cluster.waitUntil(() -> first.linkEvents.contains("2 CLOSED"), 250);
+  }
+
+  /** Starts a process at node 2's address that answers with an error, as a starting node does. */
+  private static TestNode startRefusingNode(SessionCluster cluster) {
+    return cluster.startNode(cluster.hosts.get(1), SessionCluster.CLUSTER_ID, /* nodeId= */ 999, 1);
   }
 
   private static void sendHeartbeats(SessionCluster cluster, TestNode node, int destinationId) {

@@ -26,7 +26,7 @@ import java.util.function.IntConsumer;
  *
  * <p>A heartbeat echoes the send time of the last one received. A peer is alive while its echo is
  * recent, so both ends detect a one-way cut at the same time, and heartbeats that waited in a queue
- * prove nothing.
+ * prove nothing. While echoes keep arriving late, {@link EchoDelay} extends the timeouts.
  */
 public final class PeerMonitor {
   public static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -53,6 +53,7 @@ public final class PeerMonitor {
   /** The sum of the lateness of all ticks. */
   private long stalledNanos;
 
+  private long timeoutExtensionNanos;
   private NodeCondition ownCondition = NodeCondition.DOWN;
 
   private record Heartbeat(
@@ -85,6 +86,10 @@ public final class PeerMonitor {
   private static final class Peer {
     final int nodeId;
     final HeartbeatJitter jitter;
+    final EchoDelay echoDelay = new EchoDelay();
+
+    /** The latest echo. Unlike {@code confirmedNanos}, no stall of this node moves it. */
+    long echoNanos;
 
     /** The peer's clock in its last heartbeat of this session. */
     OptionalLong receivedNanos = OptionalLong.empty();
@@ -103,6 +108,7 @@ public final class PeerMonitor {
       this.nodeId = nodeId;
       jitter = new HeartbeatJitter(runningNanos);
       confirmedNanos = nowNanos;
+      echoNanos = nowNanos;
       requestedNanos = nowNanos - NON_PEER_EXPIRY_NANOS;
     }
   }
@@ -144,6 +150,11 @@ public final class PeerMonitor {
     return peers.keySet();
   }
 
+  /** Returns what to add to the timeout of an answer from any node. It is the peers' median. */
+  public long getTimeoutExtensionNanos() {
+    return timeoutExtensionNanos;
+  }
+
   boolean isResponsive(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer != null && peer.isResponsive;
@@ -169,6 +180,7 @@ public final class PeerMonitor {
     if (wasPaused) {
       context.counters().increment("cluster.own_pause_detected");
     }
+    updateTimeoutExtension();
     for (Peer peer : List.copyOf(peers.values())) {
       if (!requiredIds.get(peer.nodeId)
           && nowNanos - peer.requestedNanos >= NON_PEER_EXPIRY_NANOS) {
@@ -182,14 +194,37 @@ public final class PeerMonitor {
         peer.confirmedNanos = wasPaused ? nowNanos : peer.confirmedNanos;
         checkTimeouts(peer);
       }
-      setSuspect(peer, peer.isResponsive && !wasPaused && peer.jitter.isOverdue(getRunningNanos()));
+      setSuspect(
+          peer,
+          peer.isResponsive
+              && !wasPaused
+              && peer.jitter.isOverdue(getRunningNanos() - getExtensionNanos(peer)));
       sendHeartbeat(peer);
     }
   }
 
+  private void updateTimeoutExtension() {
+    peers.values().forEach(peer -> peer.echoDelay.decayExtension());
+    timeoutExtensionNanos =
+        peers.values().stream()
+            .mapToLong(peer -> peer.echoDelay.getExtensionNanos())
+            .sorted()
+            .skip(Math.max(0, peers.size() - 1) / 2)
+            .findFirst()
+            .orElse(0);
+  }
+
+  private long getExtensionNanos(Peer peer) {
+    return Math.max(timeoutExtensionNanos, peer.echoDelay.getExtensionNanos());
+  }
+
+  private long getEchoTimeoutNanos(Peer peer) {
+    return peer.jitter.getTimeoutNanos(timeoutNanos) + getExtensionNanos(peer);
+  }
+
   private void checkTimeouts(Peer peer) {
     long remainingNanos = getRemainingSilenceNanos(peer);
-    if (context.getNanos() - peer.confirmedNanos > peer.jitter.getTimeoutNanos(timeoutNanos)
+    if (context.getNanos() - peer.confirmedNanos > getEchoTimeoutNanos(peer)
         || remainingNanos <= 0) {
       markUnresponsive(peer);
     } else if (remainingNanos < INTERVAL_NANOS) {
@@ -206,7 +241,9 @@ public final class PeerMonitor {
   }
 
   private long getRemainingSilenceNanos(Peer peer) {
-    return peer.jitter.getSilenceDeadlineNanos(timeoutNanos) - getRunningNanos();
+    return peer.jitter.getSilenceDeadlineNanos(timeoutNanos)
+        + getExtensionNanos(peer)
+        - getRunningNanos();
   }
 
   private void markUnresponsive(Peer peer) {
@@ -265,9 +302,12 @@ public final class PeerMonitor {
     if (echoAgeNanos >= 0 && echoNanos - peer.confirmedNanos > 0) {
       peer.confirmedNanos = echoNanos;
     }
+    if (echoAgeNanos >= 0 && echoNanos - peer.echoNanos > 0) {
+      peer.echoNanos = echoNanos;
+      peer.echoDelay.recordEcho(echoAgeNanos);
+    }
     // The margin keeps a peer whose round trip is near the timeout from flapping.
-    if (echoAgeNanos >= 0
-        && echoAgeNanos < peer.jitter.getTimeoutNanos(timeoutNanos) - 2 * INTERVAL_NANOS) {
+    if (echoAgeNanos >= 0 && echoAgeNanos < getEchoTimeoutNanos(peer) - 2 * INTERVAL_NANOS) {
       peer.isResponsive = true;
     }
     publishState(peer);

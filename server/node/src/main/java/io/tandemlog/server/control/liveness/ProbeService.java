@@ -268,8 +268,12 @@ public final class ProbeService {
     enqueueSend(probeState);
   }
 
-  /** Repeats probes that are due, and returns how many contacts have just timed out. */
-  public int checkTimeouts() {
+  /**
+   * Repeats probes that are due, and returns how many contacts have just timed out.
+   *
+   * @param extensionNanos see {@link PeerMonitor#getTimeoutExtensionNanos}
+   */
+  public int checkTimeouts(long extensionNanos) {
     long nowNanos = context.getNanos();
     boolean wasPaused = nowNanos - lastTickNanos > PeerMonitor.PAUSE_NANOS;
     lastTickNanos = nowNanos;
@@ -281,7 +285,7 @@ public final class ProbeService {
       if (probeState.isAwaited && !probeState.isDown) {
         if (wasPaused) {
           probeState.awaitedSinceNanos = nowNanos;
-        } else if (nowNanos - probeState.awaitedSinceNanos > timeout.getNanos()) {
+        } else if (nowNanos - probeState.awaitedSinceNanos > timeout.getNanos() + extensionNanos) {
           probeState.isDown = true;
           timedOutCount++;
         }
@@ -298,7 +302,7 @@ public final class ProbeService {
       }
       if ((probeState.needsProbe || probeState.isAwaited)
           && !probeState.isAnswerRequested
-          && nowNanos - probeState.lastProbeNanos >= delayNanos) {
+          && nowNanos - probeState.lastProbeNanos >= delayNanos + extensionNanos) {
         requestProbe(probeState);
       }
     }

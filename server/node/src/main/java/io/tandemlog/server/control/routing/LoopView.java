@@ -73,6 +73,7 @@ public final class LoopView implements ClusterView {
   private boolean isClockConfirmed;
   private BitSet avoidedIds = new BitSet();
   private long handoverStepNanos;
+  private long timeoutExtensionNanos;
   private QuotaTable quotas = QuotaTable.EMPTY;
 
   /** {@code misrouteHandler} is called on this loop, at most once per node and iteration. */
@@ -265,6 +266,15 @@ public final class LoopView implements ClusterView {
   @Override
   public boolean isPeerSuspect(int nodeId) {
     return suspectPeers.get(nodeId);
+  }
+
+  @Override
+  public long getTimeoutExtensionNanos() {
+    return timeoutExtensionNanos;
+  }
+
+  public void setTimeoutExtensionNanos(long nanos) {
+    timeoutExtensionNanos = nanos;
   }
 
   @Override

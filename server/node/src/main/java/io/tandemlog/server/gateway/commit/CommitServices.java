@@ -2,6 +2,7 @@ package io.tandemlog.server.gateway.commit;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.server.kernel.LatencyTimeout;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.UpstreamRequests;
 
@@ -13,6 +14,7 @@ public record CommitServices(
     CommitScheduler scheduler,
     FullPartitions fullPartitions,
     QuotaGate quotas,
+    LatencyTimeout resultTimeout,
     CommitFrame frame) {
 
   /** {@code partitionId} may be {@link CommitScheduler#WHOLE_GATEWAY}. */

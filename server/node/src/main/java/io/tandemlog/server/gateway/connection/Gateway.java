@@ -25,6 +25,7 @@ import io.tandemlog.server.gateway.request.RequestServices;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LatencyTimeout;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MemoryPool;
 import io.tandemlog.server.kernel.NodeLoop;
@@ -95,6 +96,7 @@ public final class Gateway {
                 scheduler,
                 new FullPartitions(context, upstream),
                 new QuotaGate(context),
+                new LatencyTimeout(context.loop().getNanos()),
                 new CommitFrame(context.cluster(), keyParser)));
     context.messenger().register(CommitProtocol.RESULT, (_, _, body) -> onResult(body));
     context

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LatencyTimeout;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
@@ -23,9 +24,11 @@ final class BlockedStreams {
   private static final int MIN_LOGGED_WRITE_COUNT = 16;
 
   private final LoopContext context;
+  private final LatencyTimeout voteTimeout;
   private final Set<Attempt> loggedBlockers = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
-  BlockedStreams(LoopContext context) {
+  BlockedStreams(LoopContext context, LatencyTimeout voteTimeout) {
+    this.voteTimeout = voteTimeout;
     this.context = context;
   }
 
@@ -98,7 +101,8 @@ final class BlockedStreams {
       return -1;
     }
     boolean isOverdue =
-        ageNanos >= Timeouts.MAX_RECOVERY_NANOS + Timeouts.getRecoveryNanos(blocker.getPrepare());
+        ageNanos >= Timeouts.MAX_RECOVERY_NANOS + Timeouts.getRecoveryNanos(blocker.getPrepare())
+            && ageNanos >= voteTimeout.computeNanos(context.loop().getNanos());
     for (int i = 0; i < blocker.votes.getCount(); i++) {
       int peer = blocker.votes.getPartition(i);
       if (!blocker.votes.hasAnyFlag(i, PeerVotes.VOTED)

@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finishes the transactions whose messages are late or lost, by asking the other partitions. Its
- * timeouts affect only how soon that happens, never the outcome's safety.
+ * timeouts affect only how soon that happens, never the outcome's safety. None of them expires
+ * while the loop's other votes take about as long.
  */
 final class InDoubtResolver {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -49,6 +50,9 @@ final class InDoubtResolver {
 
   private final Timer tickTimer;
   private boolean isExpediting;
+
+  /** The value of {@link Overlay#voteTimeout} in this tick, with the extension for congestion. */
+  private long minTimeoutNanos;
 
   InDoubtResolver(
       Overlay overlay, Admission admission, AttemptDriver driver, CommitMessages messages) {
@@ -205,10 +209,17 @@ final class InDoubtResolver {
   private void runTick() {
 
     long nowNanos = overlay.getNanos();
+    minTimeoutNanos =
+        overlay.voteTimeout.computeNanos(nowNanos)
+            + overlay.context.cluster().getTimeoutExtensionNanos();
     forgetter.sweepRecentAttempts(nowNanos, recent -> reviewAttempt(recent, nowNanos));
     for (Attempt attempt = overlay.timeouts.pollDue(nowNanos);
         attempt != null;
         attempt = overlay.timeouts.pollDue(nowNanos)) {
+      if (attempt.stage != Attempt.Stage.PREPARED && isDelayUsual(attempt, nowNanos)) {
+        overlay.timeouts.setDeadline(attempt, nowNanos + 1);
+        continue;
+      }
       switch (attempt.stage) {
         case AWAITING_PREPARE -> overlay.removeAttempt(attempt);
         case HELD -> admission.onHoldTimeout(attempt);
@@ -229,11 +240,23 @@ final class InDoubtResolver {
     reviewAttempt(attempt, nowNanos);
     overlay.memory.setBlocked(attempt, waitsForOutage(attempt));
     boolean isChangeExpected =
-        mayAbortAlone(attempt) || (attempt.hasAllRows() && !overlay.watermarks.isDurable(attempt));
+        mayAbortAlone(attempt)
+            || (attempt.hasAllRows() && !overlay.watermarks.isDurable(attempt))
+            || nowNanos - attempt.nextQueryNanos >= 0;
     overlay.timeouts.setDeadline(attempt, isChangeExpected ? nowNanos + 1 : attempt.nextQueryNanos);
   }
 
+  /** Returns whether the attempt's messages are most likely in a queue, and not lost. */
+  private boolean isDelayUsual(Attempt attempt, long nowNanos) {
+    return !isExpediting
+        && nowNanos - attempt.startNanos < minTimeoutNanos
+        && overlay.findLeaderlessPeer(attempt) < 0;
+  }
+
   private void reviewAttempt(Attempt attempt, long nowNanos) {
+    if (isDelayUsual(attempt, nowNanos)) {
+      return;
+    }
     if (mayAbortAlone(attempt)
         && attempt.isCommitHandled
         && nowNanos - attempt.prepareCommitNanos >= getLateVoteNanos(attempt)
@@ -252,7 +275,7 @@ final class InDoubtResolver {
             + Math.clamp(
                 nowNanos - attempt.startNanos,
                 Timeouts.RECOVERY_NANOS,
-                Timeouts.MAX_RECOVERY_NANOS);
+                Math.max(Timeouts.MAX_RECOVERY_NANOS, minTimeoutNanos));
     if (!attempt.isDecided()) {
       overlay.countEvent("commit.recovery_timeout");
     }
@@ -298,7 +321,7 @@ final class InDoubtResolver {
     int partitionCount = overlay.context.cluster().getPartitions().getCount();
     boolean isWatermarkOverdue =
         isExpediting
-            || nowNanos - attempt.startNanos
+            || nowNanos - attempt.startNanos - minTimeoutNanos
                 >= Math.min(WATERMARK_NANOS_PER_PARTITION * partitionCount, MAX_WATERMARK_NANOS);
     for (int i = 0; i < attempt.votes.getCount(); i++) {
       boolean lacksOffsets =

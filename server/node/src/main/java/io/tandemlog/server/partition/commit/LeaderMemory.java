@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.LatencyTimeout;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.TransactionHeap;
 import io.tandemlog.server.partition.state.PendingWrite;
@@ -26,12 +27,14 @@ final class LeaderMemory {
 
   private final LeaderBudgets loopBudgets;
   private final Budget heapBudget;
+  private final LatencyTimeout voteTimeout;
 
   /** These are charged to the loop, and not to {@code heapBudget}. */
   private final Set<Attempt> blockedAttempts = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   LeaderMemory(LeaderServices services) {
     loopBudgets = services.budgets();
+    voteTimeout = services.voteTimeout();
     long shareBytes = loopBudgets.heap.getLimitBytes() / MINIMUM_SHARE_DIVISOR;
     heapBudget = loopBudgets.heap.createChild(shareBytes);
     long maxQueuedBytes = services.settings().maxQueuedBytes();
@@ -64,7 +67,8 @@ final class LeaderMemory {
     Attempt attempt = (Attempt) first.transaction;
     long queuedBytes =
         (long) stream.getOverlay().getPendingCount() * TransactionHeap.estimateBytes(1, 0, 1, 0);
-    return nowNanos - attempt.startNanos >= Timeouts.RECOVERY_NANOS || queuedBytes >= shareBytes;
+    long timeoutNanos = Math.max(Timeouts.RECOVERY_NANOS, voteTimeout.computeNanos(nowNanos));
+    return nowNanos - attempt.startNanos >= timeoutNanos || queuedBytes >= shareBytes;
   }
 
   void chargePrepare(Attempt attempt) {

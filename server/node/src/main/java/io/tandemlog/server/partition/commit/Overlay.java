@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.protocol.transport.TimerScope;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.LatencyTimeout;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.RecoveryNumbers;
 import io.tandemlog.server.messages.operation.Prepare;
@@ -35,6 +36,7 @@ final class Overlay {
   final EntryWriter entries;
   final Watermarks watermarks;
   final BlockedStreams blockedStreams;
+  final LatencyTimeout voteTimeout;
   final Timeouts timeouts = new Timeouts();
 
   final RecentAttempts recentAttempts;
@@ -61,7 +63,8 @@ final class Overlay {
         new RecentAttempts(state.getTransactions().getMark(), context.loop().getNanos());
     clock = new LeaderClock(context.cluster(), state.getCeiling());
     dependencies = new DependencyLogger(services.peerWatermarks());
-    blockedStreams = new BlockedStreams(context);
+    voteTimeout = services.voteTimeout();
+    blockedStreams = new BlockedStreams(context, voteTimeout);
     memory = new LeaderMemory(services);
     entries =
         new EntryWriter(
