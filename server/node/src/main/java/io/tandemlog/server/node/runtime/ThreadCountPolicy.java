@@ -16,20 +16,29 @@ final class ThreadCountPolicy implements LoopScheduler.Policy {
   /** The share of a thread's CPU time that disappears with the thread. */
   private static final double SAVED_SHARE = 0.3;
 
-  /** The delay of a merge doubles if an overload ended the last one within the maximum delay. */
-  static final long MIN_MERGE_DELAY_NANOS = 250_000_000;
+  /**
+   * Loops merge only if their highest load during this delay allows it, because a stall of any node
+   * briefly idles the others just before their largest backlog. The delay doubles if an overload
+   * ended the last merge within the maximum delay.
+   */
+  static final long MIN_MERGE_DELAY_NANOS = 1_000_000_000;
 
-  static final long MAX_MERGE_DELAY_NANOS = 4_000_000_000L;
+  static final long MAX_MERGE_DELAY_NANOS = 16_000_000_000L;
 
   private final int loopCount;
   private int threadCount;
   private long mergeDelayNanos = MIN_MERGE_DELAY_NANOS;
   private long lastChangeNanos;
 
+  // The highest value of usedCores since the last decision about a merge.
+  private long peakStartNanos;
+  private double peakCores;
+
   ThreadCountPolicy(int loopCount, long nowNanos) {
     this.loopCount = loopCount;
     threadCount = loopCount;
     lastChangeNanos = nowNanos;
+    peakStartNanos = nowNanos;
   }
 
   /**
@@ -43,6 +52,7 @@ final class ThreadCountPolicy implements LoopScheduler.Policy {
   @Override
   public int selectThreadCount(
       long nowNanos, boolean canShare, double utilization, double usedCores) {
+    peakCores = Math.max(peakCores, usedCores);
     if (!canShare) {
       separateLoops(nowNanos, MIN_MERGE_DELAY_NANOS);
     } else if (threadCount < loopCount && utilization > MAX_UTILIZATION) {
@@ -51,13 +61,14 @@ final class ThreadCountPolicy implements LoopScheduler.Policy {
           nowNanos - lastChangeNanos < MAX_MERGE_DELAY_NANOS
               ? Math.min(2 * mergeDelayNanos, MAX_MERGE_DELAY_NANOS)
               : MIN_MERGE_DELAY_NANOS);
-    } else if (nowNanos - lastChangeNanos >= mergeDelayNanos) {
+    } else if (nowNanos - peakStartNanos >= mergeDelayNanos) {
       for (int count = 1; count < threadCount; count++) {
-        if (estimateBusiestCores(usedCores, count) <= MAX_MERGED_CORES) {
+        if (estimateBusiestCores(peakCores, count) <= MAX_MERGED_CORES) {
           threadCount = count;
           lastChangeNanos = nowNanos;
         }
       }
+      resetPeak(nowNanos);
     }
     return threadCount;
   }
@@ -66,6 +77,12 @@ final class ThreadCountPolicy implements LoopScheduler.Policy {
     threadCount = loopCount;
     lastChangeNanos = nowNanos;
     mergeDelayNanos = delayNanos;
+    resetPeak(nowNanos);
+  }
+
+  private void resetPeak(long nowNanos) {
+    peakStartNanos = nowNanos;
+    peakCores = 0;
   }
 
   private double estimateBusiestCores(double usedCores, int newThreadCount) {

@@ -26,6 +26,17 @@ class ThreadCountPolicyTest {
   }
 
   @Test
+  void busyLoopsStaySeparateWhileAnotherNodeStalls() {
+    for (long millis = 0; millis < 20_000; millis += 20) {
+      boolean isStalled = millis % 3100 > 2500;
+      int threadCount =
+          policy.selectThreadCount(
+              millis * 1_000_000, true, isStalled ? 0.1 : 0.8, isStalled ? 0.5 : 4.8);
+      assertThat(threadCount).as("at %d ms", millis).isEqualTo(6);
+    }
+  }
+
+  @Test
   void mergesRarelyIfEachMergeOverloadsTheThread() {
     int threadCount = 6;
     int mergeCount = 0;
