@@ -14,6 +14,7 @@ import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.Windows;
+import io.tandemlog.server.kernel.schema.LastRecord;
 import io.tandemlog.server.messages.FetchRefusal;
 import io.tandemlog.server.messages.FetchRequest;
 import io.tandemlog.server.messages.FetchResult;
@@ -39,6 +40,7 @@ import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.partition.read.StreamHistory;
 import io.tandemlog.server.partition.read.UndoQueue;
 import io.tandemlog.server.partition.retention.IndexBuilder;
+import io.tandemlog.server.partition.snapshot.LastRecords;
 import io.tandemlog.server.partition.snapshot.PartitionExporter;
 import io.tandemlog.server.partition.snapshot.PartitionImporter;
 import io.tandemlog.server.partition.state.EvictedStreams;
@@ -256,6 +258,17 @@ public final class PartitionHost
     PartitionMap partitions = context.cluster().getPartitions();
     return key ->
         PartitionKeys.isInherited(key, name -> range.containsHash(partitions.getRoutingHash(name)));
+  }
+
+  @Override
+  public StateMachine.LastRecordPage readLastRecords(
+      int groupId, KeyValueReader store, byte @Nullable [] startKey) {
+    return LastRecords.readPage(store, groupId, startKey);
+  }
+
+  @Override
+  public boolean lacksRecord(int groupId, KeyValueReader store, LastRecord record) {
+    return LastRecords.lacksRecord(store, groupId, record);
   }
 
   @Override

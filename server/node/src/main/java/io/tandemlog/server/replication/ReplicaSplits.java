@@ -12,6 +12,7 @@ import io.tandemlog.storage.SpaceLedger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,9 +118,11 @@ public final class ReplicaSplits {
 
   /**
    * Removes the replica of a retired partition, if any. It first saves the committed entries that
-   * {@code descendantLog} lacks. The caller repeats the call.
+   * {@code descendantLog} lacks. If the terms show none, it waits until {@code recordCheck} returns
+   * true. The caller repeats the call.
    */
-  public void removeParentAfterComparison(int parentId, RaftLog descendantLog) {
+  public void removeParentAfterComparison(
+      int parentId, RaftLog descendantLog, BooleanSupplier recordCheck) {
     GroupMember parent = findMember(parentId);
     if (parent == null || isReplayingAncestor(parentId)) {
       return;
@@ -127,7 +130,9 @@ public final class ReplicaSplits {
     GroupState state = parent.group.state;
     long sharedIndex = state.raftLog.findSharedIndex(descendantLog, state.commitIndex);
     if (sharedIndex == state.commitIndex || isSealed(parentId)) {
-      removeParent(parentId);
+      if (isSealed(parentId) || recordCheck.getAsBoolean()) {
+        removeParent(parentId);
+      }
     } else if (parent.integrity.isHalted()
         || (parent.replica.isLoaded() && state.appliedIndex > sharedIndex)) {
       // Until then, the difference may consist of the elections of a sealed group.

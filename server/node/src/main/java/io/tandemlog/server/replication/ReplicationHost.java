@@ -255,6 +255,10 @@ public final class ReplicationHost {
     return (group != null && group.hasReplica()) || pendingGroupIds.contains(groupId);
   }
 
+  public ReplicaRecords getRecords() {
+    return new ReplicaRecords(host);
+  }
+
   public ReplicaSplits getSplits() {
     return new ReplicaSplits(host);
   }

@@ -205,6 +205,60 @@ class LogForkTest {
     fixture.assertAllRecordsRemain();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkWithinOneTermIsSavedBeforeTheParentsRemoval(boolean isReplaced) {
+    forkWithinOneTerm(isReplaced);
+    splitAllPartitions();
+    intact.start();
+    fixture.waitUntilHealthy();
+    fixture.runFor(5 * SECOND);
+
+    assertIntactNodeHasSavedItsEntries();
+    fixture.assertAllRecordsRemain();
+  }
+
+  @Test
+  void replacedHolderOfAForkThatIsOlderThanTheLeadersTermsIsSaved() {
+    commitAndRevert();
+    cluster.addNode().start();
+    fixture.forgetLastCommit();
+    continueBeyondRebuildDelay();
+    List<SimulatedNode> otherNodes = List.of(reverted, lagging, cluster.getNode(3));
+    for (int round = 0; round < 70; round++) {
+      otherNodes.forEach(SimulatedNode::kill);
+      otherNodes.forEach(SimulatedNode::start);
+      fixture.runFor(SECOND);
+    }
+    fixture.runFor(3 * cluster.getSettings().replication().checkpointInterval().toNanos());
+    intact.start();
+    fixture.waitUntilHealthy();
+    fixture.runFor(5 * SECOND);
+
+    assertIntactNodeHasSavedItsEntries();
+    fixture.assertAllRecordsRemain();
+  }
+
+  /** Both sides hold the same elections after the snapshot, and then commit other records. */
+  private void forkWithinOneTerm(boolean isReplaced) {
+    fixture.commitRecords();
+    fixture.runFor(3 * SECOND);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
+    List.of(reverted, intact).forEach(SimulatedNode::start);
+    fixture.commitRecords();
+    fixture.runFor(3 * SECOND);
+    intact.kill();
+    reverted.revertToSnapshot(snapshot);
+    fixture.forgetLastCommit();
+    List.of(reverted, lagging).forEach(SimulatedNode::start);
+    IntStream.range(0, 3).forEach(_ -> fixture.commitRecords());
+    if (isReplaced) {
+      cluster.addNode().start();
+    }
+    fixture.runFor(2 * REBUILD_DELAY.toNanos());
+  }
+
   @Test
   void replicaThatHasOnlyMissedASplitSavesNothing() {
     fixture.commitRecords();

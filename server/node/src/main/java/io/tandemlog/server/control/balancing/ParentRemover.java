@@ -18,8 +18,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
  * Deletes one loop's replicas of retired partitions. One that has missed its split may have a
- * forked log, so it is first compared with the terms that a descendant has inherited. Runs on that
- * loop.
+ * forked log, so it is first compared with the terms that a descendant has inherited, and then by
+ * its records. Runs on that loop.
  */
 final class ParentRemover {
   /** Carries the id of the sender's retired partition. */
@@ -40,8 +40,10 @@ final class ParentRemover {
   private final LoopView view;
   private final ReplicaSplits splits;
   private final Messenger messenger;
+  private final RecordComparer comparer;
 
-  ParentRemover(LoopView view, ReplicationHost host, Messenger messenger) {
+  ParentRemover(LoopView view, ReplicationHost host, Messenger messenger, RecordComparer comparer) {
+    this.comparer = comparer;
     this.view = view;
     this.messenger = messenger;
     splits = host.getSplits();
@@ -84,7 +86,8 @@ final class ParentRemover {
         && partitions.getSplits().findSplit(parentId) != null
         && !partitions.containsId(parentId)
         && isReplaced(parentId)) {
-      splits.removeParentAfterComparison(parentId, new RaftLog(image));
+      splits.removeParentAfterComparison(
+          parentId, new RaftLog(image), () -> comparer.checkReplica(parentId, /* minIndex= */ 0));
     }
   }
 

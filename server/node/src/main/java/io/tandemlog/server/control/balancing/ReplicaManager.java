@@ -69,8 +69,9 @@ public final class ReplicaManager {
     handover = new LeadershipHandover(view, host, counters);
     rates = new RecordRates(partitionMetrics);
     moves = new MoveDriver(view, host, counters, moveReporter, handover::transferForMove);
-    remover = new ReplicaRemover(view, host, context.messenger(), counters);
-    splits = new SplitDriver(view, host, context, splitReporter);
+    RecordComparer comparer = new RecordComparer(view, host, context.messenger());
+    remover = new ReplicaRemover(view, host, context.messenger(), counters, comparer);
+    splits = new SplitDriver(view, host, context, splitReporter, comparer);
     nodeId = view.getLocalNodeId();
     voters = new VoterTracker(nodeId, this::isLoopGroup);
   }

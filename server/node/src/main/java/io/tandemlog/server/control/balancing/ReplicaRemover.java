@@ -5,6 +5,7 @@ import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.control.routing.LoopView;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.Counters;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
@@ -32,24 +33,46 @@ final class ReplicaRemover {
           (entry, output) -> RaftCodec.writeDigest(output, entry));
 
   private static final MessageType<EntryId> REMOVAL_CONFIRMATION =
-      MessageType.of(
-          MessageId.REMOVAL_CONFIRMATION,
-          Lane.CONTROL,
-          input -> new EntryId(input.readLong(), input.readLong()),
-          (entry, output) -> output.writeLong(entry.term()).writeLong(entry.index()));
+      createConfirmationType(MessageId.REMOVAL_CONFIRMATION);
+
+  /** Replaces the confirmation if the leader no longer has the hash of the replica's entry. */
+  private static final MessageType<EntryId> REMOVAL_AFTER_COMPARISON =
+      createConfirmationType(MessageId.REMOVAL_AFTER_COMPARISON);
 
   private final LoopView view;
   private final ReplicationHost host;
   private final Messenger messenger;
   private final Counters counters;
+  private final RecordComparer comparer;
 
-  ReplicaRemover(LoopView view, ReplicationHost host, Messenger messenger, Counters counters) {
+  ReplicaRemover(
+      LoopView view,
+      ReplicationHost host,
+      Messenger messenger,
+      Counters counters,
+      RecordComparer comparer) {
+    this.comparer = comparer;
     this.view = view;
     this.host = host;
     this.messenger = messenger;
     this.counters = counters;
     messenger.register(REMOVAL_QUERY, this::onQuery);
-    messenger.register(REMOVAL_CONFIRMATION, this::onConfirmation);
+    messenger.register(
+        REMOVAL_CONFIRMATION,
+        (sourceId, groupId, entry) ->
+            onConfirmation(sourceId, groupId, entry, /* needsComparison= */ false));
+    messenger.register(
+        REMOVAL_AFTER_COMPARISON,
+        (sourceId, groupId, entry) ->
+            onConfirmation(sourceId, groupId, entry, /* needsComparison= */ true));
+  }
+
+  private static MessageType<EntryId> createConfirmationType(MessageId id) {
+    return MessageType.of(
+        id,
+        Lane.CONTROL,
+        input -> new EntryId(input.readLong(), input.readLong()),
+        (entry, output) -> output.writeLong(entry.term()).writeLong(entry.index()));
   }
 
   /** Asks the group's leader to confirm the removal, if the placement does not name this node. */
@@ -77,18 +100,27 @@ final class ReplicaRemover {
         && !status.configuration().isMember(nodeId)
         && !isHosted(groupId, nodeId)
         && host.checkFormerMember(groupId, nodeId, committedEntry, storedHash)) {
+      boolean needsComparison =
+          storedHash == EntryDigest.UNKNOWN_HASH
+              && committedEntry.index() > 0
+              && view.getFormatLevel() >= FormatLevel.RELEASE_0_3_1;
       // An active leader's last committed entry has its own term.
       messenger.send(
-          nodeId, groupId, REMOVAL_CONFIRMATION, new EntryId(status.term(), status.commitIndex()));
+          nodeId,
+          groupId,
+          needsComparison ? REMOVAL_AFTER_COMPARISON : REMOVAL_CONFIRMATION,
+          new EntryId(status.term(), status.commitIndex()));
     }
   }
 
-  private void onConfirmation(int sourceId, int groupId, EntryId confirmedEntry) {
+  private void onConfirmation(
+      int sourceId, int groupId, EntryId confirmedEntry, boolean needsComparison) {
     ReplicaStatus status = host.getStatus(groupId);
     if (status != null
         && !view.isRetired(sourceId)
         && !isHosted(groupId, view.getLocalNodeId())
-        && new EntryId(status.lastTerm(), status.lastIndex()).compareTo(confirmedEntry) <= 0) {
+        && new EntryId(status.lastTerm(), status.lastIndex()).compareTo(confirmedEntry) <= 0
+        && (!needsComparison || comparer.checkReplica(groupId, status.commitIndex()))) {
       counters.increment("cluster.replica_removed");
       host.removeReplica(groupId);
     }

@@ -64,13 +64,17 @@ public final class SplitDriver {
   private record Member(int groupId, int nodeId) {}
 
   public SplitDriver(
-      LoopView view, ReplicationHost host, LoopContext context, Consumer<SplitReport> reporter) {
+      LoopView view,
+      ReplicationHost host,
+      LoopContext context,
+      Consumer<SplitReport> reporter,
+      RecordComparer comparer) {
     this.view = view;
     this.host = host;
     this.context = context;
     this.reporter = reporter;
     splits = host.getSplits();
-    remover = new ParentRemover(view, host, context.messenger());
+    remover = new ParentRemover(view, host, context.messenger(), comparer);
     context
         .messenger()
         .register(

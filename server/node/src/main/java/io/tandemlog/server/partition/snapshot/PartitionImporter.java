@@ -16,16 +16,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the index entries for the records and payloads of a {@link PartitionExporter}. */
 public final class PartitionImporter implements StateMachine.SnapshotImporter {
   private final int partitionId;
   private final List<PayloadLocation> payloads = new ArrayList<>();
 
-  private final SnapshotComparison comparison;
+  private byte @Nullable [] comparisonKey;
 
   public PartitionImporter(int partitionId) {
-    comparison = new SnapshotComparison(partitionId);
     this.partitionId = partitionId;
   }
 
@@ -62,7 +62,15 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
 
   @Override
   public StateMachine.Comparison compareNextPart(KeyValueReader store, int stagedGroupId) {
-    return comparison.compareNextPage(store, stagedGroupId);
+    StateMachine.LastRecordPage page = LastRecords.readPage(store, partitionId, comparisonKey);
+    comparisonKey = page.nextKey();
+    if (page.records().stream()
+        .anyMatch(record -> LastRecords.lacksRecord(store, stagedGroupId, record))) {
+      return StateMachine.Comparison.FORKED;
+    }
+    return comparisonKey == null
+        ? StateMachine.Comparison.CONTINUED
+        : StateMachine.Comparison.UNFINISHED;
   }
 
   /** The positions of {@code received} are indexes into {@code data}. */

@@ -3,11 +3,14 @@ package io.tandemlog.server.replication.api;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.PartitionSplit;
+import io.tandemlog.server.kernel.schema.LastRecord;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one Raft group. Called only on the group's loop. */
 public interface StateMachine {
@@ -87,7 +90,22 @@ public interface StateMachine {
     default Predicate<byte[]> createKeyFilter(HashRange range) {
       return _ -> true;
     }
+
+    /** Reads a page of the group's checkpoint. A null {@code startKey} selects the first. */
+    default LastRecordPage readLastRecords(
+        int groupId, KeyValueReader store, byte @Nullable [] startKey) {
+      return new LastRecordPage(List.of(), null);
+    }
+
+    /** Returns whether the group's checkpoint neither has nor has trimmed {@code record}. */
+    default boolean lacksRecord(int groupId, KeyValueReader store, LastRecord record) {
+      return false;
+    }
   }
+
+  /** The last records of some streams. {@code nextKey} is null in the last page. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record LastRecordPage(List<LastRecord> records, byte @Nullable [] nextKey) {}
 
   /** Produces the parts of a snapshot in order. */
   interface SnapshotExporter {
