@@ -60,6 +60,10 @@ final class SteadyLoad {
     return latencyNanos;
   }
 
+  List<TandemClient> getClients() {
+    return clients;
+  }
+
   long countAborts() {
     return clients.stream()
         .mapToLong(client -> client.getStatistics().getCount(ClientStatistics.Counter.ABORTS))

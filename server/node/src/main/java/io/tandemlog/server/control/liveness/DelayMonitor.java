@@ -32,10 +32,10 @@ public final class DelayMonitor {
   private static final int TICKS_PER_PROBE = 2;
 
   /**
-   * A loss rate of 1% counts as 10 ms. The round trips miss it, because only some losses stall a
+   * A loss rate of 1% counts as 20 ms. The round trips miss it, because only some losses stall a
    * connection for 200 ms, and mostly the quiet ones to clients and to other nodes than peers.
    */
-  private static final long NANOS_PER_LOSS_PER_MILLE = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long NANOS_PER_LOSS_PER_MILLE = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Covers the waits for the next probe and for its echo, and one late tick. */
   private static final long ECHO_ALLOWANCE_NANOS = (2 * TICKS_PER_PROBE + 1) * INTERVAL_NANOS;

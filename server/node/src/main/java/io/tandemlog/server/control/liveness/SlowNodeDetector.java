@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether this node is slow, by comparing its {@link NodeDelay} with the median of those in
  * other nodes' probes. See {@code journal/decisions/node-delay.md} and {@code
- * journal/decisions/cpu-wait-and-loss.md}.
+ * journal/decisions/stable-shedding.md}.
  */
 public final class SlowNodeDetector {
   /** Bounds the work in a large cluster, in which probes come from random nodes. */
@@ -27,17 +27,31 @@ public final class SlowNodeDetector {
   private static final double FAST_FACTOR = 1.5;
   private static final int FAST_MARGIN_MICROS = 3000;
 
-  /** A node is starved from this far above the median CPU wait, until it is within half of that. */
-  private static final int STARVED_MARGIN_PERCENT = 20;
+  /** A lower delay does not endanger a p99 of 50 ms, and is not worth a move. */
+  private static final int HARMLESS_DELAY_MICROS = 12_000;
 
   /**
-   * A node that exceeds that margin for this long is slow at any delay, because the delay omits its
-   * longest stalls. The two limits below leave a reserve for the nodes whose delay is high.
+   * A node's own load explains this much delay above the baseline for each percent of utilization.
    */
+  private static final int LOAD_DELAY_MICROS_PER_PERCENT = 400;
+
+  /**
+   * A node is starved from this far above the median CPU wait, until it is within half of that. Two
+   * nodes carry about 70% of the rate of three, so it then limits the rate more than its absence.
+   */
+  private static final int STARVED_MARGIN_PERCENT = 30;
+
+  /** Each further {@link #toleranceFactor} adds this to that margin. */
+  private static final int STARVED_TOLERANCE_PERCENT = 15;
+
+  /** A node that is starved for this long is slow at any delay, which omits its longest stalls. */
   private static final int STARVED_TICK_COUNT = 20;
 
-  private static final int SPARE_MAX_UTILIZATION_PERCENT = 50;
-  private static final int SPARE_MIN_AVAILABLE_PERCENT = 60;
+  /**
+   * Each unavailable node adds load to the others, and so raises their delays. The limits for
+   * shedding grow faster: they double when this share of the nodes is unavailable.
+   */
+  private static final double LIMIT_DOUBLING_SHARE = 1.0 / 3;
 
   /** A host's load comes and goes in tens of seconds, and each return costs two handovers. */
   private static final long STARVED_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(45);
@@ -59,16 +73,18 @@ public final class SlowNodeDetector {
    */
   private static final long SPARE_CAPACITY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /**
-   * Two nodes carry about 70% of the rate of three, so only a node that is this far above the
-   * median CPU wait limits the rate more than its absence.
-   */
-  private static final int BOTTLENECK_MARGIN_PERCENT = 35;
-
   /** A node is busy from this utilization on, if it is also this far above the median. */
   private static final int BUSY_UTILIZATION_PERCENT = 60;
 
   private static final int BUSY_MARGIN_PERCENT = 15;
+
+  /**
+   * A baseline this far above twice the usual one is an overload that the utilization may not show,
+   * such as that of cold code or of congested links.
+   */
+  private static final int CONGESTED_MARGIN_MICROS = 30_000;
+
+  private static final int USUAL_BASELINE_TICK_COUNT = 600;
 
   /** Above this baseline all nodes are congested, and their delays differ by chance. */
   private static final int MAX_BASELINE_MICROS = 200_000;
@@ -101,16 +117,20 @@ public final class SlowNodeDetector {
   private int baselineMicros;
   private int medianUtilizationPercent;
   private int medianCpuWaitPercent;
+
+  /** Multiplies the limits for shedding; see {@link #LIMIT_DOUBLING_SHARE}. */
+  private double limitFactor = 1;
+
   private boolean hasInheritedWork;
   private int starvedTickCount;
   private boolean isStarved;
   private @Nullable Long lastStarvedNanos;
 
-  /** The last time at which the successors could not have carried this node's load. */
+  /** The last time at which the other nodes had no capacity for this node's load. */
   private @Nullable Long lastOverloadNanos;
 
-  /** The baseline when {@link #slowTickCount} started. */
-  private int firstBaselineMicros;
+  /** Follows a falling baseline at once, and a rising one within about a minute. */
+  private double usualBaselineMicros;
 
   private int slowTickCount;
   private int fastTickCount;
@@ -225,47 +245,61 @@ public final class SlowNodeDetector {
     medianUtilizationPercent =
         computeMedian(listWorkingDelays(clusterDelays), NodeDelay::utilizationPercent);
     medianCpuWaitPercent = computeMedian(clusterDelays, NodeDelay::cpuWaitPercent);
-    updateStarvation(getExcessCpuWaitPercent(), nowNanos);
-    if (wouldOverloadOthers()) {
+    int otherAvailableCount = countOtherAvailableNodes();
+    int reportCount = delaysByNode.size();
+    limitFactor =
+        1 + (reportCount - 1 - otherAvailableCount) / (LIMIT_DOUBLING_SHARE * reportCount);
+    updateStarvation(ownDelay.cpuWaitPercent() - medianCpuWaitPercent, nowNanos);
+    usualBaselineMicros =
+        Math.min(
+            baselineMicros,
+            usualBaselineMicros
+                + (baselineMicros - usualBaselineMicros) / USUAL_BASELINE_TICK_COUNT);
+    if (wouldOverloadOthers()
+        || baselineMicros > SLOW_FACTOR * usualBaselineMicros + CONGESTED_MARGIN_MICROS) {
       lastOverloadNanos = nowNanos;
     }
     boolean isNearBaseline =
         ownDelay.delayMicros()
-            <= FAST_FACTOR * baselineMicros + toleranceFactor * FAST_MARGIN_MICROS;
-    boolean isAboveLimit = exceedsLimit(ownDelay.delayMicros(), baselineMicros);
-    // A baseline that rises like this is an overload, which has reached this node first.
-    if (slowTickCount == 0 || exceedsLimit(baselineMicros, firstBaselineMicros)) {
-      slowTickCount = 0;
-      firstBaselineMicros = baselineMicros;
+            <= Math.max(
+                HARMLESS_DELAY_MICROS,
+                FAST_FACTOR * baselineMicros + toleranceFactor * FAST_MARGIN_MICROS);
+    double limitMicros = computeLimitMicros(baselineMicros);
+    if (!isStarved) {
+      int loadDelayMicros = LOAD_DELAY_MICROS_PER_PERCENT * ownDelay.utilizationPercent();
+      limitMicros = limitFactor * Math.max(limitMicros, baselineMicros + loadDelayMicros);
     }
+    boolean isAboveLimit = ownDelay.delayMicros() > limitMicros;
     int requiredTickCount = toleranceFactor * SLOW_TICK_COUNT;
     slowTickCount = isAboveLimit ? Math.min(slowTickCount + 1, requiredTickCount) : 0;
     fastTickCount = isNearBaseline ? Math.min(fastTickCount + 1, FAST_TICK_COUNT) : 0;
     wasAvailable |= ownDelay.isAvailable();
     // A starved node accumulates a backlog, which a second of waiting would double.
-    updateState(slowTickCount == requiredTickCount || (isStarved && isAboveLimit), nowNanos);
-  }
-
-  private int getExcessCpuWaitPercent() {
-    return getOwnDelay().cpuWaitPercent() - medianCpuWaitPercent;
+    boolean hasHighDelay = slowTickCount == requiredTickCount || (isStarved && isAboveLimit);
+    boolean canShed =
+        baselineMicros <= MAX_BASELINE_MICROS
+            && 100 * otherAvailableCount >= MIN_AVAILABLE_PERCENT * reportCount;
+    updateState(canShed && shouldShed(hasHighDelay, nowNanos), nowNanos);
   }
 
   private void updateStarvation(int excessPercent, long nowNanos) {
-    int marginPercent = toleranceFactor * STARVED_MARGIN_PERCENT;
-    starvedTickCount =
-        excessPercent > marginPercent ? Math.min(starvedTickCount + 1, STARVED_TICK_COUNT) : 0;
-    isStarved = excessPercent > marginPercent / (isStarved ? 2 : 1);
+    int marginPercent = STARVED_MARGIN_PERCENT + (toleranceFactor - 1) * STARVED_TOLERANCE_PERCENT;
+    boolean isAboveMargin = excessPercent > limitFactor * marginPercent;
+    starvedTickCount = isAboveMargin ? Math.min(starvedTickCount + 1, STARVED_TICK_COUNT) : 0;
+    isStarved = isAboveMargin || (isStarved && excessPercent > marginPercent / 2);
     if (isStarved) {
       lastStarvedNanos = nowNanos;
     }
   }
 
-  private boolean exceedsLimit(int delayMicros, int referenceMicros) {
-    return delayMicros > SLOW_FACTOR * referenceMicros + toleranceFactor * SLOW_MARGIN_MICROS;
+  private double computeLimitMicros(double referenceMicros) {
+    return Math.max(
+        HARMLESS_DELAY_MICROS,
+        SLOW_FACTOR * referenceMicros + toleranceFactor * SLOW_MARGIN_MICROS);
   }
 
-  private void updateState(boolean hasHighDelay, long nowNanos) {
-    if (!isSlow && shouldShed(hasHighDelay, nowNanos)) {
+  private void updateState(boolean shouldShed, long nowNanos) {
+    if (!isSlow && shouldShed) {
       if (wasAvailable) {
         backoffNanos =
             Math.clamp(
@@ -297,18 +331,11 @@ public final class SlowNodeDetector {
 
   private boolean shouldShed(boolean hasHighDelay, long nowNanos) {
     boolean hasSpareCapacity = !isRecent(lastOverloadNanos, SPARE_CAPACITY_NANOS, nowNanos);
-    if (baselineMicros > MAX_BASELINE_MICROS) {
-      return false;
-    } else if (hasHighDelay) {
-      // The work that a busy node has inherited would fill its successor too.
-      boolean isLoadTheCause = !hasSpareCapacity || (isBusy() && hasInheritedWork && !isStarved);
-      return (!isLoadTheCause || getExcessCpuWaitPercent() > BOTTLENECK_MARGIN_PERCENT)
-          && computeAvailablePercent() >= MIN_AVAILABLE_PERCENT;
+    if (isStarved) {
+      return hasHighDelay || (starvedTickCount == STARVED_TICK_COUNT && hasSpareCapacity);
     }
-    return starvedTickCount == STARVED_TICK_COUNT
-        && hasSpareCapacity
-        && medianUtilizationPercent <= SPARE_MAX_UTILIZATION_PERCENT
-        && computeAvailablePercent() >= SPARE_MIN_AVAILABLE_PERCENT;
+    // The work that a busy node has inherited would fill its successor too.
+    return hasHighDelay && hasSpareCapacity && !(isBusy() && hasInheritedWork);
   }
 
   /** The utilization of a starved node includes its waits, so it is no sign of a higher demand. */
@@ -318,9 +345,8 @@ public final class SlowNodeDetector {
         > MAX_UTILIZATION_PERCENT;
   }
 
-  /** Returns the share of the nodes that would be available without this one. */
-  private long computeAvailablePercent() {
-    long availableCount =
+  private int countOtherAvailableNodes() {
+    return (int)
         delaysByNode.entrySet().stream()
             .filter(
                 entry ->
@@ -328,7 +354,6 @@ public final class SlowNodeDetector {
                         && entry.getValue().isAvailable()
                         && reachabilityTest.test(entry.getKey()))
             .count();
-    return 100 * availableCount / delaysByNode.size();
   }
 
   /**

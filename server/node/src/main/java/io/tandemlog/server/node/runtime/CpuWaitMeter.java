@@ -12,8 +12,9 @@ import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /**
- * Reads from Linux which share of its demand for processors a node spends waiting. Unlike a delay,
- * that share stays high when a starved node has little work. One thread makes all calls.
+ * Reads from Linux which share of its demand for processors a node spends waiting for causes other
+ * than its own load. Unlike a delay, that share stays high when a starved node has little work. One
+ * thread makes all calls.
  */
 final class CpuWaitMeter implements DoubleSupplier {
   /** The unit of {@code /proc/stat}. */
@@ -21,6 +22,12 @@ final class CpuWaitMeter implements DoubleSupplier {
 
   /** Added to the demand, because the wake-ups of an idle thread take as long as its work. */
   private static final double MIN_DEMAND_CORES = 0.1;
+
+  /**
+   * A thread waits in the run queue behind the node's other threads and the kernel's work for its
+   * packets, for up to this multiple of its run time. That wait does not count.
+   */
+  private static final int OWN_WAIT_FACTOR = 2;
 
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
 
@@ -35,12 +42,18 @@ final class CpuWaitMeter implements DoubleSupplier {
   private record CpuTimes(long runNanos, long waitNanos) {
     static final CpuTimes NONE = new CpuTimes(0, 0);
 
-    double computeWaitShare(CpuTimes earlier, long elapsedNanos) {
-      double addedWaitNanos = (double) waitNanos - earlier.waitNanos;
-      double demandNanos = addedWaitNanos + (runNanos - earlier.runNanos);
-      return earlier.equals(NONE) || addedWaitNanos <= 0
+    /** Returns the difference, or {@link #NONE} if either reading is missing. */
+    CpuTimes subtractTimes(CpuTimes earlier) {
+      return equals(NONE) || earlier.equals(NONE)
+          ? NONE
+          : new CpuTimes(runNanos - earlier.runNanos, waitNanos - earlier.waitNanos);
+    }
+
+    double computeWaitShare(long ownWaitNanos, long elapsedNanos) {
+      double demandNanos = waitNanos + runNanos + MIN_DEMAND_CORES * elapsedNanos;
+      return waitNanos <= ownWaitNanos
           ? 0
-          : Math.clamp(addedWaitNanos / (demandNanos + MIN_DEMAND_CORES * elapsedNanos), 0, 1);
+          : Math.clamp((waitNanos - ownWaitNanos) / demandNanos, 0, 1);
     }
   }
 
@@ -65,12 +78,17 @@ final class CpuWaitMeter implements DoubleSupplier {
             ? CpuTimes.NONE
             : new CpuTimes(threadTimes.runNanos, workClock.getAsLong() - threadTimes.runNanos);
     CpuTimes machineTimes = readMachineTimes();
+    long elapsedNanos = nowNanos - lastNanos;
+    CpuTimes queueTimes = threadTimes.subtractTimes(lastThreadTimes);
+    long ownWaitNanos = Math.min(queueTimes.waitNanos, OWN_WAIT_FACTOR * queueTimes.runNanos);
     double share =
         Math.max(
             Math.max(
-                threadTimes.computeWaitShare(lastThreadTimes, nowNanos - lastNanos),
-                iterationTimes.computeWaitShare(lastIterationTimes, nowNanos - lastNanos)),
-            machineTimes.computeWaitShare(lastMachineTimes, nowNanos - lastNanos));
+                queueTimes.computeWaitShare(ownWaitNanos, elapsedNanos),
+                iterationTimes
+                    .subtractTimes(lastIterationTimes)
+                    .computeWaitShare(ownWaitNanos, elapsedNanos)),
+            machineTimes.subtractTimes(lastMachineTimes).computeWaitShare(0, elapsedNanos));
     lastIterationTimes = iterationTimes;
     lastNanos = nowNanos;
     lastThreadTimes = threadTimes;

@@ -37,6 +37,42 @@ class SlowNodeDetectorTest {
 
   @ParameterizedTest
   @CsvSource({
+    // A delay below 12 ms is harmless, and a utilization of 60% explains 24 ms.
+    "0, 1, 11, 12, 35, false",
+    "0, 1, 16, 12, 0, true",
+    "0, 1, 24, 60, 0, false",
+    "0, 1, 24, 60, 35, true",
+    // Idle slow nodes neither lower the median of 20 ms, nor leave the limit at 46 ms.
+    "0, 20, 50, 12, 0, true",
+    "6, 20, 50, 12, 0, false",
+    "6, 20, 100, 12, 0, true",
+    // All nodes have just become congested.
+    "0, 80, 250, 12, 0, false"
+  })
+  void limitHasAMinimumAndGrowsWithTheUnavailableNodes(
+      int slowCount,
+      int otherMillis,
+      int delayMillis,
+      int utilizationPercent,
+      int cpuWaitPercent,
+      boolean isSlow) {
+    SlowNodeDetector detector = new SlowNodeDetector(1, _ -> "a", _ -> true);
+    for (int index = 0; index < 19; index++) {
+      boolean isAvailable = index >= slowCount;
+      int delayMicros = isAvailable && index >= 4 + slowCount ? 1000 * otherMillis : 500;
+      detector.recordDelay(2 + index, new NodeDelay(delayMicros, 12, 0, isAvailable));
+    }
+    for (int tick = 0; tick < 15; tick++) {
+      detector.onTick(
+          new NodeDelay(1000 * delayMillis, utilizationPercent, cpuWaitPercent, true),
+          tick * PeerMonitor.INTERVAL_NANOS);
+    }
+    assertThat(detector.getBaselineMicros()).isEqualTo(1000 * otherMillis);
+    assertThat(detector.isSlow()).isEqualTo(isSlow);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "3, 90, 45, false",
     "3, 90, 25, true",
     "3, 60, 60, true",

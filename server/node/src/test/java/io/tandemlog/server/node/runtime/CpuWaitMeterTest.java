@@ -21,10 +21,11 @@ class CpuWaitMeterTest {
   @CsvSource({
     // The thread's run and wait time, and the machine's busy and steal time, in ms of one second.
     "400, 0, 1400, 0, 0",
-    "400, 500, 1400, 0, 0.5",
+    "400, 500, 1400, 0, 0",
+    "100, 800, 3900, 0, 0.6",
     "400, 0, 1300, 2600, 0.65",
     "100, 0, 600, 1300, 0.65",
-    "5, 5, 10, 10, 0.08"
+    "5, 25, 10, 10, 0.12"
   })
   void shareIsTheHigherOfRunQueueWaitAndStealTime(
       long runMillis, long waitMillis, long busyMillis, long stealMillis, double expectedShare)
@@ -50,6 +51,19 @@ class CpuWaitMeterTest {
     writeFiles(1300, 0, 1300, 0);
 
     assertThat(meter.getAsDouble()).isCloseTo(0.6, within(0.01));
+  }
+
+  @Test
+  void preemptionByTheNodesOwnLoadIsNoWait() throws IOException {
+    CpuWaitMeter meter = new CpuWaitMeter(directory, () -> nowNanos, () -> workNanos);
+    writeFiles(1000, 0, 1000, 0);
+    assertThat(meter.getAsDouble()).isZero();
+
+    nowNanos += 1_000_000_000;
+    workNanos += 800_000_000;
+    writeFiles(1350, 500, 3700, 0);
+
+    assertThat(meter.getAsDouble()).isZero();
   }
 
   @Test
