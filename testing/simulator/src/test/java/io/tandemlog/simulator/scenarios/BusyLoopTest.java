@@ -4,10 +4,12 @@ import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.StorageSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,32 @@ class BusyLoopTest {
     scenario.runFor(SECOND);
 
     assertThat(getMaxLatencyMillis(light, startNanos)).isLessThan(100);
+  }
+
+  @Test
+  void overloadKeepsItsRateWithoutRetriesAndEndsWithTheLoad() {
+    List<ExchangeLoad> all = new ArrayList<>(loads);
+    all.add(startLoad("third", nodes.get(2), RATE_PER_CLIENT));
+    all.forEach(load -> load.setRate(4 * RATE_PER_CLIENT));
+    long firstCount = countCommitsDuring(all, SECOND);
+    scenario.runFor(SECOND);
+    all.forEach(load -> load.setRate(RATE_PER_CLIENT / 10));
+
+    for (int second = 0; second < 2; second++) {
+      assertThat(countCommitsDuring(all, SECOND)).isGreaterThan(firstCount * 95 / 100);
+    }
+    assertThat(all).allMatch(load -> load.getCount(Counter.ABORTS) == 0);
+    assertThat(all).allMatch(load -> load.getCount(Counter.REFUSALS) == 0);
+    scenario.runFor(2 * SECOND);
+    long startNanos = scenario.getNanos();
+    scenario.runFor(SECOND / 2);
+    assertThat(all).allMatch(load -> getMaxLatencyMillis(load, startNanos) < 50);
+  }
+
+  private long countCommitsDuring(List<ExchangeLoad> counted, long durationNanos) {
+    long startNanos = scenario.getNanos();
+    scenario.runFor(durationNanos);
+    return counted.stream().mapToLong(load -> load.countCommitsSince(startNanos)).sum();
   }
 
   private ExchangeLoad startLoad(String prefix, SimulatedNode gateway, int rate) {

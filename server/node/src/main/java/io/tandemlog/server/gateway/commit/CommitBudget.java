@@ -1,7 +1,7 @@
 package io.tandemlog.server.gateway.commit;
 
 import io.tandemlog.protocol.Limits;
-import io.tandemlog.server.kernel.NodeLoop;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,6 +20,9 @@ public final class CommitBudget {
 
   private static final long LARGE_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The first windows leave room for this many connections, until the first update. */
+  private static final int INITIAL_CONNECTION_COUNT = 8;
+
   public final LatencyHistogram latencies = new LatencyHistogram();
   private final WindowSizer windowSizer;
   private final long budgetBytes;
@@ -29,7 +32,8 @@ public final class CommitBudget {
   /** Each active connection's part of the budget. It can be far below the smallest window. */
   private long shareBytes;
 
-  private int connectionCount;
+  /** How many connections like the busiest one would use as many bytes as all of them have. */
+  private double effectiveConnectionCount;
 
   /** When a leader last refused a large transaction with OVERLOADED. */
   private long largeRefusalNanos;
@@ -39,8 +43,8 @@ public final class CommitBudget {
     this.budgetBytes = budgetBytes;
     largeRefusalNanos = nowNanos - LARGE_RECOVERY_NANOS;
     minWindowBytes = Math.min(budgetBytes, InFlightLimit.MIN_LIMIT_BYTES);
-    updateShares(
-        /* activeConnectionCount= */ 8, /* utilization= */ 0, /* nodeCount= */ 1, nowNanos);
+    shareBytes = Math.max(1, budgetBytes / INITIAL_CONNECTION_COUNT);
+    effectiveConnectionCount = 1;
   }
 
   public long getBudgetBytes() {
@@ -53,7 +57,7 @@ public final class CommitBudget {
 
   /** Returns the window of a connection whose {@code waitingBytes} are held for slow partitions. */
   public long getWindowBytes(long waitingBytes) {
-    long windowBytes = windowSizer.getWindowBytes() / connectionCount;
+    long windowBytes = (long) (windowSizer.getWindowBytes() / effectiveConnectionCount);
     return Math.max(minWindowBytes, Math.min(shareBytes, windowBytes + waitingBytes));
   }
 
@@ -61,20 +65,18 @@ public final class CommitBudget {
     return Math.max(minWindowBytes, shareBytes);
   }
 
+  /**
+   * Divides the budget equally, and the loop's window by use: what light connections leave of it
+   * goes to those that fill their windows.
+   *
+   * @param peakBytes the most that each active connection has used since the last update
+   */
   public void updateShares(
-      int activeConnectionCount, double utilization, int nodeCount, long nowNanos) {
-    connectionCount = Math.max(1, activeConnectionCount);
-    shareBytes = Math.max(1, budgetBytes / connectionCount);
+      LongSummaryStatistics peakBytes, double utilization, int nodeCount, long nowNanos) {
+    shareBytes = Math.max(1, budgetBytes / Math.max(1, peakBytes.getCount()));
+    effectiveConnectionCount =
+        peakBytes.getSum() == 0 ? 1 : (double) peakBytes.getSum() / peakBytes.getMax();
     windowSizer.updateWindow(utilization, nodeCount, nowNanos);
-  }
-
-  /** Shrinks the windows if an overload has just begun, and returns whether it has. */
-  public boolean detectOverload(NodeLoop loop) {
-    boolean isStarting = windowSizer.isOverloadStarting(usedBytes, loop);
-    if (isStarting) {
-      windowSizer.markBusy();
-    }
-    return isStarting;
   }
 
   /**

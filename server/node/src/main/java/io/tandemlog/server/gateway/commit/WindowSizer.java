@@ -1,27 +1,32 @@
 package io.tandemlog.server.gateway.commit;
 
-import io.tandemlog.server.kernel.NodeLoop;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sizes the sum of a loop's commit windows, so that the backlog of an overloaded CPU waits in the
- * clients. An {@link InFlightLimit} does not see that overload, because some transactions still
- * pass at once. See {@code journal/decisions/destination-limits.md}.
+ * Sizes the bytes that a loop's connections may have in flight together, so that the backlog of an
+ * overloaded CPU waits in the clients. An {@link InFlightLimit} does not see that overload, because
+ * some transactions still pass at once. The window applies to an idle loop too, because the
+ * overloaded one can be any other. See {@code journal/decisions/windows-under-overload.md}.
  */
 final class WindowSizer {
-  // The smoothed utilization at which the loop begins and ceases to count as busy.
-  private static final double BUSY_UTILIZATION = 0.7;
-  private static final double IDLE_UTILIZATION = 0.58;
+  /** The window covers the loop's rate for this long, or for a multiple of the lowest latency. */
+  private static final long COVERED_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
 
-  // A busy loop's windows cover its rate for this long, or for this multiple of the lowest latency.
-  private static final long BUSY_COVERED_NANOS = TimeUnit.MILLISECONDS.toNanos(45);
-  private static final int BUSY_LATENCY_FACTOR = 6;
+  // That multiple falls as the loop fills. On a full loop the lowest latency is itself a queue, and
+  // a multiple above the ratio of the mean to the lowest latency would let that queue grow.
+  private static final double IDLE_UTILIZATION = 0.5;
+  private static final double IDLE_LATENCY_FACTOR = 6;
+  private static final double FULL_UTILIZATION = 0.9;
+  private static final double FULL_LATENCY_FACTOR = 2;
 
-  /** Being busy never takes them below this part of the budget, so it cannot collapse the rate. */
-  private static final int BUSY_BUDGET_DIVISOR = 4;
+  /**
+   * A low rate never takes the window below this part of the budget, and so cannot lower itself.
+   */
+  private static final int FLOOR_DIVISOR = 4;
 
-  // After a failover, a short round trip matters more than large batches, for this many updates.
-  private static final int FAILOVER_BUDGET_DIVISOR = 12;
+  /**
+   * After a failover, a short round trip matters more than large batches, for this many updates.
+   */
   private static final int FAILOVER_UPDATE_COUNT = 10;
 
   /** If most commits take longer, the slower ones start recoveries, which add to the overload. */
@@ -30,10 +35,13 @@ final class WindowSizer {
   /** The weight of one update in the smoothed values. */
   private static final double UPDATE_WEIGHT = 0.25;
 
+  /** A smaller cluster has the windows of one with this many nodes. */
+  private static final int MIN_NODE_COUNT = 3;
+
   private final long budgetBytes;
+  private int nodeCount = MIN_NODE_COUNT;
   private double utilization;
   private double bytesPerNano;
-  private boolean isBusy;
 
   /** What keeps most commits within {@link #MAX_LATENCY_NANOS}. */
   private long maxWindowBytes;
@@ -60,30 +68,22 @@ final class WindowSizer {
     slowCountExcess += latencyNanos > MAX_LATENCY_NANOS ? 1 : -1;
   }
 
-  /** Makes the loop count as busy, until its utilization shows that it is not. */
-  void markBusy() {
-    utilization = 1;
-    isBusy = true;
-  }
-
   void recordFailover() {
     failoverUpdateCount = FAILOVER_UPDATE_COUNT;
-    markBusy();
   }
 
-  /** Returns whether an overload has begun that the smoothed utilization does not show yet. */
-  boolean isOverloadStarting(long usedBytes, NodeLoop loop) {
-    return !isBusy && usedBytes > getBusyWindowBytes() && loop.getUtilization() >= BUSY_UTILIZATION;
-  }
-
-  /** Returns the sum of the windows. */
   long getWindowBytes() {
-    return isBusy ? Math.min(maxWindowBytes, getBusyWindowBytes()) : maxWindowBytes;
+    long floorBytes = budgetBytes / FLOOR_DIVISOR;
+    if (failoverUpdateCount > 0) {
+      // The floor falls by the share of the exchanges that have a partition on one node.
+      floorBytes = floorBytes * (nodeCount - 2) / nodeCount;
+    }
+    return Math.min(maxWindowBytes, Math.max(floorBytes, coveredBytes));
   }
 
-  void updateWindow(double loopUtilization, int nodeCount, long nowNanos) {
+  void updateWindow(double loopUtilization, int clusterNodeCount, long nowNanos) {
+    nodeCount = Math.max(MIN_NODE_COUNT, clusterNodeCount);
     utilization += UPDATE_WEIGHT * (loopUtilization - utilization);
-    isBusy = utilization >= (isBusy ? IDLE_UTILIZATION : BUSY_UTILIZATION);
     double latestRate = (double) committedBytes / Math.max(1, nowNanos - startNanos);
     bytesPerNano += UPDATE_WEIGHT * (latestRate - bytesPerNano);
     if (slowCountExcess > 0) {
@@ -94,22 +94,22 @@ final class WindowSizer {
       maxWindowBytes += maxWindowBytes / 8;
     }
     // All gateways' minimums can wait at one leader, so their sum does not grow with the cluster.
-    long minBytes =
-        Math.max(InFlightLimit.MIN_LIMIT_BYTES, 3 * budgetBytes / 8 / Math.max(3, nodeCount));
+    long minBytes = Math.max(InFlightLimit.MIN_LIMIT_BYTES, 3 * budgetBytes / 8 / nodeCount);
     maxWindowBytes = Math.min(budgetBytes, Math.max(minBytes, maxWindowBytes));
-    coveredBytes = getCoveredBytes(BUSY_COVERED_NANOS, BUSY_LATENCY_FACTOR);
+    coveredBytes = getCoveredBytes(COVERED_NANOS, getLatencyFactor());
     failoverUpdateCount = Math.max(0, failoverUpdateCount - 1);
     startNanos = nowNanos;
     committedBytes = 0;
     slowCountExcess = 0;
   }
 
-  private long getBusyWindowBytes() {
-    int divisor = failoverUpdateCount > 0 ? FAILOVER_BUDGET_DIVISOR : BUSY_BUDGET_DIVISOR;
-    return Math.max(budgetBytes / divisor, coveredBytes);
+  private double getLatencyFactor() {
+    double fullShare = (utilization - IDLE_UTILIZATION) / (FULL_UTILIZATION - IDLE_UTILIZATION);
+    return IDLE_LATENCY_FACTOR
+        - (IDLE_LATENCY_FACTOR - FULL_LATENCY_FACTOR) * Math.clamp(fullShare, 0, 1);
   }
 
-  private long getCoveredBytes(long minNanos, int latencyFactor) {
+  private long getCoveredBytes(long minNanos, double latencyFactor) {
     return (long) (bytesPerNano * Math.max(minNanos, latencyFactor * lowestLatencyNanos));
   }
 }

@@ -143,10 +143,7 @@ final class ClientConnection implements ConnectionHandler {
       onFrameWithoutCluster(frameType);
     } else {
       switch (frameType) {
-        case FrameType.COMMIT -> {
-          commits.onCommit(body);
-          gateway.onCommitReceived();
-        }
+        case FrameType.COMMIT -> commits.onCommit(body);
         case FrameType.FINISHED -> commits.onFinished(body);
         case FrameType.FOLLOW_OPEN -> follows.onOpen(body);
         case FrameType.FOLLOW_CREDIT -> follows.onCredit(body);

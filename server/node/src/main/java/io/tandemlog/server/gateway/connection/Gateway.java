@@ -37,6 +37,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -250,18 +251,8 @@ public final class Gateway {
     }
   }
 
-  void onCommitReceived() {
-    if (budget.detectOverload(loop)) {
-      updateWindows();
-    }
-  }
-
   private void expectBacklog() {
     budget.expectBacklog();
-    updateWindows();
-  }
-
-  private void updateWindows() {
     for (ClientConnection client : clients.values()) {
       if (client.commits != null) {
         client.commits.updateWindow(loop.getNanos());
@@ -294,11 +285,14 @@ public final class Gateway {
     if (services != null) {
       services.commits().scheduler().onTick();
     }
+    LongSummaryStatistics peakBytes = new LongSummaryStatistics();
+    for (ClientConnection client : current) {
+      if (client.commits != null && client.commits.isActive(nowNanos)) {
+        peakBytes.accept(client.commits.takePeakBytes());
+      }
+    }
     budget.updateShares(
-        (int)
-            current.stream()
-                .filter(client -> client.commits != null && client.commits.isActive(nowNanos))
-                .count(),
+        peakBytes,
         loop.getUtilization(),
         services == null ? 1 : services.context().cluster().getNodeCount(),
         nowNanos);

@@ -3,6 +3,7 @@ package io.tandemlog.server.gateway.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CommitBudgetTest {
@@ -10,26 +11,26 @@ class CommitBudgetTest {
   private static final int COMMIT_BYTES = 2000;
 
   private final CommitBudget budget = new CommitBudget(BUDGET_BYTES, 0);
+  private int nodeCount = 1000;
   private long nowNanos;
 
   @Test
   void overloadedLargeClusterAdmitsOnlyWhatItCompletesBeforeRecoveriesStart() {
     assertThat(runTicks(0, 10, 5, 3000)).isBetween(35L * COMMIT_BYTES, 40L * COMMIT_BYTES);
     runTicks(0, 10, 5);
-    assertThat(runTicks(0, 10, 5)).isEqualTo(BUDGET_BYTES);
+    assertThat(runTicks(0, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
   }
 
   @Test
-  void onlyABusyLoopKeepsABacklogInItsClients() {
-    assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
+  void loopKeepsABacklogInItsClientsWhateverItsUtilization() {
+    assertThat(runTicks(0.1, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
     assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
-    assertThat(runTicks(0.65, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
     assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 4 + 1000);
-    assertThat(runTicks(0.5, 10, 5)).isEqualTo(BUDGET_BYTES);
   }
 
   @Test
-  void failoverShrinksTheWindowsAtOnceAndOnlyBriefly() {
+  void failoverShrinksTheWindowsOfASmallClusterAtOnceAndOnlyBriefly() {
+    nodeCount = 3;
     runTicks(0.5, 10, 5);
     budget.expectBacklog();
     assertThat(budget.getWindowBytes(0)).isEqualTo(BUDGET_BYTES / 12);
@@ -37,9 +38,33 @@ class CommitBudgetTest {
   }
 
   @Test
-  void windowOfABusyLoopCoversItsRateAndADistance() {
+  void failoverHardlyShrinksTheWindowsOfALargeCluster() {
+    nodeCount = 48;
+    runTicks(0.5, 10, 5);
+    budget.expectBacklog();
+    assertThat(budget.getWindowBytes(0)).isGreaterThan(BUDGET_BYTES / 5);
+  }
+
+  @Test
+  void windowCoversTheRateAndADistance() {
     assertThat(runTicks(0.9, 2000, 5)).isBetween(850L * COMMIT_BYTES, 900L * COMMIT_BYTES);
     assertThat(runTicks(0.9, 2000, 100)).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void onlyALoopWithSpareTimeCoversAMeanLatencyFarAboveTheLowest() {
+    long inFlightBytes = 1600L * COMMIT_BYTES;
+    assertThat(runTicks(0.4, 1000, 40, 160)).isGreaterThan(inFlightBytes);
+    assertThat(runTicks(0.95, 1000, 40, 160)).isLessThan(inFlightBytes * 2 / 3);
+  }
+
+  @Test
+  void connectionsThatFillTheirWindowsGetWhatLightOnesLeave() {
+    budget.updateShares(LongStream.of(1000, 1000, 1000).summaryStatistics(), 0, 3, 0);
+    assertThat(budget.getWindowBytes(0)).isEqualTo(BUDGET_BYTES / 12);
+
+    budget.updateShares(LongStream.of(1000, 0, 0).summaryStatistics(), 0, 3, 0);
+    assertThat(budget.getWindowBytes(0)).isEqualTo(BUDGET_BYTES / 4);
   }
 
   @Test
@@ -75,7 +100,8 @@ class CommitBudgetTest {
                 index, 0, COMMIT_BYTES, false, false, false, new int[1], sentNanos, sentNanos),
             nowNanos);
       }
-      budget.updateShares(1, utilization, 1000, nowNanos);
+      budget.updateShares(
+          LongStream.of(COMMIT_BYTES).summaryStatistics(), utilization, nodeCount, nowNanos);
     }
     return budget.getWindowBytes(0);
   }
@@ -83,7 +109,7 @@ class CommitBudgetTest {
   @Test
   void smallestWindowsOfManyConnectionsDoNotExceedTheBudget() {
     int connectionCount = 5000;
-    budget.updateShares(connectionCount, 0, 3, 0);
+    budget.updateShares(LongStream.of(new long[connectionCount]).summaryStatistics(), 0, 3, 0);
 
     for (long used = 0; used < budget.getWindowBytes(0); used += COMMIT_BYTES) {
       for (int index = 0; index < connectionCount; index++) {
