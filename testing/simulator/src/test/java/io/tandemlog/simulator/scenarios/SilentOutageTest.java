@@ -27,8 +27,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 @EnabledIfSystemProperty(named = "outage.seed", matches = "\\d+")
 class SilentOutageTest {
   private static final int NODE_COUNT = 48;
-  private static final int AGENT_COUNT = 300_000;
-  private static final int EXCHANGES_PER_MILLISECOND = 150;
+  private static final int EXCHANGES_PER_SECOND = 150_000;
   private static final int WARM_UP_MILLIS = 6000;
   private static final int OUTAGE_MILLIS = 4000;
 
@@ -37,13 +36,15 @@ class SilentOutageTest {
 
   private final int seed = Integer.getInteger("outage.seed");
   private final Random random = new Random(seed);
-  private final Scenario scenario = new Scenario(seed, createSettings());
-  private final double[] senderWeights = sumZipfWeights(0.5);
-  private final double[] receiverWeights = sumZipfWeights(0.9);
-  private final List<Integer> receiversByRank =
-      new ArrayList<>(IntStream.range(0, AGENT_COUNT).boxed().toList());
-  private final List<TandemClient> clients =
-      IntStream.range(0, NODE_COUNT).mapToObj(_ -> scenario.connectClient()).toList();
+  private final Scenario scenario =
+      new Scenario(
+          seed,
+          PeakLoad.createSettings(
+              NODE_COUNT,
+              /* syncDelayNanos= */ 2 * MILLISECOND,
+              /* wakeDelayNanos= */ 700 * MICROSECOND,
+              /* networkDelayNanos= */ 1200 * MICROSECOND));
+  private final PeakLoad load = new PeakLoad(scenario, seed, random, NODE_COUNT);
   private final BitSet lostAgents = new BitSet();
   private final BitSet affectedSenders = new BitSet();
   private int unaffectedCount;
@@ -51,7 +52,6 @@ class SilentOutageTest {
 
   @Test
   void nineInTenUnaffectedExchangesAreOnTime() {
-    Collections.shuffle(receiversByRank, random);
     int partitionId = scenario.cluster.pickPartitionId(random);
     List<SimulatedNode> silentNodes =
         scenario.cluster.getNodes().stream()
@@ -59,8 +59,8 @@ class SilentOutageTest {
             .limit(2)
             .toList();
     runLoad(WARM_UP_MILLIS - NOTICE_MILLIS);
-    for (int agent = 0; agent < AGENT_COUNT; agent++) {
-      int agentPartitionId = scenario.cluster.getPartitionId(formatStream(agent));
+    for (int agent = 0; agent < PeakLoad.AGENT_COUNT; agent++) {
+      int agentPartitionId = scenario.cluster.getPartitionId(load.formatStream(agent));
       lostAgents.set(
           agent, silentNodes.stream().allMatch(node -> hasReplica(node, agentPartitionId)));
     }
@@ -77,14 +77,7 @@ class SilentOutageTest {
   }
 
   private void runLoad(int durationMillis) {
-    for (int index = 0; index < durationMillis * EXCHANGES_PER_MILLISECOND; index++) {
-      int sender = drawRank(senderWeights);
-      int receiver = receiversByRank.get(drawRank(receiverWeights));
-      if (sender != receiver) {
-        submitExchange(sender, receiver);
-      }
-      scenario.runFor(MILLISECOND / EXCHANGES_PER_MILLISECOND);
-    }
+    load.submitExchanges(durationMillis, EXCHANGES_PER_SECOND, this::submitExchange);
   }
 
   private void submitExchange(int sender, int receiver) {
@@ -95,51 +88,14 @@ class SilentOutageTest {
     unaffectedCount += isUnaffected ? 1 : 0;
     long dueNanos = scenario.getNanos() + 100 * MILLISECOND;
     Transaction exchange =
-        Scenario.appendToAll("x", formatStream(sender), formatStream(receiver)).build();
+        Scenario.appendToAll("x", load.formatStream(sender), load.formatStream(receiver)).build();
     var _ =
-        clients
-            .get(sender % clients.size())
+        load.getClient(sender)
             .commit(exchange)
             .thenRun(() -> onTimeCount += isUnaffected && scenario.getNanos() <= dueNanos ? 1 : 0);
   }
 
-  private String formatStream(int agent) {
-    return "agent-" + seed + "-" + agent;
-  }
-
-  private int drawRank(double[] weightSums) {
-    int index = Arrays.binarySearch(weightSums, random.nextDouble(weightSums[AGENT_COUNT - 1]));
-    return index < 0 ? -1 - index : index;
-  }
-
-  private static double[] sumZipfWeights(double exponent) {
-    double[] sums = new double[AGENT_COUNT];
-    Arrays.setAll(sums, index -> Math.pow(index + 1, -exponent));
-    for (int index = 1; index < AGENT_COUNT; index++) {
-      sums[index] += sums[index - 1];
-    }
-    return sums;
-  }
-
   private static boolean hasReplica(SimulatedNode node, int partitionId) {
     return node.getReplicaStatuses().stream().anyMatch(status -> status.groupId() == partitionId);
-  }
-
-  private static ClusterSettings createSettings() {
-    ClusterSettings defaults = ClusterSettings.createDefault(NODE_COUNT, 2 * NODE_COUNT);
-    return new ClusterSettings(
-        NODE_COUNT,
-        defaults.replicaCount(),
-        defaults.partitionCount(),
-        /* loopCount= */ 1,
-        /* zoneCount= */ 3,
-        /* syncDelayNanos= */ 2 * MILLISECOND,
-        /* wakeDelayNanos= */ 700 * MICROSECOND,
-        new NetworkSettings(1200 * MICROSECOND, 1L << 30, 4 << 20, 2 << 20, 0),
-        defaults.storage().withSizes(4 << 20, 1 << 20),
-        defaults.sessions(),
-        defaults.replication(),
-        DataSettings.createDefault(1L << 30),
-        defaults.control());
   }
 }
