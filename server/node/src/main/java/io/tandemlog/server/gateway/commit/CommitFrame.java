@@ -279,7 +279,8 @@ public final class CommitFrame {
    * Lets the side with the busier stream vote last, because that side can abort alone if the other
    * one fails. See {@code journal/decisions/last-voter.md}.
    *
-   * @param hasTwoPredecessors whether a participant that votes last would make a long chain serial
+   * @param hasTwoPredecessors whether a participant that votes last would make a long chain serial,
+   *     unless the coordinator can release it
    */
   void selectLastVoter(
       GatewayCommit commit, boolean hasTwoPredecessors, CommitScheduler scheduler) {
@@ -299,17 +300,9 @@ public final class CommitFrame {
     } else if (previousDistance == 0) {
       isCoordinatorLast = isCoordinatorBusier;
     } else {
-      isCoordinatorLast = hasTwoPredecessors || !isParticipantBusier;
+      isCoordinatorLast =
+          !isParticipantBusier || (hasTwoPredecessors && !cluster.canReleaseParticipants());
     }
-  }
-
-  /** Returns the count of the only participant's inbox if that should vote last, or else 0. */
-  int getBusyInboxCount() {
-    if (participantCount != 1) {
-      return 0;
-    }
-    int count = getHighestInboxCount(/* isCoordinator= */ false);
-    return InboxCounts.isBusier(count, getHighestInboxCount(/* isCoordinator= */ true)) ? count : 0;
   }
 
   private int getHighestInboxCount(boolean isCoordinator) {

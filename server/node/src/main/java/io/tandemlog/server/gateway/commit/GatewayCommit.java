@@ -3,7 +3,6 @@ package io.tandemlog.server.gateway.commit;
 /**
  * A transmission that the gateway has accepted and not answered.
  *
- * @param isPipelined whether its chain is too fast to wait for results; see {@link HeldCommits}
  * @param isBulk whether its coordinator's PREPARE was sent on the bulk lane
  * @param partitions the coordinator first
  * @param sentNanos when its PREPAREs were sent, or {@code arrivalNanos} while it is held
@@ -14,20 +13,18 @@ record GatewayCommit(
     int contentDigest,
     int chargedBytes,
     boolean hasPredecessor,
-    boolean isPipelined,
     boolean isBulk,
     int[] partitions,
     long arrivalNanos,
     long sentNanos) {
 
   /** Returns a held transaction as it is sent, now that {@code frame} has it again. */
-  GatewayCommit withRoute(CommitFrame frame, boolean isNowPipelined, long newSentNanos) {
+  GatewayCommit withRoute(CommitFrame frame, long newSentNanos) {
     return new GatewayCommit(
         sequence,
         contentDigest,
         chargedBytes,
         frame.getPreviousSequence() != 0,
-        isNowPipelined,
         isBulk,
         frame.listPartitions(),
         arrivalNanos,
@@ -40,7 +37,6 @@ record GatewayCommit(
         contentDigest,
         chargedBytes,
         hasPredecessor,
-        isPipelined,
         /* isBulk= */ true,
         partitions,
         arrivalNanos,

@@ -20,11 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A coordinator aborts a transaction whose predecessor it does not know. So a successor waits
  * while its predecessor is held, and is refused here if that gets no final result.
  *
- * <p>A participant of a pipelined chain votes first, and is then blocked for as long as the
- * coordinator waits or is unavailable. So a successor waits for its predecessor's result if that
- * has an overdue partition, or if its own inbox is busy. The busier the inbox, the more <em>chain
- * delay</em> it justifies: the sum of the waits of the chain's transactions since it last had none
- * held. A chain that reaches the highest is <em>pipelined</em> until it has none in flight.
+ * <p>A participant that votes first is blocked for as long as the coordinator waits or is
+ * unavailable. So a successor waits for its predecessor's result if that has an overdue partition.
  */
 final class HeldCommits implements CommitScheduler.Sender {
   static final ErrorDetail PREDECESSOR_REFUSED =
@@ -37,10 +34,6 @@ final class HeldCommits implements CommitScheduler.Sender {
   private static final long FAULT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final int MAX_REFUSED_SEQUENCES = 1024;
-
-  private static final long DELAY_NANOS_PER_INBOX_COUNT = TimeUnit.MILLISECONDS.toNanos(3);
-  private static final long MAX_CHAIN_DELAY_NANOS =
-      InboxCounts.MAX_COUNT * DELAY_NANOS_PER_INBOX_COUNT;
 
   private final CommitServices services;
   private final CommitScheduler scheduler;
@@ -100,8 +93,7 @@ final class HeldCommits implements CommitScheduler.Sender {
     @Nullable GatewayCommit findInFlight(long sequence);
 
     /** {@code body} starts after the frame's sequence, and is valid during the call. */
-    void sendHeld(GatewayCommit commit, ByteBuf body, boolean isPipelined)
-        throws InvalidRequestException;
+    void sendHeld(GatewayCommit commit, ByteBuf body) throws InvalidRequestException;
 
     void refuseHeld(GatewayCommit commit, ErrorDetail error);
   }
@@ -116,11 +108,6 @@ final class HeldCommits implements CommitScheduler.Sender {
     /** What it, or its first held predecessor, waited for at its arrival. */
     int awaitedPartition;
 
-    /** The chain delay up to which it waits for its predecessor's result. */
-    long maxDelayNanos;
-
-    long chainDelayNanos;
-    boolean mayBeInDoubt;
     boolean isBacklog;
 
     /**
@@ -174,14 +161,8 @@ final class HeldCommits implements CommitScheduler.Sender {
         previousSequence != 0
             && predecessor == null
             && owner.findInFlight(previousSequence) == null;
-    long maxDelayNanos =
-        previousSequence == 0 || commit.isPipelined()
-            ? 0
-            : frame.getBusyInboxCount() * DELAY_NANOS_PER_INBOX_COUNT;
     boolean isChained =
-        predecessor != null
-            || (!frame.isBacklog()
-                && shouldAwaitResult(previousSequence, mayBeInDoubt, maxDelayNanos));
+        predecessor != null || (!frame.isBacklog() && shouldAwaitResult(previousSequence));
     boolean isPredecessorLimited = predecessor != null && !predecessor.flow.equals(resultFlow);
     boolean isLimited =
         isPredecessorLimited || (stageIndex != CommitScheduler.NO_STAGE && !isPredecessorAnswered);
@@ -207,12 +188,10 @@ final class HeldCommits implements CommitScheduler.Sender {
             previousSequence,
             copy.writeBytes(body, startIndex, length));
     held.awaitedPartition = awaitedPartition;
-    held.mayBeInDoubt = mayBeInDoubt;
     held.isBacklog = frame.isBacklog();
-    held.maxDelayNanos = maxDelayNanos;
     addHeld(held);
     if (predecessor == null) {
-      queueOrAwaitResult(held, commit.isPipelined() ? MAX_CHAIN_DELAY_NANOS : 0, stageIndex);
+      queueOrAwaitResult(held, stageIndex);
     }
     return true;
   }
@@ -227,11 +206,6 @@ final class HeldCommits implements CommitScheduler.Sender {
       onRefused(sequence);
     } else if (first != null && first.awaitsResult) {
       first.awaitsResult = false;
-      for (Held held = first;
-          held != null && first.chainDelayNanos < MAX_CHAIN_DELAY_NANOS;
-          held = heldByPredecessor.get(held.ticket.commit.sequence())) {
-        first.chainDelayNanos += scheduler.getLatencyNanos();
-      }
       scheduler.addTicket(first.ticket, /* stageIndex= */ 0);
     }
   }
@@ -249,8 +223,7 @@ final class HeldCommits implements CommitScheduler.Sender {
   }
 
   /** Continues with {@code held}, whose predecessor is not held. */
-  private void queueOrAwaitResult(Held held, long chainDelayNanos, int stageIndex) {
-    held.chainDelayNanos = chainDelayNanos;
+  private void queueOrAwaitResult(Held held, int stageIndex) {
     held.awaitsResult = shouldAwaitResult(held);
     if (held.awaitsResult) {
       services.context().counters().increment("commit.held_for_predecessor");
@@ -261,34 +234,27 @@ final class HeldCommits implements CommitScheduler.Sender {
 
   private boolean shouldAwaitResult(Held held) {
     // A client sizes its backlog's window by the latency, and would take the wait for a queue.
-    return !held.isBacklog
-        && shouldAwaitResult(
-            held.previousSequence, held.mayBeInDoubt, held.maxDelayNanos - held.chainDelayNanos);
+    return !held.isBacklog && shouldAwaitResult(held.previousSequence);
   }
 
-  /** {@code allowedNanos} is how much more chain delay the successor's inbox justifies. */
-  private boolean shouldAwaitResult(
-      long previousSequence, boolean mayBeInDoubt, long allowedNanos) {
+  private boolean shouldAwaitResult(long previousSequence) {
     GatewayCommit predecessor = owner.findInFlight(previousSequence);
     if (predecessor == null || !services.context().cluster().canHavePartialOutage()) {
       return false;
     }
-    // The transactions in flight may wait for a retransmission, so a busy inbox does not delay it.
-    return (!mayBeInDoubt && allowedNanos > scheduler.getLatencyNanos())
-        || scheduler.hasOverduePartition(predecessor)
+    return scheduler.hasOverduePartition(predecessor)
         || (services.context().loop().getNanos() - faultEndNanos < 0
             && scheduler.hasUntestedPartition(predecessor));
   }
 
   @Override
   public void sendCommit(GatewayCommit commit) {
-    long chainDelayNanos = requireNonNull(findHeld(commit.sequence())).chainDelayNanos;
     ByteBuf body = removeHeld(commit.sequence());
     try {
-      owner.sendHeld(commit, body, chainDelayNanos >= MAX_CHAIN_DELAY_NANOS);
+      owner.sendHeld(commit, body);
       Held successor = heldByPredecessor.get(commit.sequence());
       if (successor != null) {
-        queueOrAwaitResult(successor, chainDelayNanos, /* stageIndex= */ 0);
+        queueOrAwaitResult(successor, /* stageIndex= */ 0);
       }
     } catch (InvalidRequestException e) {
       owner.refuseHeld(commit, e.getError());
@@ -336,7 +302,7 @@ final class HeldCommits implements CommitScheduler.Sender {
     hasRefusalSinceTick = false;
     for (Held held : resultFlow.heldBySequence.values()) {
       if (held.awaitsResult && !shouldAwaitResult(held)) {
-        queueOrAwaitResult(held, held.chainDelayNanos, /* stageIndex= */ 0);
+        queueOrAwaitResult(held, /* stageIndex= */ 0);
       }
     }
     newFlow.decayCounts();

@@ -5,7 +5,7 @@ package io.tandemlog.server.gateway.commit;
  * recent writes to the stream whose sender differs from that of the previous write.
  */
 final class InboxCounts {
-  static final int MAX_COUNT = Byte.MAX_VALUE;
+  private static final int MAX_COUNT = Byte.MAX_VALUE;
 
   /** Streams share a count by their hashes. All counts are halved after as many writes. */
   private static final int SLOT_COUNT = 1 << 14;

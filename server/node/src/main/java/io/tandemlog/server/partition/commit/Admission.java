@@ -54,6 +54,7 @@ final class Admission {
   private final StreamCache streams;
   private final KeyChecker keys;
   private final AttemptDriver driver;
+  private final CommitMessages messages;
   private final DeferredTask resumeTask;
 
   /** Held candidates to examine again. With a queue, a long chain needs no recursion. */
@@ -76,6 +77,9 @@ final class Admission {
     KeyChecker.@Nullable Lookup keyLookup;
     int loadCount;
     boolean awaitsVote;
+
+    /** Null unless it is held for a predecessor, in a cluster that releases participants. */
+    @Nullable HeldChain chain;
 
     /** Whether it is held for the PREPARE of {@code predecessor}, and not yet for its outcome. */
     boolean awaitsResend;
@@ -113,7 +117,8 @@ final class Admission {
     }
   }
 
-  Admission(Overlay overlay, KeyChecker keys, AttemptDriver driver) {
+  Admission(Overlay overlay, KeyChecker keys, AttemptDriver driver, CommitMessages messages) {
+    this.messages = messages;
     this.overlay = overlay;
     this.keys = keys;
     this.driver = driver;
@@ -310,12 +315,22 @@ final class Admission {
       streams.pinForWrite(write.stream);
     }
     if (candidate.isPredecessorUndecided()) {
+      addToChain(candidate);
       awaitPredecessor(candidate);
     } else if (candidate.isVoteMissing()) {
       overlay.countEvent("commit.held_for_late_vote");
       long transferNanos = Prepare.getTransferNanos(attempt.getPrepare().peerBytes);
       overlay.timeouts.setDeadline(
           attempt, overlay.getNanos() + Timeouts.MAX_RECOVERY_NANOS + transferNanos);
+    }
+  }
+
+  private void addToChain(Candidate candidate) {
+    if (context.cluster().canReleaseParticipants()) {
+      Candidate previous = requireNonNull(candidate.predecessor).candidate;
+      candidate.chain =
+          previous == null || previous.chain == null ? new HeldChain() : previous.chain;
+      candidate.chain.addAttempt(candidate.attempt);
     }
   }
 
@@ -381,6 +396,9 @@ final class Admission {
     }
     AbortReason reason = findAbortReason(candidate);
     if (reason == null) {
+      if (candidate.chain != null) {
+        candidate.chain.releaseParticipants(messages);
+      }
       driver.logPrepare(
           attempt, overlay.clock.takeProposal(candidate.seenTimestamp), candidate.payload);
       if (candidate.awaitsVote && attempt.isDecided() && !attempt.isAborted()) {

@@ -154,6 +154,11 @@ final class Attempt extends TransactionId {
     return !isInherited && (prepareFlags & Prepare.VOTES_LAST_FLAG) != 0;
   }
 
+  /** It must have sent no vote. */
+  void setLastVoter() {
+    prepareFlags |= Prepare.VOTES_LAST_FLAG;
+  }
+
   void clearLastVoter() {
     prepareFlags &= ~Prepare.VOTES_LAST_FLAG;
   }
