@@ -35,6 +35,13 @@ public class StreamName {
     return (int) Names.hashName(input.getArray(), input.skipBytes(length), length);
   }
 
+  /** Like {@link #readHash(ArrayReader)}. It overwrites {@code buffer}, which must fit the name. */
+  public static int readHash(ByteBuf input, byte[] buffer) {
+    int length = Wire.readLength(input);
+    input.readBytes(buffer, 0, length);
+    return (int) Names.hashName(buffer, 0, length);
+  }
+
   public final void writeName(ByteBuf output) {
     Wire.writeBytes(output, bytes);
   }

@@ -105,8 +105,8 @@ final class PartitionSubscriptions {
     return subscriptions.isEmpty();
   }
 
-  void warmLookup(StreamName name, CacheWarmer warmer) {
-    subscriptions.warmLookup(name.hashCode(), warmer);
+  void warmLookup(int nameHash, CacheWarmer warmer) {
+    warmer.addLookup(subscriptions, nameHash);
   }
 
   /** Adds a subscription. The caller links a follow to it, and queues it, in the same task. */

@@ -216,8 +216,7 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
   }
 
   @Override
-  public void addReferences(CacheWarmer warmer) {
-    warmer.addLeaf(getBytes());
-    warmer.addLeaf(firstFollow);
+  public long loadReferences() {
+    return getBytes().length + (firstFollow == null ? 0 : firstFollow.id + firstFollow.byteCredit);
   }
 }
