@@ -65,7 +65,7 @@ public record MemoryPlan(long heapBytes) {
   }
 
   public long getReusedBufferBytes() {
-    return Math.min(heapBytes / 128, 28 << 20);
+    return Math.min(heapBytes / 128, 36 << 20);
   }
 
   public long getKeyFilterBytes() {

@@ -25,6 +25,13 @@ public interface Messenger {
    */
   ByteBuf begin(int nodeId, Lane lane, MessageId id, int target);
 
+  /**
+   * Like the above, for a body of about {@code expectedBytes}, so that its buffer need not grow.
+   */
+  default ByteBuf begin(int nodeId, Lane lane, MessageId id, int target, int expectedBytes) {
+    return begin(nodeId, lane, id, target);
+  }
+
   default ByteBuf begin(int nodeId, int target, MessageType<?> type) {
     return begin(nodeId, type.getLane(), type.getId(), target);
   }

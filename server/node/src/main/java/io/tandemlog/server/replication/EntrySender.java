@@ -244,7 +244,8 @@ final class EntrySender {
     EntryLocations locations = state.entries.locations;
     long startIndex = follower.getNextIndex();
     long endIndex = locations.findBatchEnd(startIndex, host.settings.chunkBytes());
-    ByteBuf output = beginAppend();
+    long byteCount = locations.sumLengths(startIndex, endIndex);
+    ByteBuf output = beginAppend(Math.toIntExact(byteCount));
     for (long index = startIndex; index < endIndex; index++) {
       Wire.writeVarint(output, locations.getLength(index));
       Wire.reserveBytes(output, locations.getLength(index));
@@ -253,10 +254,7 @@ final class EntrySender {
         return false;
       }
     }
-    endAppend(
-        (int) (endIndex - startIndex),
-        locations.sumLengths(startIndex, endIndex),
-        locations.getPosition(startIndex));
+    endAppend((int) (endIndex - startIndex), byteCount, locations.getPosition(startIndex));
     return true;
   }
 
@@ -291,7 +289,7 @@ final class EntrySender {
     long position = batch.locations.getPosition(follower.getNextIndex());
     int entryCount = EntryReader.countEntries(entries);
     int byteCount = entries.readableBytes();
-    Wire.reserveBytes(beginAppend(), byteCount).writeBytes(entries);
+    beginAppend(byteCount).writeBytes(entries);
     endAppend(entryCount, byteCount, position);
     batch.markSent();
     return true;
@@ -333,13 +331,14 @@ final class EntrySender {
     member.scheduleUpdate();
   }
 
-  private ByteBuf beginAppend() {
+  private ByteBuf beginAppend(int entryBytes) {
     return RaftEnvelope.begin(
         host.messenger,
         follower.getMemberId(),
         lane,
         state.groupId,
-        member.raft.createAppend(follower));
+        member.raft.createAppend(follower),
+        entryBytes);
   }
 
   private void endAppend(int entryCount, long byteCount, long position) {

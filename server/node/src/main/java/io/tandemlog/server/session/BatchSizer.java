@@ -7,9 +7,22 @@ final class BatchSizer {
   private static final int MIN_BATCH_BYTES = 512;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
+  private static final int MIN_RESERVED_BYTES = 8 << 10;
+
+  /** Covers a message's header, and the error of its expected size. */
+  private static final int SPARE_BYTES = 2 << 10;
+
   private int largeMessageBytes;
   private int iterationBytes;
   private int expectedIterationBytes;
+
+  /**
+   * Returns the capacity to add for one message of {@code expectedBytes}, or 0 to leave it to the
+   * prediction. A large message that is predicted would enlarge the many batches that lack one.
+   */
+  static int computeReservedBytes(int expectedBytes) {
+    return expectedBytes < MIN_RESERVED_BYTES ? 0 : expectedBytes + SPARE_BYTES;
+  }
 
   /** Returns whether a message is likely to fit {@code buffer}: growing it would copy it. */
   boolean hasCapacity(ByteBuf buffer) {

@@ -44,6 +44,9 @@ final class LoopMessenger implements Messenger {
   private ByteBuf startedBuffer = Unpooled.EMPTY_BUFFER;
   private int startedIndex;
 
+  /** What the started message's batch has beside the bytes that its sizer predicts. */
+  private int reservedBytes;
+
   /** The sum over this loop's outboxes. */
   private final UndeliveredBytes undelivered = new UndeliveredBytes();
 
@@ -56,6 +59,11 @@ final class LoopMessenger implements Messenger {
 
   @Override
   public ByteBuf begin(int nodeId, Lane lane, MessageId id, int target) {
+    return begin(nodeId, lane, id, target, /* expectedBytes= */ 0);
+  }
+
+  @Override
+  public ByteBuf begin(int nodeId, Lane lane, MessageId id, int target, int expectedBytes) {
     if (startedOutbox != null || nodeId <= 0) {
       throw new IllegalStateException(
           "cannot begin a message of type "
@@ -75,6 +83,7 @@ final class LoopMessenger implements Messenger {
       startedIndex = startedBuffer.writerIndex();
       return startedBuffer;
     }
+    reservedBytes = BatchSizer.computeReservedBytes(expectedBytes);
     Batch batch = prepareBatch(outbox);
     batch.urgency = batch.urgency.selectMoreUrgent(Urgency.classifyMessage(lane, id));
     startedBuffer = batch.messages;
@@ -97,7 +106,7 @@ final class LoopMessenger implements Messenger {
       return;
     }
     startedBuffer.setInt(startedIndex, bodyBytes);
-    outbox.sizer.recordMessage(messageBytes);
+    outbox.sizer.recordMessage(Math.max(0, messageBytes - reservedBytes));
     outbox.unsentBytes += messageBytes;
     if (messageBytes > shard.layer.settings.laneWindowBytes()) {
       requireNonNull(outbox.openBatch).largeMessageBytes = messageBytes;
@@ -231,12 +240,14 @@ final class LoopMessenger implements Messenger {
 
   private Batch prepareBatch(Outbox outbox) {
     Batch batch = outbox.openBatch;
-    if (batch == null || !outbox.sizer.hasCapacity(batch.messages)) {
+    if (batch == null
+        || !outbox.sizer.hasCapacity(batch.messages)
+        || !batch.messages.isWritable(reservedBytes)) {
       batch =
           new Batch(
               outbox,
               shard.layer.getOwningShard(outbox.nodeId),
-              shard.loop.getAllocator().buffer(outbox.sizer.estimateBatchBytes()));
+              shard.loop.getAllocator().buffer(reservedBytes + outbox.sizer.estimateBatchBytes()));
       outbox.openBatch = batch;
       if (batches.isEmpty()) {
         shard.loop.deferSend(sendTask);

@@ -177,9 +177,14 @@ final class SessionCluster {
 
     /** Returns the event index of the send. */
     long sendOnLoop(int loopIndex, int destinationId, Lane lane, int target, int payloadBytes) {
-      long sendIndex = nextEventIndex();
       Messenger messenger = sessions.getMessenger(loopIndex);
       ByteBuf body = messenger.begin(destinationId, lane, MESSAGE_TYPE.getId(), target);
+      return finishMessage(messenger, body, lane, payloadBytes);
+    }
+
+    /** Writes the {@code body} of a message that has begun, and returns its event index. */
+    long finishMessage(Messenger messenger, ByteBuf body, Lane lane, int payloadBytes) {
+      long sendIndex = nextEventIndex();
       body.writeLong(sendIndex).writeLong(scheduler.getNanos());
       Wire.writeString(body, lane.name());
       body.writeBytes(createPayload(sendIndex, payloadBytes));

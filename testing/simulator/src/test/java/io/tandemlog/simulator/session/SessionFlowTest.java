@@ -7,9 +7,12 @@ import static io.tandemlog.simulator.runtime.Scheduler.MICROSECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.CycleSettings;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.session.SessionSettings;
 import io.tandemlog.simulator.runtime.NetworkSettings;
 import io.tandemlog.simulator.session.SessionCluster.Message;
@@ -42,6 +45,36 @@ class SessionFlowTest {
 
     assertThat(receiver.messages.removeLast().payloadBytes()).isEqualTo(20 << 20);
     assertThat(receiver.messages).allMatch(message -> message.latencyNanos() < 15 * MILLISECOND);
+  }
+
+  @Test
+  void messageOfAnExpectedSizeFitsItsBufferAndEnlargesNoOther() {
+    int payloadBytes = 100_000;
+    SessionCluster cluster = new SessionCluster(1, 2);
+    TestNode sender = cluster.startNode(1, 1);
+    TestNode receiver = cluster.startNode(2, 1);
+    Messenger messenger = sender.sessions.getMessenger(0);
+    int target = MessageTargets.ofLoop(0);
+    List<Integer> capacities = new ArrayList<>();
+    for (int expectedBytes : new int[] {payloadBytes, 0}) {
+      sender
+          .process
+          .getLoop(0)
+          .execute(
+              () -> {
+                sender.sendOnLoop(0, 2, COMMIT, target, 10);
+                ByteBuf body = messenger.begin(2, COMMIT, MessageId.PREPARE, target, expectedBytes);
+                capacities.add(body.writableBytes());
+                sender.finishMessage(messenger, body, COMMIT, expectedBytes);
+              });
+      cluster.runForMillis(1000);
+    }
+
+    assertThat(receiver.messages)
+        .extracting(Message::payloadBytes)
+        .containsExactly(10, payloadBytes, 10, 0);
+    assertThat(capacities.getFirst()).isGreaterThan(payloadBytes);
+    assertThat(capacities.getLast()).isLessThan(1000);
   }
 
   @Test

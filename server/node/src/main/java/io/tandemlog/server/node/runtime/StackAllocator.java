@@ -1,5 +1,7 @@
 package io.tandemlog.server.node.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class StackAllocator extends AbstractByteBufAllocator {
 
   private static final int MIN_BUFFER_BYTES = 512;
-  private static final int SIZE_CLASS_COUNT = 7;
+  private static final int SIZE_CLASS_COUNT = 9;
 
   /** A smaller buffer of the pool has too few accesses to pay for a {@link LoopBuffer}. */
   private static final int MIN_WRAPPED_BYTES = 4 << 10;
@@ -102,8 +104,12 @@ final class StackAllocator extends AbstractByteBufAllocator {
         return buffer.reset();
       }
       return uncreatedCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0
-          ? new LoopBuffer(this)
+          ? createBuffer(ByteBuffer.allocateDirect(bufferBytes))
           : null;
+    }
+
+    LoopBuffer createBuffer(ByteBuffer memory) {
+      return new LoopBuffer(StackAllocator.this, memory, this);
     }
 
     void returnBuffer(LoopBuffer buffer) {
@@ -120,26 +126,25 @@ final class StackAllocator extends AbstractByteBufAllocator {
    * inlines the accessors only if one class dominates, so the pool's memory gets this class too.
    */
   private final class LoopBuffer extends UnpooledUnsafeDirectByteBuf {
+    /** Reuses {@link #initialMemory}. Null if {@link #pooledBuffer} owns that memory. */
     private final @Nullable SizeClass sizeClass;
 
-    /** The pool's buffer that has this one's memory until its capacity changes. */
-    private @Nullable ByteBuf initialMemory;
+    private final ByteBuffer initialMemory;
 
-    LoopBuffer(SizeClass sizeClass) {
-      super(StackAllocator.this, sizeClass.bufferBytes, Integer.MAX_VALUE);
+    private @Nullable ByteBuf pooledBuffer;
+
+    private boolean isResized;
+
+    LoopBuffer(ByteBufAllocator owner, ByteBuffer initialMemory, @Nullable SizeClass sizeClass) {
+      super(owner, /* slice= */ false, initialMemory, Integer.MAX_VALUE);
+      this.initialMemory = initialMemory;
       this.sizeClass = sizeClass;
+      clear();
     }
 
-    /** Takes over {@code pooledBuffer}, and is not reused. */
     LoopBuffer(ByteBuf pooledBuffer) {
-      super(
-          pool,
-          /* slice= */ false,
-          pooledBuffer.nioBuffer(0, pooledBuffer.capacity()),
-          Integer.MAX_VALUE);
-      sizeClass = null;
-      initialMemory = pooledBuffer;
-      clear();
+      this(pool, pooledBuffer.nioBuffer(0, pooledBuffer.capacity()), /* sizeClass= */ null);
+      this.pooledBuffer = pooledBuffer;
     }
 
     ByteBuf reset() {
@@ -157,28 +162,31 @@ final class StackAllocator extends AbstractByteBufAllocator {
     public ByteBuf capacity(int newCapacity) {
       if (newCapacity != capacity()) {
         super.capacity(newCapacity);
-        releaseInitialMemory();
+        if (!isResized) {
+          isResized = true;
+          releaseInitialMemory();
+        }
       }
       return this;
     }
 
-    private void releaseInitialMemory() {
-      if (initialMemory != null) {
-        initialMemory.release();
-        initialMemory = null;
-      }
-    }
-
     @Override
     protected void deallocate() {
-      if (sizeClass == null) {
+      if (isResized) {
         super.deallocate();
-        releaseInitialMemory();
-      } else if (capacity() == sizeClass.bufferBytes) {
+      } else if (sizeClass != null) {
         sizeClass.returnBuffer(this);
       } else {
         super.deallocate();
-        sizeClass.uncreatedCount.incrementAndGet();
+        releaseInitialMemory();
+      }
+    }
+
+    private void releaseInitialMemory() {
+      if (sizeClass != null) {
+        sizeClass.returnBuffer(sizeClass.createBuffer(initialMemory.clear()));
+      } else {
+        requireNonNull(pooledBuffer).release();
       }
     }
   }

@@ -39,14 +39,19 @@ public record RaftEnvelope(RaftMessage message, ByteBuf entries, int entryGroupI
           case Heartbeat heartbeat when heartbeat.round() == 0 -> Lane.COMMIT;
           default -> Lane.CONTROL;
         };
-    begin(messenger, nodeId, lane, groupId, message);
+    begin(messenger, nodeId, lane, groupId, message, /* entryBytes= */ 0);
     messenger.end();
   }
 
   /** Starts a message, and returns the buffer for its entries. The caller ends the message. */
   public static ByteBuf begin(
-      Messenger messenger, int nodeId, Lane lane, int groupId, RaftMessage message) {
-    ByteBuf output = messenger.begin(nodeId, lane, TYPE.getId(), groupId);
+      Messenger messenger,
+      int nodeId,
+      Lane lane,
+      int groupId,
+      RaftMessage message,
+      int entryBytes) {
+    ByteBuf output = messenger.begin(nodeId, lane, TYPE.getId(), groupId, entryBytes);
     RaftCodec.writeMessage(output, message);
     return output;
   }

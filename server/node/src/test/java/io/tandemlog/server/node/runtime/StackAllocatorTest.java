@@ -56,10 +56,27 @@ class StackAllocatorTest {
   }
 
   @Test
+  void reusesTheInitialMemoryOfAGrownBuffer() {
+    runOnLoopThread(
+        () -> {
+          ByteBuf grown = allocator.buffer(512).writeLong(1);
+          long initialAddress = grown.memoryAddress();
+          grown.capacity(5000).capacity(512);
+          ByteBuf next = allocator.buffer(512).writeLong(2);
+          assertThat(next.memoryAddress()).isEqualTo(initialAddress);
+          assertThat(next.capacity()).isEqualTo(512);
+          assertThat(grown.readLong()).isEqualTo(1);
+          grown.release();
+          assertThat(pool.metric().usedDirectMemory()).isZero();
+          return next.release();
+        });
+  }
+
+  @Test
   void largeBufferHasTheSameClassAndReturnsItsMemoryToThePool() {
     byte[] bytes = new byte[MAX_BYTES];
     new Random(1).nextBytes(bytes);
-    int capacity = 100_000;
+    int capacity = 200_000;
     ByteBuf small = runOnLoopThread(() -> allocator.buffer(512));
     ByteBuf large = runOnLoopThread(() -> allocator.buffer(capacity));
     assertThat(large).hasSameClassAs(small);
