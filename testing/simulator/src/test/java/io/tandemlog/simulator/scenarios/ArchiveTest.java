@@ -250,6 +250,7 @@ class ArchiveTest extends ArchiveFixture {
     var restore = steps.operator.restoreBackup(backup.manifest().getNumber());
     steps.runUntil(
         (_, request) -> request.getSetRestoreStage() == RestoreStage.RESTORE_STAGE_FINISHED);
+    restored.checkpointNodes();
     restored.runFor(40 * SECOND);
     assertThat(new ArchiveContents(restored.cluster).getLocalRecordCount() == 0)
         .isEqualTo(hasArchive);

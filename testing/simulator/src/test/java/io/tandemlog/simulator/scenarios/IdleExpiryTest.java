@@ -263,6 +263,7 @@ class IdleExpiryTest {
     assertThat(restored.cluster.waitFor(restored.connectClient().stat("job/1")))
         .isEqualTo(expected);
     assertThat(restored.readTexts("job/1")).containsExactly("new");
+    restored.checkpointNodes();
     restored.runFor(15 * SECOND);
     assertThat(restored.readTexts("job/1")).isEmpty();
   }

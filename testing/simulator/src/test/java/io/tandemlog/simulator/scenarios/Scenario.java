@@ -183,6 +183,18 @@ final class Scenario {
     node.start();
   }
 
+  /** Checkpoints all replicas now. Otherwise a partition's turn comes within the interval. */
+  void checkpointNodes() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      CompletableFuture<Boolean> completion = new CompletableFuture<>();
+      var host = node.getNode().getReplicationHost(0);
+      node.getProcess()
+          .getLoop(0)
+          .execute(() -> host.checkpointNode(() -> completion.complete(true)));
+      cluster.waitFor(completion);
+    }
+  }
+
   CommitResult commit(TandemClient client, Transaction.Builder builder) {
     return cluster.waitFor(client.commit(builder.build()));
   }

@@ -420,6 +420,7 @@ class StreamChangesTest extends TwoPartitionFixture {
     cluster.waitFor(client.admin("retention", "{\"prefix\":\"receiver\",\"max_idle_s\":5}"));
     scenario.commit(client, appendToAll("first", receiver, idle).setCursor(receiver, "c", 1));
     scenario.runFor(4 * SECOND);
+    scenario.checkpointNodes();
     scenario.holdMessages(thirdLeader, participant);
     var commit =
         startCommit(

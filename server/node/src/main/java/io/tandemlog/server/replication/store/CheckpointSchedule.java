@@ -11,6 +11,12 @@ import java.util.Arrays;
 public final class CheckpointSchedule {
   static final int SLICE_COUNT = 48;
 
+  /**
+   * Coprime with {@link #SLICE_COUNT}. It spreads a few consecutive group ids over all slices, so
+   * that the partitions of a small cluster are not checkpointed in one burst.
+   */
+  private static final int SLICE_STRIDE = 11;
+
   /** More frequent flushes would shorten a replay, but leave more small files to compact. */
   private static final int SLICES_PER_FLUSH = 16;
 
@@ -42,7 +48,7 @@ public final class CheckpointSchedule {
    */
   public record Round(int firstSlice, int sliceCount, long position, boolean endsWithFlush) {
     public boolean containsGroup(int groupId) {
-      return Math.floorMod(groupId - firstSlice, SLICE_COUNT) < sliceCount;
+      return Math.floorMod((long) groupId * SLICE_STRIDE - firstSlice, SLICE_COUNT) < sliceCount;
     }
   }
 

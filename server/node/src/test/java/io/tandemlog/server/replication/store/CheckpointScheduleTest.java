@@ -1,11 +1,15 @@
 package io.tandemlog.server.replication.store;
 
+import static io.tandemlog.server.replication.store.CheckpointSchedule.SLICE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.server.replication.store.CheckpointSchedule.Round;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointScheduleTest {
   private static final ReplicationSettings SETTINGS = ReplicationSettings.createDefault(8L << 30);
@@ -21,8 +25,7 @@ class CheckpointScheduleTest {
       assertThat(position - durablePosition).isLessThanOrEqualTo(SETTINGS.checkpointBytes());
       Round round = schedule.startRound(position, 0, false);
       assertThat(round.sliceCount()).isEqualTo(1);
-      assertThat(round.containsGroup(turn)).isTrue();
-      assertThat(round.containsGroup(turn + 1)).isFalse();
+      assertThat(IntStream.range(0, SLICE_COUNT).filter(round::containsGroup)).hasSize(1);
       schedule.finishRound(round, position);
       durablePosition = round.endsWithFlush() ? schedule.getReplayPosition() : durablePosition;
     }
@@ -53,9 +56,29 @@ class CheckpointScheduleTest {
       assertThat(position - schedule.getReplayPosition())
           .isLessThanOrEqualTo(SETTINGS.checkpointBytes());
       Round round = schedule.startRound(position, 0, false);
-      assertThat(round.sliceCount()).isEqualTo(CheckpointSchedule.SLICE_COUNT / 3);
+      assertThat(round.sliceCount()).isEqualTo(SLICE_COUNT / 3);
       assertThat(round.endsWithFlush()).isTrue();
       schedule.finishRound(round, position);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 9, 12, 48})
+  void spreadsConsecutiveGroupsOverTheCycle(int groupCount) {
+    int[] turns = new int[groupCount];
+    Arrays.fill(turns, -1);
+    for (int turn = 0; turn < SLICE_COUNT; turn++) {
+      schedule.noteChange(0);
+      Round round = schedule.startRound(schedule.getDuePosition(), 0, false);
+      for (int groupId = 0; groupId < groupCount; groupId++) {
+        turns[groupId] = round.containsGroup(groupId) ? turn : turns[groupId];
+      }
+    }
+
+    Arrays.sort(turns);
+    assertThat(turns[0]).isNotNegative();
+    for (int i = 1; i < groupCount; i++) {
+      assertThat(turns[i] - turns[i - 1]).isGreaterThanOrEqualTo(Math.max(1, 24 / groupCount));
     }
   }
 
