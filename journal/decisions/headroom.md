@@ -36,6 +36,25 @@ One warm cluster of 695038bc switched its intervals every 5 s, at 150,000/s. Eac
 | Three steps, with a doubling delay of each rise | A continuous controller would move the grid all the time, and the table shows a plateau and no optimum to search for. |
 | Each node decides alone | A receiver could ask its peers for longer holds. That needs a new frame, and a starved node sheds its work anyway. |
 
+## What the rule gains by itself
+
+Other machines ran 00494ddc, which has the rule, and switched every 5 s again. Their hosts withheld 7 to 9 cores, three servers had round trips of 12 ms, and the load machines had 8 cores. Each row has three or four slots.
+
+| Shedding of slow nodes | Headroom | p50 | p99 | Each slot's p99 | Servers' cores; all busy cores | Packets per second, thousands |
+|---|---|---|---|---|---|---|
+| On | Always none, as in 0.3.0 | 35.0 | 82 | 73, 85, 84, 77 | 29; 77 | 402 |
+| | **By the rule** | **29.5** | **64** | 56, 64, 72, 63 | 34; 90 | 589 |
+| | Always high | 28.9 | 73 | 68, 85, 77, 61 | 36; 96 | 675 |
+| | That, and clients write every 1 ms | 28.8 | 83 | 96, 93, 65, 65 | 36; 94 | 666 |
+| | That, with a cycle of 1 ms and seals of 2 | 28.7 | 94 | 126, 82, 82 | 33; 88 | 604 |
+| Switched off | Always none | 45.3 | 184 | 161, 194, 119, 254 | 31; 88 | 568 |
+| | By the rule | 44.6 | 170 | 185, 204, 157, 152 | 35; 101 | 739 |
+
+- The rule takes 16% off the median and 22% off the p99, for 17% more CPU. It is as good as the shortest intervals at the median, and better at p99.
+- Clients that write every 1 ms gain 0.4 ms at their hop, and nothing that the total shows. They stay at 2 ms.
+- **Beside starved nodes, no interval matters.** We had guessed that shedding only did harm, after it took 22 nodes out of a healthy cluster. But each busy inbox waits for the slowest node's votes. Fewer working nodes also have fewer links, and so send fewer packets.
+- The second to fifth rows also kept loops on one thread until its CPU time, without its waits, was 85%. Compared alone, that saved 1 core of 35 and no latency. It is not built, because a thread that loses a fifth of its time to the host would never get help.
+
 ## Wrong guess: the loops need a higher priority
 
 With the short cycle, a loop's thread waited in the run queue for 0.3 to 0.5 s per second, although two of four cores were idle. So one run switched the scheduling of the loops and the log's writer every 5 s. The hosts withheld 8 cores by then.
