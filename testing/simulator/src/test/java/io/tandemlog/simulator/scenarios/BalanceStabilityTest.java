@@ -69,7 +69,7 @@ class BalanceStabilityTest {
             loadFactor * countLeaderships(node) / PARTITIONS_PER_NODE * random.nextDouble(0.7, 1.3);
         node.getHost().setLoopUtilization(Math.min(0.95, 0.1 + 0.3 * nodeLoad));
         node.getHost()
-            .setCpuWaitShare(random.nextDouble(0.2) + (starvedNodes.contains(node) ? 0.6 : 0));
+            .setCpuWaitShare(random.nextDouble(0.15) + (starvedNodes.contains(node) ? 0.35 : 0));
         double delayMillis = 0.5 + 1.2 * nodeLoad * nodeLoad * loadFactor;
         scenario.network.setExtraDelay(node.getHost(), (long) (delayMillis * MILLISECOND));
       }

@@ -200,7 +200,7 @@ class SlowNodeTest {
     startCluster(3, 0);
     setUtilization(0.8);
     load.runFor(3 * SECOND);
-    nodes.get(1).getHost().setCpuWaitShare(0.25);
+    nodes.get(1).getHost().setCpuWaitShare(0.3);
     setSlow(nodes.get(1), Cause.LINK, true);
     load.runFor(6 * SECOND);
 
@@ -315,28 +315,28 @@ class SlowNodeTest {
   @Test
   void cpuWaitAloneMovesWorkOnlyIfItLastsAndTheOthersHaveAReserve() {
     startCluster(9, 0);
-    nodes.forEach(node -> node.getHost().setCpuWaitShare(0.1));
+    nodes.forEach(node -> node.getHost().setCpuWaitShare(0.3));
     scenario.runFor(4 * SECOND);
-    nodes.get(1).getHost().setCpuWaitShare(0.55);
+    nodes.get(1).getHost().setCpuWaitShare(0.6);
     scenario.runFor(2 * SECOND);
-    nodes.get(1).getHost().setCpuWaitShare(0.1);
+    nodes.get(1).getHost().setCpuWaitShare(0.3);
     setUtilization(0.7);
     scenario.runFor(3 * SECOND);
     for (int index = 0; index < 8; index += 2) {
-      nodes.get(index).getHost().setCpuWaitShare(0.55);
+      nodes.get(index).getHost().setCpuWaitShare(0.6);
     }
     scenario.runFor(5 * SECOND);
     assertNothingMoved();
 
-    nodes.forEach(node -> node.getHost().setCpuWaitShare(0.1));
+    nodes.forEach(node -> node.getHost().setCpuWaitShare(0.3));
     setUtilization(0.3);
     scenario.runFor(6 * SECOND);
     for (int index = 0; index < 8; index += 2) {
-      nodes.get(index).getHost().setCpuWaitShare(0.55);
-      scenario.runFor(5 * SECOND);
+      nodes.get(index).getHost().setCpuWaitShare(0.6);
+      scenario.runFor(6 * SECOND);
     }
 
-    assertThat(scenario.getCount(SLOW_COUNTER)).as("the limit grows with each node").isEqualTo(2);
+    assertThat(scenario.getCount(SLOW_COUNTER)).as("the limit grows with each node").isEqualTo(3);
   }
 
   @Test

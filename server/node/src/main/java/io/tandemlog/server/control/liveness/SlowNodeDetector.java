@@ -35,14 +35,14 @@ public final class SlowNodeDetector {
    */
   private static final int LOAD_DELAY_MICROS_PER_PERCENT = 400;
 
-  /**
-   * A node is starved from this far above the median CPU wait, until it is within half of that. Two
-   * nodes carry about 70% of the rate of three, so it then limits the rate more than its absence.
-   */
-  private static final int STARVED_MARGIN_PERCENT = 30;
+  /** A node is starved from this far above the median CPU wait, until it is within half of that. */
+  private static final int STARVED_MARGIN_PERCENT = 20;
 
-  /** Each further {@link #toleranceFactor} adds this to that margin. */
-  private static final int STARVED_TOLERANCE_PERCENT = 15;
+  /**
+   * Two nodes carry about 70% of the rate of three, so a node that is this far above the median CPU
+   * wait limits the rate more than its absence, and sheds even in an overload.
+   */
+  private static final int BOTTLENECK_MARGIN_PERCENT = 35;
 
   /** A node that is starved for this long is slow at any delay, which omits its longest stalls. */
   private static final int STARVED_TICK_COUNT = 20;
@@ -51,7 +51,7 @@ public final class SlowNodeDetector {
    * Each unavailable node adds load to the others, and so raises their delays. The limits for
    * shedding grow faster: they double when this share of the nodes is unavailable.
    */
-  private static final double LIMIT_DOUBLING_SHARE = 1.0 / 3;
+  private static final double LIMIT_DOUBLING_SHARE = 0.5;
 
   /** A host's load comes and goes in tens of seconds, and each return costs two handovers. */
   private static final long STARVED_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(45);
@@ -249,7 +249,7 @@ public final class SlowNodeDetector {
     int reportCount = delaysByNode.size();
     limitFactor =
         1 + (reportCount - 1 - otherAvailableCount) / (LIMIT_DOUBLING_SHARE * reportCount);
-    updateStarvation(ownDelay.cpuWaitPercent() - medianCpuWaitPercent, nowNanos);
+    updateStarvation(getExcessCpuWaitPercent(), nowNanos);
     usualBaselineMicros =
         Math.min(
             baselineMicros,
@@ -282,8 +282,12 @@ public final class SlowNodeDetector {
     updateState(canShed && shouldShed(hasHighDelay, nowNanos), nowNanos);
   }
 
+  private int getExcessCpuWaitPercent() {
+    return getOwnDelay().cpuWaitPercent() - medianCpuWaitPercent;
+  }
+
   private void updateStarvation(int excessPercent, long nowNanos) {
-    int marginPercent = STARVED_MARGIN_PERCENT + (toleranceFactor - 1) * STARVED_TOLERANCE_PERCENT;
+    int marginPercent = toleranceFactor * STARVED_MARGIN_PERCENT;
     boolean isAboveMargin = excessPercent > limitFactor * marginPercent;
     starvedTickCount = isAboveMargin ? Math.min(starvedTickCount + 1, STARVED_TICK_COUNT) : 0;
     isStarved = isAboveMargin || (isStarved && excessPercent > marginPercent / 2);
@@ -332,7 +336,9 @@ public final class SlowNodeDetector {
   private boolean shouldShed(boolean hasHighDelay, long nowNanos) {
     boolean hasSpareCapacity = !isRecent(lastOverloadNanos, SPARE_CAPACITY_NANOS, nowNanos);
     if (isStarved) {
-      return hasHighDelay || (starvedTickCount == STARVED_TICK_COUNT && hasSpareCapacity);
+      return hasSpareCapacity
+          ? hasHighDelay || starvedTickCount == STARVED_TICK_COUNT
+          : hasHighDelay && getExcessCpuWaitPercent() > BOTTLENECK_MARGIN_PERCENT;
     }
     // The work that a busy node has inherited would fill its successor too.
     return hasHighDelay && hasSpareCapacity && !(isBusy() && hasInheritedWork);
