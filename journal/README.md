@@ -185,6 +185,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [One cycle, and loops that share threads](decisions/cycle.md) | Current |
 | [Idle cores buy latency](decisions/headroom.md) | Current |
 | [Small buffers from a stack](decisions/buffer-reuse.md) | Current |
+| [One class for a loop's buffers](decisions/buffer-class.md) | Current |
 
 ### Memory
 

@@ -21,3 +21,5 @@ The last row is two slots of 12 s each, [in one cluster](../measurements/main-jo
 The buffers take at most 1/128 of the heap's size, and 28 MiB, of direct memory, and are never freed. Beyond that, requests go to the pool, so an overload behaves as before.
 The measured version let a buffer that grows take new memory from the operating system, which would cost a page fault for each 4 KiB of a large record. It now takes it from the pool,
 through an interface of Netty's `internal` package, which `StackAllocatorTest` covers.
+
+A second class of buffers also made their accessors virtual calls. [A later change](buffer-class.md) ended that, and raised the limits to 128 KiB and 36 MiB.

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a loop the small buffer that its thread has released last, which is still in the cache.
  * Netty's pool reuses the oldest one. The number of these buffers is bounded, and all other
- * requests go to the pool. See {@code journal/decisions/buffer-reuse.md}.
+ * requests use the memory of the pool. See {@code journal/decisions/buffer-reuse.md} and {@code
+ * journal/decisions/buffer-class.md}.
  */
 final class StackAllocator extends AbstractByteBufAllocator {
 
