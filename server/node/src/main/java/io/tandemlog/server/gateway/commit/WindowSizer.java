@@ -110,6 +110,6 @@ final class WindowSizer {
   }
 
   private long getCoveredBytes(long minNanos, double latencyFactor) {
-    return (long) (bytesPerNano * Math.max(minNanos, latencyFactor * lowestLatencyNanos));
+    return (long) (bytesPerNano * Math.max((double) minNanos, latencyFactor * lowestLatencyNanos));
   }
 }
