@@ -153,6 +153,7 @@ final class Connector {
     if (tls != null && channel.isActive()) {
       TlsPipeline.addDialingHandlers(channel, tls, address);
     }
-    new NettyConnection(loop, channel, handler, false).open();
+    loop.connectionCount.incrementAndGet();
+    new NettyConnection(loop, channel, handler).open();
   }
 }

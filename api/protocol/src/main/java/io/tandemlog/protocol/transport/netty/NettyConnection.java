@@ -28,7 +28,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final NettyEventLoop loop;
   private final Channel channel;
   private final FrameSplitter splitter;
-  private final boolean isCountedAsAccepted;
   private final String remoteAddress;
   private final Runnable flushTask = this::flush;
 
@@ -41,15 +40,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isAwaitingWritable;
   private boolean isClosed;
 
-  NettyConnection(
-      NettyEventLoop loop,
-      Channel channel,
-      ConnectionHandler handler,
-      boolean isCountedAsAccepted) {
+  /** The caller has raised the {@code connectionCount} of {@code loop}, which closing lowers. */
+  NettyConnection(NettyEventLoop loop, Channel channel, ConnectionHandler handler) {
     this.loop = loop;
     this.channel = channel;
     this.splitter = new FrameSplitter(loop.getAllocator(), handler);
-    this.isCountedAsAccepted = isCountedAsAccepted;
     this.remoteAddress =
         channel.remoteAddress() instanceof InetSocketAddress address
             ? Addresses.format(address.getHostString(), address.getPort())
@@ -57,16 +52,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** Registers a connected channel that is not reading with {@code loop}, and opens it there. */
-  static void adopt(
-      NettyEventLoop loop,
-      Channel channel,
-      ConnectionHandler handler,
-      boolean isCountedAsAccepted) {
+  static void adopt(NettyEventLoop loop, Channel channel, ConnectionHandler handler) {
     loop.register(channel)
         .addListener(
-            ignored ->
-                loop.execute(
-                    () -> new NettyConnection(loop, channel, handler, isCountedAsAccepted).open()));
+            ignored -> loop.execute(() -> new NettyConnection(loop, channel, handler).open()));
   }
 
   static String describe(Throwable cause) {
@@ -171,9 +160,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     setReading(false);
     markClosed();
     channel.pipeline().remove(this);
-    channel
-        .deregister()
-        .addListener(ignored -> adopt((NettyEventLoop) targetLoop, channel, handler, false));
+    NettyEventLoop newLoop = (NettyEventLoop) targetLoop;
+    newLoop.connectionCount.incrementAndGet();
+    channel.deregister().addListener(ignored -> adopt(newLoop, channel, handler));
   }
 
   @Override
@@ -274,8 +263,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void markClosed() {
     isClosed = true;
     splitter.close();
-    if (isCountedAsAccepted) {
-      loop.acceptedConnectionCount.decrementAndGet();
-    }
+    loop.connectionCount.decrementAndGet();
   }
 }

@@ -25,8 +25,10 @@ public class NettyEventLoop implements EventLoop, AutoCloseable {
   static final long NO_WAIT = -1;
   static final long UNLIMITED_WAIT = 0;
 
-  /** The accepted connections that are open on this loop, for the listener's choice of a loop. */
-  final AtomicInteger acceptedConnectionCount = new AtomicInteger();
+  /**
+   * The open connections of this loop, those with peers too, for the listener's choice of a loop.
+   */
+  final AtomicInteger connectionCount = new AtomicInteger();
 
   final Thread homeThread;
   final IoLoop ioLoop;

@@ -78,8 +78,7 @@ public final class NettyListener {
     // A tie goes to the highest index, because the first loop has other duties.
     int bestIndex = 0;
     for (int index = 1; index < loops.size(); index++) {
-      if (loops.get(index).acceptedConnectionCount.get()
-          <= loops.get(bestIndex).acceptedConnectionCount.get()) {
+      if (loops.get(index).connectionCount.get() <= loops.get(bestIndex).connectionCount.get()) {
         bestIndex = index;
       }
     }
@@ -123,9 +122,8 @@ public final class NettyListener {
       }
       int loopIndex = selectLoopIndex();
       NettyEventLoop loop = loops.get(loopIndex);
-      loop.acceptedConnectionCount.incrementAndGet();
-      loop.execute(
-          () -> NettyConnection.adopt(loop, channel, handlerFactory.apply(loopIndex), true));
+      loop.connectionCount.incrementAndGet();
+      loop.execute(() -> NettyConnection.adopt(loop, channel, handlerFactory.apply(loopIndex)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
+import io.tandemlog.protocol.transport.netty.Addresses;
 import io.tandemlog.protocol.transport.netty.NettyListener;
 import io.tandemlog.server.kernel.Cycle;
 import io.tandemlog.server.kernel.CycleSettings;
@@ -13,6 +14,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +77,32 @@ class LoopSchedulerTest {
       moveLoops(count);
     }
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void acceptedConnectionAvoidsTheLoopThatHasDialed() throws Exception {
+    exchangeFrames();
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    NettyListener listener = NettyListener.bind(loops, new InetSocketAddress(loopback, 0));
+    BlockingQueue<Integer> acceptingIndexes = new LinkedBlockingQueue<>();
+    listener.startAccepting(
+        null,
+        1,
+        index -> {
+          acceptingIndexes.add(index);
+          return new Echo(loops.get(index));
+        });
+    ThreadedLoop dialingLoop = loops.getLast();
+    try (ServerSocket peer = new ServerSocket(0, 1, loopback)) {
+      String address = Addresses.format(loopback.getHostAddress(), peer.getLocalPort());
+      dialingLoop.execute(() -> dialingLoop.connect(address, new Echo(dialingLoop)));
+      sockets.add(peer.accept());
+    }
+    exchangeFrames();
+
+    sockets.add(new Socket(loopback, listener.getPort()));
+
+    assertThat(acceptingIndexes.take()).isEqualTo(LOOP_COUNT - 2);
   }
 
   @Test
