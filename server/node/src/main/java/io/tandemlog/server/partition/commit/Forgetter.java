@@ -46,6 +46,7 @@ final class Forgetter {
   void sweepRecentAttempts(long nowNanos, Consumer<Attempt> reviewer) {
     ClientTable clients = overlay.state.getClients();
     List<Attempt> lateAttempts = new ArrayList<>();
+    List<Attempt> forgottenAttempts = new ArrayList<>();
     int stragglerCount = 0;
     int oldCount = 0;
     for (long ordinal = recent.getMark(); ordinal < recent.getNextOrdinal(); ordinal++) {
@@ -57,7 +58,7 @@ final class Forgetter {
       }
       if (overlay.watermarks.isRecordSettled(ordinal)
           && clients.hasFinished(recent.getClientId(ordinal), recent.getSequence(ordinal))) {
-        overlay.memory.releaseAttempt(attempt);
+        forgottenAttempts.add(attempt);
         recent.removeAttempt(ordinal);
         continue;
       }
@@ -68,6 +69,7 @@ final class Forgetter {
         lateAttempts.add(attempt);
       }
     }
+    overlay.memory.releaseAttempts(forgottenAttempts);
     for (Attempt attempt : lateAttempts) {
       if (tryForget(attempt, /* mayLogResult= */ false)) {
         stragglerCount--;

@@ -9,6 +9,7 @@ import io.tandemlog.server.partition.state.PendingWrite;
 import io.tandemlog.server.partition.state.Stream;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -90,6 +91,21 @@ final class LeaderMemory {
     if (!blockedAttempts.isEmpty()) {
       blockedAttempts.remove(attempt);
     }
+  }
+
+  /** The attempts are cold, and only the cache misses of a short loop overlap. */
+  void releaseAttempts(List<Attempt> attempts) {
+    if (!blockedAttempts.isEmpty()) {
+      attempts.forEach(this::releaseAttempt);
+      return;
+    }
+    long bytes = 0;
+    for (int i = 0; i < attempts.size(); i++) {
+      Attempt attempt = attempts.get(i);
+      bytes += attempt.chargedBytes;
+      attempt.chargedBytes = 0;
+    }
+    heapBudget.releaseBytes(bytes);
   }
 
   boolean isBlockedShareExceeded() {

@@ -29,6 +29,11 @@ final class RecentAttempts {
   private static final int MIN_CAPACITY = 8;
   private static final int BUCKETS_PER_SLOT = 2;
 
+  /**
+   * Sequences that differ only in these low bits get adjacent buckets, and so share cache lines.
+   */
+  private static final int RUN_BITS = 8;
+
   /** A client chooses its sequences, and must not be able to put them into one chain. */
   private final long hashSeed;
 
@@ -179,8 +184,8 @@ final class RecentAttempts {
   }
 
   private int getBucket(long clientId, long sequence) {
-    long hash = HashCommon.mix(HashCommon.mix(clientId ^ hashSeed) ^ sequence);
-    return (int) HashCommon.mix(hash) & (buckets.length - 1);
+    long hash = HashCommon.mix(HashCommon.mix(clientId ^ hashSeed) ^ (sequence >>> RUN_BITS));
+    return (int) (HashCommon.mix(hash) + sequence) & (buckets.length - 1);
   }
 
   private long getField(long ordinal, int field) {

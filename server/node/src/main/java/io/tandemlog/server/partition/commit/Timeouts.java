@@ -2,6 +2,8 @@ package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.messages.operation.Prepare;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ final class Timeouts {
   private final PriorityQueue<Timeout> queue =
       new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
 
+  /** The deadlines since the last poll. Most are cancelled by the next, and so never get sorted. */
+  private List<Timeout> newTimeouts = new ArrayList<>();
+
   static final class Timeout {
     private final long dueNanos;
 
@@ -54,7 +59,7 @@ final class Timeouts {
     if (attempt.timeout == null || dueNanos - attempt.timeout.dueNanos < 0) {
       cancelDeadline(attempt);
       attempt.timeout = new Timeout(dueNanos, attempt);
-      queue.add(attempt.timeout);
+      newTimeouts.add(attempt.timeout);
     }
   }
 
@@ -67,6 +72,14 @@ final class Timeouts {
 
   /** Removes and returns an attempt whose deadline has passed, if there is one. */
   @Nullable Attempt pollDue(long nowNanos) {
+    if (!newTimeouts.isEmpty()) {
+      for (Timeout timeout : newTimeouts) {
+        if (timeout.attempt != null) {
+          queue.add(timeout);
+        }
+      }
+      newTimeouts = new ArrayList<>();
+    }
     while (!queue.isEmpty()
         && (queue.element().attempt == null || nowNanos - queue.element().dueNanos >= 0)) {
       Attempt attempt = queue.remove().attempt;
