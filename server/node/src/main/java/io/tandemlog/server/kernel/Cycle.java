@@ -98,6 +98,11 @@ public final class Cycle {
             Math.clamp((long) (messageWeight / WEIGHT_PER_LENGTH_FACTOR), 1, MAX_LENGTH_FACTOR));
   }
 
+  /** Returns whether the node spends idle CPU on short intervals. */
+  public boolean hasHeadroom() {
+    return headroom != Headroom.NONE;
+  }
+
   public void setHeadroom(Headroom headroom) {
     this.headroom = headroom;
   }

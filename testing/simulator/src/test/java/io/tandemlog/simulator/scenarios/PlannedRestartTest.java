@@ -77,7 +77,10 @@ class PlannedRestartTest {
     nodes.forEach(node -> node.getHost().setLoopUtilization(utilization));
     scenario.runFor(3 * SECOND);
     SimulatedNode node = nodes.get(0);
-    scenario.restartNode(node);
+    node.kill();
+    // A node that returns during the elections can win them.
+    scenario.runFor(SECOND);
+    node.start();
     node.getNode().setWarmingUp(true);
     scenario.runFor(10 * SECOND);
     assertThat(countLeaderships(node)).isEqualTo(expectedLeaderCount);

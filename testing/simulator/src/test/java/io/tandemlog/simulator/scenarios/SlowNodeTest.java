@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.server.kernel.Headroom;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.time.Duration;
@@ -193,6 +194,17 @@ class SlowNodeTest {
     assertNothingMoved();
 
     load.runUntil(() -> countLeaderships(node) == 0, 4 * SECOND);
+  }
+
+  @Test
+  void utilizationThatOnlyShortensTheCycleIsNoOverload() {
+    startCluster(3, 0);
+    nodes.forEach(node -> node.getProcess().getLoop(0).getCycle().setHeadroom(Headroom.LOW));
+    setUtilization(0.7);
+    load.runFor(3 * SECOND);
+    setSlow(nodes.get(1), Cause.LINK, true);
+
+    load.runUntil(() -> countLeaderships(nodes.get(1)) == 0, 4 * SECOND);
   }
 
   @Test

@@ -25,6 +25,13 @@ public final class DelayMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(DelayMonitor.class);
 
   private static final int UTILIZATION_TICK_COUNT = 10;
+
+  /**
+   * Short cycles and shared threads keep the utilization of a lightly loaded node near 55%. Only
+   * this share of it counts, because the node gives both up as its load grows.
+   */
+  private static final double HEADROOM_REQUIRED_SHARE = 0.5;
+
   private static final int TICKS_PER_CPU_SAMPLE = 2;
   private static final int CPU_SAMPLE_COUNT = 5;
   private static final long NO_ECHO = -1;
@@ -125,7 +132,9 @@ public final class DelayMonitor {
     long nowNanos = context.getNanos();
     localDelays.addSample(timerLatenessNanos + progress.getWaitNanos());
     scheduleLatenessSample(nowNanos);
-    utilization += (progress.getUtilization() - utilization) / UTILIZATION_TICK_COUNT;
+    double requiredShare = context.loop().getCycle().hasHeadroom() ? HEADROOM_REQUIRED_SHARE : 1;
+    utilization +=
+        (requiredShare * progress.getUtilization() - utilization) / UTILIZATION_TICK_COUNT;
     if (tickCount % TICKS_PER_CPU_SAMPLE == 0) {
       cpuWaitShare += (cpuWaitMeter.getAsDouble() - cpuWaitShare) / CPU_SAMPLE_COUNT;
     }

@@ -6,7 +6,7 @@ import io.tandemlog.protocol.Wire;
 /**
  * The result of a node's {@link DelayMonitor}.
  *
- * @param utilizationPercent that of its busiest loop
+ * @param utilizationPercent that of its busiest loop, less the part that only shortens its cycle
  * @param cpuWaitPercent the part of its demand for processors that has recently had to wait
  * @param isAvailable whether it has rejoined, has a responsive peer, and is neither slow nor
  *     stopping
