@@ -20,12 +20,30 @@ checked each against the code. Nothing was built for a row that says "checked ar
 | KN14 | A recovered parent loses to its returning children. | Checked argument, from the journal alone | No running node knows of the split, so it is KN5 with nodes that were not named as lost. | None |
 | KN16, W5 | A later HTTP commit overtakes a timed-out one. | Checked argument | The first request can be lost before it reaches any node, so only the second can carry the order. | `linked_http_requests_keep_order.py --strict` |
 | KN17, W5 | Unrelated clients' commits are inverted. | Checked argument | The order needs a bound on clocks, or a quorum that all commits share. Each gives up another promise. | `unrelated_clients_keep_order.py --strict` |
-| KN19 | A cloned client's transaction overtakes a refused one after a leader change. | **Not reached.** A fix exists. | A `PREPARE` could carry the submit time and digest of its predecessor. That changes a logged row, and a gateway does not know them after a reconnect, so it changes the client protocol too. | `ReusedIdTest.successorOvertakesARefusedTransactionAfterALeaderChange` |
-| KN20 | A keyed request that a proxy holds past the key window is stored twice. | Checked argument | It has the bytes of a permitted reuse of the key. A time in the request helps only callers that send it, and keys that never expire need unbounded storage. The shortened window was not examined. | `delayed_request_outlives_key_window.py` |
+| KN19 | A cloned client's transaction overtakes a refused one after a leader change. | **Fixed,** except for clones that submit in the same microsecond | A transaction [names its predecessor's submit time](../bugs/commits/reused-transaction-id.md#successors-of-a-transaction-that-the-leader-has-not-seen). | `ReusedIdTest.successorOvertakesARefusedTransactionOfTheSameMicrosecondAfterALeaderChange` |
+| KN20 | A keyed request that a proxy holds past the key window is stored twice. | Checked argument | It has the bytes of a permitted reuse of the key. A time in the request helps only callers that send it, and keys that never expire need unbounded storage. See [below](#a-request-that-outlives-its-key). | `delayed_request_outlives_key_window.py` |
 | KN21 | A cut HTTP/1.0 read looks complete behind a relay that hides resets. | Checked argument | Every prefix of whole lines is a valid body. A length needs a second pass over the snapshot, a last line breaks callers, and refusing HTTP/1.0 breaks nginx's defaults. | `read_truncated_behind_nginx.py --strict` |
 | KN22 | `--max-bytes` trims after a delete has made room. | Checked argument | `findSizeCutoff` counts only bytes that were stored at once, so prompter retention would have trimmed the same records. To cancel permits, a delete would have to wait for every partition's leader. | None, because no promised record is lost |
 
 W1 consists of KN2, KN3 and KN5 to KN8.
+
+## A request that outlives its key
+
+A second review (a model) tried to refute KN16 and KN20, and built nothing for either.
+
+In KN20 a node gets a request R with the key K, after K's window has ended. In one run, R is a delayed first attempt, and must be a duplicate. In another, R is the first use of K, and must be stored. The cluster has forgotten K, so it cannot tell them apart by its state. The proxy opens its connection only when it sends R, so the node's inputs are equal in both runs. A fix must therefore change the contract.
+
+| Change | Why it was not made |
+|---|---|
+| Keep the keys for ever | The store would grow with every transaction, whatever the retention. A digest of 8 bytes is 100 GB a day at 150,000 a second, on each of three replicas. |
+| Keep old keys in a filter of fixed size | It fills, and then refuses new keys as duplicates, which loses records. |
+| Keep a key for as long as its record | The bug returns after a trim, and nothing bounds the keys without a retention rule. |
+| Require the time of the first attempt, or a token from the node, in each request | It works, and the native clients do it. It breaks every HTTP caller, and a script that computes the time again at each repeat gains nothing from it. |
+| Honor a `Date` header if there is one | Common HTTP clients send none, so it is a new option that closes no case. |
+
+With the default window, the proxy must hold the request for 24 hours. A caller that needs more can add an expected offset or a cursor, which never expires.
+
+KN16 has the same form. A run in which T1 was lost on its way gives every node the inputs of a run without T1, in which T2 must commit. The strict case has one node that has seen T1, and a node could pass it by refusing that sender until T1 is repeated. But a caller need not repeat T1, so the refusal needs a timeout, and the case's own check that another caller of the sender can commit would fail.
 
 ## A leader with a wrong store
 

@@ -51,6 +51,7 @@ class ReceivedCommit:
         _stream_count, _name = reader.read_varint(), reader.read_string()
         _expected_offset, _cursor_count, _record_count = (reader.read_varint() for _ in range(3))
         _headers, self.text = reader.read_bytes(), reader.read_string()
+        self.trailer = bytes(reader.data[reader.index :])
         self.pending_millis, self.repeat_millis = (
             reader.read_varint() if self.key and reader.index < len(reader.data) else 0
             for _ in range(2)

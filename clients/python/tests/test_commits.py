@@ -99,6 +99,8 @@ async def test_keeps_a_timed_out_id_in_its_chain_and_retries_it_once(cluster, cl
     commit_texts(client, "y")
     first, second = await cluster.take_commits(2)
     assert (second.text, second.previous, second.watermark) == ("y", 1, 1)
+    distance = wire.encode_varint(second.submit_micros - first.submit_micros)
+    assert second.trailer == wire.encode_tagged_field(wire.PREVIOUS_SUBMIT_TAG, distance)
     first.answer_offset(5)
     assert (await retry).offsets == (await client.commit(transaction)).offsets == [5]
     await assert_nothing_sent(cluster, client)

@@ -8,6 +8,7 @@ import { StoppedSenders } from "./stopped-senders.js";
 import type { EncodedTransaction } from "./transaction.js";
 import { FrameType, type Reader, Writer } from "./wire.js";
 
+const PREVIOUS_SUBMIT_TAG = 10;
 const [COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED] = [
   0, 1, 2, 3, 4, 5, 6,
 ];
@@ -458,7 +459,12 @@ export class CommitPipeline implements ConnectionListener {
       );
       for (const [streamIndex] of content.appendLocations) body.writeVarints(streamIndex);
     }
-    this.#gateway.sendFrame(FrameType.COMMIT, body.writeRaw(content.taggedFields));
+    body.writeRaw(content.taggedFields);
+    if (previous) {
+      const distance = Math.max(0, commit.submitMicros - previous.submitMicros);
+      body.writeTaggedField(PREVIOUS_SUBMIT_TAG, new Writer().writeVarints(distance).getBytes());
+    }
+    this.#gateway.sendFrame(FrameType.COMMIT, body);
     commit.chargedBytes = body.length + COMMIT_OVERHEAD_BYTES;
     this.#chargedBytes += commit.chargedBytes;
     return true;

@@ -14,6 +14,7 @@ export class FakeCluster {
   readonly dialedAddresses: string[] = [];
   lastHello = "";
   commitCount = 0;
+  readonly commitBodies: Uint8Array[] = [];
   commitMode: "commit" | "refuse" | "ignore" = "commit";
   refusalCode: ErrorCode = "UNAVAILABLE";
   handler: TransportHandler | undefined;
@@ -81,6 +82,7 @@ export class FakeCluster {
       this.sendFrame(FrameType.FOLLOW_ENDED, body);
     } else if (type === FrameType.COMMIT) {
       this.commitCount++;
+      this.commitBodies.push(reader.bytes.slice());
       const result = new Writer().writeVarints(reader.readVarint());
       if (this.commitMode === "commit") {
         result.writeByte(COMMITTED).writeInt64(clusterMicros).writeVarints(1, 0);

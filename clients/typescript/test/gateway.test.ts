@@ -57,6 +57,18 @@ test("keeps a transaction that was in flight when the outage began", async (cont
   assert.deepEqual((await client.commit(transaction)).offsets, [0]);
 });
 
+test("names the submit time of a predecessor", async (context) => {
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, {});
+  await Promise.all([client.append("a", "0"), client.append("a", "1")]);
+  const [first = 0n, second = 0n] = cluster.commitBodies.map((body) =>
+    Buffer.from(body).readBigInt64BE(4),
+  );
+  const distance = new Writer().writeVarints(Number(second - first)).getBytes();
+  const field = [...new Writer().writeTaggedField(10, distance).getBytes()];
+  assert.deepEqual([...(cluster.commitBodies[1]?.slice(-field.length) ?? [])], field);
+});
+
 test("starts a keyed transaction again after it has failed fast", async (context) => {
   for (const code of ["UNAVAILABLE", "DISK_FULL", "QUOTA_EXCEEDED"] as const) {
     const cluster = new FakeCluster();

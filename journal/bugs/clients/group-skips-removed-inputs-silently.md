@@ -10,6 +10,16 @@ The testers of groups (GR9) and of leads (LD8) found this, and it is part of KN1
 
 **Open.** An expiry removes the position. If no host runs then, and the name is not in use again when one starts, no client can know of the loss. A report would need the server to know which cursors are positions. Renewing the inbox during a long attempt was rejected, because a host does not know the rule's limit.
 
+A second review (a model) tried to close that, and built nothing. After an expiry, an inbox that was fully answered and one with waiting inputs have the same row, so an exact report needs state that the expiry does not keep.
+
+| Option | Verdict |
+|---|---|
+| A host lists the expired names, and warns of each | Every finished conversation would be a warning, at each start. Listings passed such names before, and took 5.2 s for 8 million. |
+| The leader reports an expiry at which a cursor is below the next offset | Cursors are also fences and counters. And an inbox that no host has claimed has no cursor, which is the case's situation. |
+| An expiry spares such streams | The same, and a group that was abandoned would stop the erasure of its inboxes. |
+| The group records each answered inbox in a stream of its own | It still has to list every expired name, to find those that it never saw. |
+| Groups register their prefixes with the server, which keeps the names that expire unanswered | It is exact for a group that has run once, but is a new concept of the server. In the case, the group has never run. |
+
 **Tests.** `ConsumerGroupTest.positionMovesToTheInputsThatExist`, `test_position_is_moved_to_the_inputs_that_exist`, `groups/removed_inputs_without_warning.py` and `leads/busy_inbox_expires.py`.
 
 **Cost.** The last warning also appears for an inbox that was fully answered before its expiry.

@@ -32,9 +32,22 @@ in the stored result and in the no vote, for 4 bytes. A retryable abort needs no
 data format 4 are still matched by time, for one retry window. `otherContentOfTheSameMicrosecondDoesNotGetADuplicate` and
 `otherContentDoesNotGetADuplicateFromAParticipant` fail without it.
 
+## Successors of a transaction that the leader has not seen
+
+`ReusedIds` is in memory, so after a change of leader a clone's successor committed behind the other copy's transaction (KN19). The same needs no change of leader if the clone's own predecessor was lost on its way, or refused by its gateway. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Log the refusals | It misses a predecessor that no leader has seen. |
+| A new leader trusts only a predecessor that was sent to it again | The other copy can be the one that sends it. |
+| The gateway adds the predecessor's digest | It would also cover released clients and the same microsecond. But a successor can cross its predecessor's refusal, so each connection would have to remember every refusal, which are most in an overload. |
+| **The client names its predecessor's submit time** | No node needs new state, because attempts and results have that time. |
+
+The value travels in the `PREPARE` message at format level 2, and is not logged. `successorCommitsOnlyAfterItsOwnPredecessor` fails without the check. A transaction with a predecessor grows by 3 to 6 bytes from its client, and by 8 between nodes. The time for that was not measured.
+
 ## What remains
 
-- `ReusedIds` is in memory. If leadership moves between a refusal and its successor, the successor can commit first.
+- If both copies submit a sequence in the same microsecond, only `ReusedIds` tells them apart, so a successor can still commit first. The same holds for clients of release 0.3.0.
 - Clones still share their promises. The one with lower sequences is refused until it has caught up, which can take longer than its timeout.
 
 Three ways to stop the search for an id were rejected. A [fourth](../clients/matched-client-id.md) was built later.

@@ -38,6 +38,7 @@ class PendingCommit:
 
     __slots__ = (
         "abandoned_predecessor",
+        "abandoned_submit_micros",
         "buffer_bytes",
         "call_time",
         "chain",
@@ -82,7 +83,7 @@ class PendingCommit:
         self.pending_millis = 0
         # The sequence of a removed predecessor that stopped its series, or 0. A retransmission
         # names it, because a delayed copy of the series' next transaction may be chained to this.
-        self.abandoned_predecessor = 0
+        self.abandoned_predecessor = self.abandoned_submit_micros = 0
         self.is_retransmitted = False
         # Whether it ends as EXPIRED when the connection closes, and is not sent on the next one.
         self.is_bound_to_connection = False
@@ -102,6 +103,12 @@ class PendingCommit:
     def get_previous_sequence(self) -> int:
         """Returns the sequence that a transmission names as its predecessor, or 0."""
         return self.abandoned_predecessor or (self.previous.sequence if self.previous else 0)
+
+    def get_previous_submit_micros(self) -> int:
+        """Returns the submit time of `get_previous_sequence`, if that is not 0."""
+        if self.abandoned_predecessor or not self.previous:
+            return self.abandoned_submit_micros
+        return self.previous.submit_micros
 
     def is_abandoned(self) -> bool:
         """Returns whether it has failed with an error that stops its series."""
@@ -270,6 +277,9 @@ class SenderChain:
                 stops_series = commit.content.series and commit.is_abandoned()
                 commit.next.abandoned_predecessor = (
                     commit.sequence if stops_series else commit.abandoned_predecessor
+                )
+                commit.next.abandoned_submit_micros = (
+                    commit.submit_micros if stops_series else commit.abandoned_submit_micros
                 )
         else:
             self.tail = commit.previous

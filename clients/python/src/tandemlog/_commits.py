@@ -497,6 +497,9 @@ class CommitPipeline:
         commit.is_backlog = commit.chain.has_backlog()
         if commit.is_backlog:
             body += wire.encode_tagged_field(wire.BACKLOG_TAG, b"")
+        if previous_sequence:
+            distance = max(0, commit.submit_micros - commit.get_previous_submit_micros())
+            body += wire.encode_tagged_field(wire.PREVIOUS_SUBMIT_TAG, wire.encode_varint(distance))
         self._gateway.send_frame(wire.COMMIT, fields, body)
         commit.charged_bytes = (
             len(fields) + len(body) + commit.content.saved_bytes + COMMIT_OVERHEAD_BYTES

@@ -17,6 +17,9 @@ public final class FieldTag {
   /** Without a value. The transaction has waited in its client for an outage to end. */
   public static final int COMMIT_BACKLOG = 8;
 
+  /** The time since the predecessor's submission, which tells it from a cloned client's. */
+  public static final int COMMIT_PREVIOUS_SUBMIT = 10;
+
   /** A partition that was refused as unavailable, and now has a leader. */
   public static final int COMMIT_WINDOW_PARTITION = 2;
 

@@ -47,6 +47,13 @@ public final class TaggedFields {
     output.writeBytes(value);
   }
 
+  /** Like {@link #writeField} with a value of type {@code var}, but allocates nothing. */
+  public static void writeVarintField(ByteBuf output, int tag, long value) {
+    int valueIndex = output.writeByte(tag).writeByte(0).writerIndex();
+    Wire.writeVarint(output, value);
+    output.setByte(valueIndex - 1, output.writerIndex() - valueIndex);
+  }
+
   /** Returns these fields and one more, whose {@code tag} must be the highest. */
   public TaggedFields withField(int tag, Consumer<ByteBuf> valueWriter) {
     ByteBuf output = Unpooled.buffer().writeBytes(encoded);

@@ -197,6 +197,8 @@ final class SenderChain {
         boolean stopsSeries = commit.content.series != null && commit.isAbandoned();
         commit.next.abandonedPredecessor =
             stopsSeries ? commit.sequence : commit.abandonedPredecessor;
+        commit.next.abandonedSubmitMicros =
+            stopsSeries ? commit.submitMicros : commit.abandonedSubmitMicros;
       }
     }
     commit.previous = null;

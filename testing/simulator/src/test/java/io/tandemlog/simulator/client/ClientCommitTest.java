@@ -48,6 +48,9 @@ class ClientCommitTest extends ScriptedClientFixture {
 
     commitAll("e");
     ReceivedCommit last = expectCommits("e:5<2").getFirst();
+    assertThat(TaggedFields.read(last.trailer()).findValue(FieldTag.COMMIT_PREVIOUS_SUBMIT))
+        .extracting(Wire::readVarint)
+        .isEqualTo(last.submitMicros() - sent.get(1).submitMicros());
     assertThat(last.watermark()).isEqualTo(2);
     assertThat(last.seenTimestamp()).isEqualTo(1007);
     assertThat(last.submitMicros()).isGreaterThan(sent.get(3).submitMicros());

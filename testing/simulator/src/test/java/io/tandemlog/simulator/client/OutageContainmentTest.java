@@ -130,7 +130,7 @@ class OutageContainmentTest extends ScriptedClientFixture {
     }
     refuseCommits(OUTAGE, 2 * SECOND);
     endOutage(/* windowBytes= */ 1 << 20);
-    int fastCount = answerRounds(8, 10 * MILLISECOND);
+    int fastCount = answerRounds(9, 10 * MILLISECOND);
 
     assertThat(fastCount).isGreaterThan(100);
     assertThat(answerRounds(4, 50 * MILLISECOND)).isGreaterThan(fastCount / 2);

@@ -3,6 +3,7 @@ package io.tandemlog.simulator.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
@@ -22,7 +23,8 @@ record ReceivedCommit(
     String sender,
     String data,
     long pendingMillis,
-    long repeatMillis) {
+    long repeatMillis,
+    ByteBuf trailer) {
   private static final int MAX_KEPT_DATA_BYTES = 64;
 
   static ReceivedCommit read(FakeGateway gateway, ByteBuf body) {
@@ -40,6 +42,7 @@ record ReceivedCommit(
     Wire.readVarint(body); // record count
     Wire.skipBytes(body); // headers
     ByteBuf data = body.readSlice(Wire.readLength(body));
+    ByteBuf trailer = Unpooled.copiedBuffer(body);
     return new ReceivedCommit(
         gateway,
         sequence,
@@ -51,7 +54,8 @@ record ReceivedCommit(
         sender,
         data.toString(0, Math.min(data.readableBytes(), MAX_KEPT_DATA_BYTES), UTF_8),
         body.isReadable() ? Wire.readVarint(body) : 0,
-        body.isReadable() ? Wire.readVarint(body) : 0);
+        body.isReadable() ? Wire.readVarint(body) : 0,
+        trailer);
   }
 
   void answerCommitted(long offset) {

@@ -8,9 +8,11 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ClientIds;
 import io.tandemlog.protocol.CommitStatus;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.Hello;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
@@ -131,6 +133,17 @@ final class RawClient {
   void sendCommit(Commit commit) {
     results.remove(commit.sequence);
     sendFrame(FrameType.COMMIT, output -> commit.writeBody(output, submitMicros));
+  }
+
+  /** Commits a successor, whose predecessor was sent since the last {@link #shiftSubmitTime}. */
+  Result commitWithPreviousSubmitTime(Commit commit) {
+    sendFrame(
+        FrameType.COMMIT,
+        output -> {
+          commit.withPredecessor().writeBody(output, submitMicros);
+          TaggedFields.writeVarintField(output, FieldTag.COMMIT_PREVIOUS_SUBMIT, 0);
+        });
+    return awaitResult(commit);
   }
 
   void sendCommit(CompressedCommit commit) {

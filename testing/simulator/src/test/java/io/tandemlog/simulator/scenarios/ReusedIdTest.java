@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -110,16 +111,31 @@ class ReusedIdTest {
     assertThat(scenario.readTexts(sender)).containsExactly("original");
   }
 
+  /** The leader has not seen the clone's first transaction, which was lost or refused earlier. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void successorCommitsOnlyAfterItsOwnPredecessor(boolean isClone, boolean restartsLeader) {
+    client.commit(Commit.of(1, "original", sender));
+    if (restartsLeader) {
+      scenario.restartNode(senderLeader);
+      scenario.cluster.waitUntilQuiescent();
+    }
+    client.shiftSubmitTime(Duration.ofMillis(isClone ? 1 : 0));
+
+    assertThat(client.commitWithPreviousSubmitTime(Commit.of(2, "second", sender)))
+        .isEqualTo(isClone ? Result.ABORTED : Result.ofCommitted(1L));
+  }
+
   /** Keeping the order is expected to fail; see the README's known issues. */
   @Test
-  void successorOvertakesARefusedTransactionAfterALeaderChange() {
+  void successorOvertakesARefusedTransactionOfTheSameMicrosecondAfterALeaderChange() {
     client.commit(Commit.of(1, "original", sender));
     assertThat(client.commit(Commit.of(1, "first", sender))).isEqualTo(EXPIRED);
     senderLeader.kill();
     senderLeader.start();
     scenario.cluster.waitUntilQuiescent();
 
-    assertThat(client.commit(Commit.of(2, "second", sender).withPredecessor()))
+    assertThat(client.commitWithPreviousSubmitTime(Commit.of(2, "second", sender)))
         .as("if it aborts, invert this test and remove the known issue")
         .isEqualTo(Result.ofCommitted(1L));
   }

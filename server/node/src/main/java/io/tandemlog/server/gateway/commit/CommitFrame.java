@@ -14,6 +14,7 @@ import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
 import io.tandemlog.server.kernel.ClusterView;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Right;
@@ -63,6 +64,7 @@ public final class CommitFrame {
 
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private long previousDistance;
+  private long previousSubmitMicros;
   private long seenTimestamp;
   private KeyParser.@Nullable KeyFields keyFields;
   private boolean isBacklog;
@@ -167,6 +169,10 @@ public final class CommitFrame {
           "a stream of the transaction needs a record, a cursor or a change");
     }
     isBacklog = fields.findValue(FieldTag.COMMIT_BACKLOG) != null;
+    ByteBuf previousSubmit =
+        previousDistance == 0 ? null : fields.findValue(FieldTag.COMMIT_PREVIOUS_SUBMIT);
+    previousSubmitMicros =
+        previousSubmit == null ? 0 : header.submitMicros - Wire.readVarint(previousSubmit);
     encodeWrites();
     header.contentDigest = Long.hashCode(contentDigest);
   }
@@ -216,6 +222,15 @@ public final class CommitFrame {
   /** Returns the sequence of the sender's preceding unfinished transaction, or 0. */
   long getPreviousSequence() {
     return previousDistance == 0 ? 0 : header.sequence - previousDistance;
+  }
+
+  /** Returns the predecessor's submit time for the PREPARE of {@code partitionId}, or 0. */
+  long getPreviousSubmitMicros(int partitionId) {
+    return previousDistance != 0
+            && partitionId == coordinator
+            && cluster.getFormatLevel() >= FormatLevel.RELEASE_0_3_1
+        ? previousSubmitMicros
+        : 0;
   }
 
   long getWatermark() {

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommitProtocol {
   /**
    * To a partition: {@code reply_loop:u8 token_version seen_timestamp:i64 prepare:bytes payload}.
-   * With {@link #REFUSAL_FLAG} in {@code reply_loop}, {@code refusal:error} follows that byte.
+   * With {@link #REFUSAL_FLAG} in {@code reply_loop}, {@code refusal:error} follows that byte. With
+   * {@link #PREVIOUS_SUBMIT_FLAG}, which needs format level 2, {@code previous_submit:i64} precedes
+   * {@code token_version}.
    */
   public static final MessageType<PrepareView> PREPARE =
       MessageType.ofView(
@@ -58,16 +60,25 @@ public final class CommitProtocol {
           (isFull, output) -> output.writeBoolean(isFull));
 
   private static final int REFUSAL_FLAG = 0x80;
+  private static final int PREVIOUS_SUBMIT_FLAG = 0x40;
 
   private CommitProtocol() {}
 
   /** Writes the fields of a PREPARE message that precede {@code seen_timestamp}. */
   public static void writePrepareStart(
-      ByteBuf output, int replyLoopIndex, @Nullable ErrorDetail refusal, long tokenVersion) {
+      ByteBuf output,
+      int replyLoopIndex,
+      @Nullable ErrorDetail refusal,
+      long previousSubmitMicros,
+      long tokenVersion) {
+    int firstByte = replyLoopIndex | (previousSubmitMicros == 0 ? 0 : PREVIOUS_SUBMIT_FLAG);
     if (refusal == null) {
-      output.writeByte(replyLoopIndex);
+      output.writeByte(firstByte);
     } else {
-      refusal.write(output.writeByte(replyLoopIndex | REFUSAL_FLAG));
+      refusal.write(output.writeByte(firstByte | REFUSAL_FLAG));
+    }
+    if (previousSubmitMicros != 0) {
+      output.writeLong(previousSubmitMicros);
     }
     Wire.writeVarint(output, tokenVersion);
   }
@@ -113,12 +124,15 @@ public final class CommitProtocol {
 
     private PrepareView read(ByteBuf input) {
       int firstByte = input.readUnsignedByte();
-      replyLoopIndex = MessageTargets.checkLoopIndex(firstByte & ~REFUSAL_FLAG);
+      replyLoopIndex =
+          MessageTargets.checkLoopIndex(firstByte & ~(REFUSAL_FLAG | PREVIOUS_SUBMIT_FLAG));
       refusal = (firstByte & REFUSAL_FLAG) == 0 ? null : ErrorDetail.read(input);
+      long previousSubmitMicros = (firstByte & PREVIOUS_SUBMIT_FLAG) == 0 ? 0 : input.readLong();
       tokenVersion = Wire.readVarint(input);
       seenTimestamp = input.readLong();
       ArrayReader reader = new ArrayReader(Wire.readBytes(input), 0);
       prepare = new Prepare(reader);
+      prepare.previousSubmitMicros = previousSubmitMicros;
       payload = input;
       long recordBytes = 0;
       for (int i = 0; i < prepare.writeCount; i++) {
@@ -134,7 +148,8 @@ public final class CommitProtocol {
     }
 
     private void write(ByteBuf output) {
-      writePrepareStart(output, replyLoopIndex, refusal, tokenVersion);
+      writePrepareStart(
+          output, replyLoopIndex, refusal, getPrepare().previousSubmitMicros, tokenVersion);
       output.writeLong(seenTimestamp);
       Wire.writeBytes(output, getPrepare().getEncoded());
       output.writeBytes(payload);

@@ -26,6 +26,9 @@ public final class Prepare extends PrepareHeader {
   private final int writesIndex;
   private final transient int firstNameHash;
 
+  /** The predecessor's submit time, or 0 if unknown. It is in the message, and is not logged. */
+  transient long previousSubmitMicros;
+
   /** Reads all of {@code input}'s array up to the first write. The array must never change. */
   public Prepare(ArrayReader input) {
     encoded = input.getArray();
@@ -66,6 +69,14 @@ public final class Prepare extends PrepareHeader {
   /** Returns the sequence of the sender's preceding transaction, or 0. */
   public long getPreviousSequence() {
     return previousSequence;
+  }
+
+  /**
+   * Returns whether the known transaction with the predecessor's id is another one, as after the
+   * client's machine was cloned.
+   */
+  public boolean hasOtherPredecessor(long knownSubmitMicros) {
+    return previousSubmitMicros != 0 && previousSubmitMicros != knownSubmitMicros;
   }
 
   /** Returns the number of streams in the whole transaction, or 0 for a participant. */

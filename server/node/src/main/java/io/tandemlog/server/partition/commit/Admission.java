@@ -263,7 +263,8 @@ final class Admission {
       ClientTable clients = overlay.state.getClients();
       TransactionResult result = clients.findResult(previousId);
       if (result != null) {
-        return result.vote().value() != Vote.ABORT || survivesAbort(result.vote().reason());
+        return !prepare.hasOtherPredecessor(result.submitMicros())
+            && (result.vote().value() != Vote.ABORT || survivesAbort(result.vote().reason()));
       } else if (!expectsResends || clients.isObsolete(previousId, Long.MAX_VALUE)) {
         return false;
       }
@@ -432,7 +433,9 @@ final class Admission {
     }
     Attempt attempt = candidate.attempt;
     Attempt predecessor = candidate.predecessor;
-    if (predecessor != null && predecessor.isAborted() && !survivesAbort(predecessor.abortReason)) {
+    if (predecessor != null
+        && ((predecessor.isAborted() && !survivesAbort(predecessor.abortReason))
+            || attempt.getPrepare().hasOtherPredecessor(predecessor.submitMicros))) {
       return PREDECESSOR_ABORTED;
     }
     if (overlay.state.getClients().isObsolete(attempt, attempt.submitMicros)) {
