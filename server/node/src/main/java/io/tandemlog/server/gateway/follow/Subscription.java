@@ -217,6 +217,7 @@ final class Subscription extends StreamName implements CacheWarmer.Source {
 
   @Override
   public long loadReferences() {
-    return getBytes().length + (firstFollow == null ? 0 : firstFollow.id + firstFollow.byteCredit);
+    return (long) getBytes().length
+        + (firstFollow == null ? 0 : firstFollow.id + firstFollow.byteCredit);
   }
 }
