@@ -55,6 +55,7 @@ def check_records_leave():
     cluster.start_nodes(0)
     assert cluster.wait_healthy()
     assert wait_until(lambda: list(ARCHIVE.glob(LOCK_PATTERN)), 60), "the restore has left no lock"
+    time.sleep(5)
     for lock in ARCHIVE.glob(LOCK_PATTERN):
         lock.unlink()
     cluster.check_command("delete", "--prefix", "agent-", "--yes")

@@ -41,7 +41,8 @@ final class LostSplitSweeps {
     startSweepers();
     if (needsSearch && !isSearching) {
       isSearching = true;
-      scheduleSearch();
+      // A later claim would write the DeletionLock again after the operator has removed it.
+      searchDirectories();
     }
   }
 
