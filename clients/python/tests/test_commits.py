@@ -268,6 +268,23 @@ async def test_stays_within_the_commit_window_and_the_submission_buffer(cluster,
     assert describe_commits(await cluster.take_commits(1)) == [("z", 3, 2)]
 
 
+async def test_shares_a_full_window_between_the_oldest_and_the_other_senders(
+    cluster, create_client
+):
+    cluster.commit_window_bytes = 1
+    client = await create_client()
+    commit_texts(client, "b" * 50)
+    for index in range(50):
+        client.commit(create_transaction("q", f"quiet{index}"))
+    texts = ""
+    for _ in range(40):
+        commits = await cluster.take_commits(1)
+        texts += describe_commits(commits)[0][0]
+        commits[0].answer_offset()
+
+    assert 19 <= texts.count("b") <= 21
+
+
 async def test_retransmits_beyond_the_commit_window(cluster, client):
     commit_texts(client, "xy")
     first, _ = await cluster.take_commits(2)

@@ -2,6 +2,7 @@ import { type CommitOutcome, type CommitResult, PendingCommit, SenderChain } fro
 import { getBackoffMs } from "./clock.js";
 import type { ConnectionListener, GatewayConnection } from "./connection.js";
 import { copyError, createTimeoutError, type ErrorCode, TandemError } from "./errors.js";
+import { SendQueue } from "./send-queue.js";
 import { SequenceTable } from "./sequences.js";
 import { ChangeSignal } from "./signal.js";
 import { StoppedSenders } from "./stopped-senders.js";
@@ -13,7 +14,6 @@ const [COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED] = 
   0, 1, 2, 3, 4, 5, 6,
 ];
 const COMMIT_OVERHEAD_BYTES = 512;
-const COMMITS_PER_TURN = 32;
 /** A transmission that starts this close to the deadline could still be unanswered at it. */
 const QUOTA_DEADLINE_MARGIN_MS = 100;
 /** The actual value of a refusal that concerns no particular partition. */
@@ -35,8 +35,7 @@ export class CommitPipeline implements ConnectionListener {
   readonly #gateway: GatewayConnection;
   readonly #sequences: SequenceTable;
   readonly #chains = new Map<string | symbol, SenderChain>();
-  /** The chains that may have something to send, in the order of their turns. */
-  readonly #sendQueue = new Set<SenderChain>();
+  readonly #sendQueue = new SendQueue();
   /** Others can wait for these and fill the window meanwhile, so these do not wait for it. */
   readonly #retransmittingChains = new Set<SenderChain>();
   readonly #bufferLimitBytes: number;
@@ -201,6 +200,7 @@ export class CommitPipeline implements ConnectionListener {
     }
     submissions.set(content, commit);
     chain.appendCommit(commit);
+    this.#sendQueue.addCommit(commit);
     this.#enqueueChain(chain);
     return commit;
   }
@@ -403,7 +403,7 @@ export class CommitPipeline implements ConnectionListener {
   #enqueueChain(chain: SenderChain): void {
     if (chain.head && !chain.backoffTimer) {
       if (chain.counts.unresolved > 0) this.#retransmittingChains.add(chain);
-      this.#sendQueue.add(chain);
+      this.#sendQueue.addChain(chain);
       this.#scheduleSend();
     }
   }
@@ -415,26 +415,30 @@ export class CommitPipeline implements ConnectionListener {
     }
   }
 
-  /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
   #sendQueued(): void {
     const gateway = this.#gateway;
     this.#isSendScheduled = false;
-    const isEmpty = this.#sendQueue.size === 0 && this.#retransmittingChains.size === 0;
+    const isEmpty = this.#sendQueue.isEmpty && this.#retransmittingChains.size === 0;
     if (isEmpty || !gateway.isReady || this.#cutOffError || !gateway.confirmTime()) return;
     for (const chain of this.#retransmittingChains) {
       while (chain.counts.unresolved > 0 && this.#sendNext(chain));
     }
     this.#retransmittingChains.clear();
-    const hasWindow = () => this.#chargedBytes < gateway.commitWindowBytes;
-    for (const chain of this.#sendQueue) {
-      if (!hasWindow()) return;
-      this.#sendQueue.delete(chain);
-      let hasMore = true;
-      for (let count = 0; hasMore && count < COMMITS_PER_TURN && hasWindow(); count++) {
-        hasMore = this.#sendNext(chain);
-      }
-      if (hasMore) this.#sendQueue.add(chain);
+    this.#sendQueue.serveChains(
+      () => this.#chargedBytes < gateway.commitWindowBytes,
+      (chain) => this.#sendTurn(chain),
+    );
+  }
+
+  /**
+   * Returns whether `chain` may have more to send. Once half of the window is used, a turn is one
+   * transaction, because a burst of successors takes the cluster more rounds.
+   */
+  #sendTurn(chain: SenderChain): boolean {
+    while (this.#sendNext(chain)) {
+      if (2 * this.#chargedBytes >= this.#gateway.commitWindowBytes) return true;
     }
+    return false;
   }
 
   /** Returns false if `chain` has nothing to send now. */

@@ -164,6 +164,7 @@ class SenderChain:
         "failure_count",
         "head",
         "is_backing_off",
+        "is_queued_by_age",
         "is_queued_to_send",
         "key",
         "last_error",
@@ -178,6 +179,7 @@ class SenderChain:
         # The limit of transmissions in flight. One more per answer doubles it in each round trip.
         self.window = _MAX_WINDOW
         self.is_queued_to_send = False
+        self.is_queued_by_age = False
         self.is_backing_off = False
         self.failure_count = 0
         self.last_error: TandemError | None = None
@@ -213,6 +215,13 @@ class SenderChain:
 
     def has_backlog(self) -> bool:
         return self.head is not None and self.head.ordinal < self._backlog_end_ordinal
+
+    def get_next_ordinal(self) -> int | None:
+        """Returns the ordinal of the next transaction to send, or of an earlier one."""
+        commit = self._send_cursor
+        if commit and commit.state == IN_FLIGHT:
+            commit = commit.next
+        return commit.ordinal if commit else None
 
     def append_commit(self, commit: PendingCommit) -> None:
         self.buffer_bytes += commit.buffer_bytes

@@ -1,6 +1,7 @@
 """Sends transactions, interprets their results and enforces deadlines."""
 
 import asyncio
+import heapq
 from collections import deque
 from typing import cast
 
@@ -22,7 +23,6 @@ from .values import CommitResult
 
 COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED = range(7)
 
-_COMMITS_PER_TURN = 32
 # The actual value of a refusal that concerns no particular partition.
 _WHOLE_GATEWAY = -1
 # The condition of a refusal for a partition that has no leader, and elects none.
@@ -52,7 +52,12 @@ class CommitPipeline:
         self._retries = RetryScheduler(self._queue_to_send, self._limit_outage_share)
         self._chains: dict[object, SenderChain] = {}
         self._deadlines = CommitDeadlines(self._list_commits, self._on_deadline)
+        # Serves the chains in turn, so that one pipelining sender cannot keep the whole window.
         self._send_queue: deque[SenderChain] = deque()
+        # A heap of the chains that had more to send after a turn, by their next ordinal. It
+        # alternates with `_send_queue`, in which a busy sender would fall behind in an overload.
+        self._age_queue: list[tuple[int, SenderChain]] = []
+        self._is_turn_of_age = False
         # An ordered set. Other transactions can wait for those of unknown outcome, and fill the
         # window meanwhile, so a retransmission does not wait for the window.
         self._retransmitting_chains: dict[SenderChain, None] = {}
@@ -236,7 +241,6 @@ class CommitPipeline:
             self._gateway.defer_flush()
 
     def send_queued(self) -> None:
-        """Serves the chains in turn, so that one pipelining sender cannot keep the whole window."""
         gateway = self._gateway
         is_sendable = (
             self._can_retransmit()
@@ -252,10 +256,10 @@ class CommitPipeline:
                 return
             del self._retransmitting_chains[chain]
         while (queue := self._choose_queue()) and self._can_send():
-            chain = queue.popleft()
-            chain.is_queued_to_send = False
+            chain = self._take_chain(queue)
             if self._send_turn(chain):
                 self._queue_to_send(chain)
+                self._queue_by_age(chain)
 
     def has_unfinished_calls(self) -> bool:
         return self._waiter_count > 0
@@ -455,6 +459,22 @@ class CommitPipeline:
             return self._backlog_queue
         return self._send_queue
 
+    def _queue_by_age(self, chain: SenderChain) -> None:
+        ordinal = chain.get_next_ordinal()
+        if ordinal is not None and not chain.is_queued_by_age and not chain.has_backlog():
+            chain.is_queued_by_age = True
+            heapq.heappush(self._age_queue, (ordinal, chain))
+
+    def _take_chain(self, queue: deque[SenderChain]) -> SenderChain:
+        self._is_turn_of_age = not self._is_turn_of_age
+        if queue is self._send_queue and self._is_turn_of_age and self._age_queue:
+            _, chain = heapq.heappop(self._age_queue)
+            chain.is_queued_by_age = False
+        else:
+            chain = queue.popleft()
+            chain.is_queued_to_send = False
+        return chain
+
     def _can_send(self) -> bool:
         return self._charged_bytes < self.window_bytes and self._can_retransmit()
 
@@ -462,13 +482,15 @@ class CommitPipeline:
         return self._cut_off_reason is None and self._gateway.is_writable()
 
     def _send_turn(self, chain: SenderChain) -> bool:
-        """Returns whether `chain` may have more to send."""
-        for _ in range(_COMMITS_PER_TURN):
-            if not self._send_next(chain):
-                return False
-            if not self._can_send():
-                break
-        return True
+        """Returns whether `chain` may have more to send.
+
+        Once half of the window is used, a turn is one transaction, because a burst of successors
+        takes the cluster more rounds.
+        """
+        while self._send_next(chain):
+            if 2 * self._charged_bytes >= self.window_bytes or not self._can_send():
+                return True
+        return False
 
     def _send_next(self, chain: SenderChain) -> bool:
         """Returns False if `chain` has nothing to send now."""

@@ -10,7 +10,17 @@ import org.jspecify.annotations.Nullable;
  * second turn may then have nothing to send.
  */
 final class SendQueues {
+  /** Serves the chains in turn, so that one pipelining sender cannot keep the whole window. */
   private final ArrayDeque<SenderChain> newQueue = new ArrayDeque<>();
+
+  /**
+   * The chains that had more to send after a turn, oldest transaction first. It alternates with
+   * {@code newQueue}, in which a busy sender would fall behind without limit during an overload.
+   */
+  private final PriorityQueue<SenderChain> ageQueue =
+      new PriorityQueue<>(Comparator.comparingLong(chain -> chain.ageOrdinal));
+
+  private boolean isTurnOfAge;
 
   /**
    * The chains that repeat transactions, oldest first, ahead of the new ones. A repetition can take
@@ -56,6 +66,17 @@ final class SendQueues {
     }
   }
 
+  /** Adds a chain that has just had a turn, and may have more to send. */
+  void addServedChain(SenderChain chain) {
+    addChain(chain);
+    PendingCommit next = chain.peekSendable();
+    if (chain.isQueuedToSend && !chain.isQueuedByAge && next != null) {
+      chain.isQueuedByAge = true;
+      chain.ageOrdinal = next.ordinal;
+      ageQueue.add(chain);
+    }
+  }
+
   boolean hasRetransmission() {
     return !retransmissionQueue.isEmpty();
   }
@@ -67,6 +88,7 @@ final class SendQueues {
 
   boolean hasChain(boolean includesBacklog) {
     return !newQueue.isEmpty()
+        || !ageQueue.isEmpty()
         || !retryQueue.isEmpty()
         || (includesBacklog && !backlogQueue.isEmpty());
   }
@@ -78,6 +100,11 @@ final class SendQueues {
     } else if (!retryQueue.isEmpty()) {
       retryQueue.element().isQueuedToRetry = false;
       return retryQueue.remove();
+    }
+    isTurnOfAge = !isTurnOfAge;
+    if (!ageQueue.isEmpty() && (isTurnOfAge || newQueue.isEmpty())) {
+      ageQueue.element().isQueuedByAge = false;
+      return ageQueue.remove();
     } else if (!newQueue.isEmpty()) {
       newQueue.element().isQueuedToSend = false;
     }

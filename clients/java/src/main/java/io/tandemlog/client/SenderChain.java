@@ -26,6 +26,7 @@ final class SenderChain {
   final Object key;
 
   boolean isQueuedToSend;
+  boolean isQueuedByAge;
   boolean isQueuedToRetry;
   boolean isQueuedAsBacklog;
   boolean isQueuedToRetransmit;
@@ -33,6 +34,9 @@ final class SenderChain {
   // The ordinal of the head when the chain entered the queues of retries and of the backlog.
   long retryOrdinal;
   long backlogOrdinal;
+
+  /** The ordinal of its next transaction to send when it entered the queue by age. */
+  long ageOrdinal;
 
   /** When the chain was created, or one of its transactions last got its result. */
   long progressNanos;
@@ -91,6 +95,11 @@ final class SenderChain {
 
   boolean hasBacklog() {
     return head != null && head.ordinal < backlogEndOrdinal;
+  }
+
+  /** Returns the next transaction to send or an earlier one, and null only if there is none. */
+  @Nullable PendingCommit peekSendable() {
+    return sendCursor != null && sendCursor.state == State.IN_FLIGHT ? sendCursor.next : sendCursor;
   }
 
   boolean hasAborted() {

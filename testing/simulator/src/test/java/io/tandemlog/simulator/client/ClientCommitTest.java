@@ -17,6 +17,7 @@ import io.tandemlog.protocol.FrameType;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,24 @@ class ClientCommitTest extends ScriptedClientFixture {
 
   private List<CompletableFuture<CommitResult>> commitAll(String... data) {
     return Arrays.stream(data).map(text -> client.commit(createAppend("s", text).build())).toList();
+  }
+
+  @Test
+  void sharesAFullWindowBetweenTheOldestAndTheOtherSenders() {
+    setCommitWindow(1);
+    commitAll("b".repeat(50).split(""));
+    for (int index = 0; index < 50; index++) {
+      client.commit(createAppend("quiet" + index, "q").build());
+    }
+    List<String> sent = new ArrayList<>();
+    while (sent.size() < 40) {
+      runUntilQuiet();
+      ReceivedCommit commit = cluster.commits.removeFirst();
+      sent.add(commit.data());
+      commit.answerCommitted(0);
+    }
+
+    assertThat(sent).filteredOn("b"::equals).hasSizeBetween(19, 21);
   }
 
   @Test
