@@ -24,6 +24,11 @@ final class WindowSizer {
    */
   private static final int FLOOR_DIVISOR = 4;
 
+  // More bytes in flight only add latency on a saturated loop, so its floor falls by up to this
+  // share. A window that is too small lowers the utilization, which restores the floor.
+  private static final double SATURATING_UTILIZATION = 0.8;
+  private static final double MAX_FLOOR_REDUCTION = 2.0 / 3;
+
   /**
    * After a failover, a short round trip matters more than large batches, for this many updates.
    */
@@ -73,11 +78,11 @@ final class WindowSizer {
   }
 
   long getWindowBytes() {
-    long floorBytes = budgetBytes / FLOOR_DIVISOR;
-    if (failoverUpdateCount > 0) {
-      // The floor falls by the share of the exchanges that have a partition on one node.
-      floorBytes = floorBytes * (nodeCount - 2) / nodeCount;
-    }
+    // A failover concerns the exchanges that have one of their two partitions on one node.
+    double failoverShare = failoverUpdateCount > 0 ? 2.0 / nodeCount : 0;
+    double reduction =
+        Math.max(failoverShare, MAX_FLOOR_REDUCTION * getFullness(SATURATING_UTILIZATION, 1));
+    long floorBytes = Math.round((1 - reduction) * budgetBytes / FLOOR_DIVISOR);
     return Math.min(maxWindowBytes, Math.max(floorBytes, coveredBytes));
   }
 
@@ -104,9 +109,14 @@ final class WindowSizer {
   }
 
   private double getLatencyFactor() {
-    double fullShare = (utilization - IDLE_UTILIZATION) / (FULL_UTILIZATION - IDLE_UTILIZATION);
     return IDLE_LATENCY_FACTOR
-        - (IDLE_LATENCY_FACTOR - FULL_LATENCY_FACTOR) * Math.clamp(fullShare, 0, 1);
+        - (IDLE_LATENCY_FACTOR - FULL_LATENCY_FACTOR)
+            * getFullness(IDLE_UTILIZATION, FULL_UTILIZATION);
+  }
+
+  /** Returns 0 up to a utilization of {@code start}, 1 from {@code end}, and is linear between. */
+  private double getFullness(double start, double end) {
+    return Math.clamp((utilization - start) / (end - start), 0, 1);
   }
 
   private long getCoveredBytes(long minNanos, double latencyFactor) {

@@ -24,8 +24,14 @@ class CommitBudgetTest {
   @Test
   void loopKeepsABacklogInItsClientsWhateverItsUtilization() {
     assertThat(runTicks(0.1, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
-    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
+    assertThat(runTicks(0.8, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
     assertThat(budget.getWindowBytes(1000)).isEqualTo(BUDGET_BYTES / 4 + 1000);
+  }
+
+  @Test
+  void floorOfTheWindowIsLowerOnlyWhileTheLoopIsSaturated() {
+    assertThat(runTicks(1, 10, 5)).isBetween(BUDGET_BYTES / 12, BUDGET_BYTES / 11);
+    assertThat(runTicks(0.7, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
   }
 
   @Test
@@ -34,7 +40,7 @@ class CommitBudgetTest {
     runTicks(0.5, 10, 5);
     budget.expectBacklog();
     assertThat(budget.getWindowBytes(0)).isEqualTo(BUDGET_BYTES / 12);
-    assertThat(runTicks(0.9, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
+    assertThat(runTicks(0.8, 10, 5)).isEqualTo(BUDGET_BYTES / 4);
   }
 
   @Test
