@@ -37,7 +37,7 @@ final class WindowSizer {
   /** If most commits take longer, the slower ones start recoveries, which add to the overload. */
   private static final long MAX_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** The weight of one update in the smoothed values. */
+  /** The weight of one update in {@code bytesPerNano}. */
   private static final double UPDATE_WEIGHT = 0.25;
 
   /** A smaller cluster has the windows of one with this many nodes. */
@@ -88,7 +88,7 @@ final class WindowSizer {
 
   void updateWindow(double loopUtilization, int clusterNodeCount, long nowNanos) {
     nodeCount = Math.max(MIN_NODE_COUNT, clusterNodeCount);
-    utilization += UPDATE_WEIGHT * (loopUtilization - utilization);
+    utilization = loopUtilization;
     double latestRate = (double) committedBytes / Math.max(1, nowNanos - startNanos);
     bytesPerNano += UPDATE_WEIGHT * (latestRate - bytesPerNano);
     if (slowCountExcess > 0) {
