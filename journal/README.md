@@ -156,7 +156,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 |---|---|
 | [Failure detection and routes](decisions/failure-detection.md) | Current |
 | [Failover under load](decisions/failover.md) | Current |
-| [The backlog of a failover](decisions/failover-backlog.md) | Current |
+| [The backlog of a failover](decisions/failover-backlog.md) | Partly current. Its windows are superseded by [windows-under-overload](decisions/windows-under-overload.md). |
 | [Planned changes of leadership](decisions/leadership-handover.md) | Partly current. Its preloading of classes is superseded by [warm-up](decisions/warm-up.md). |
 | [Leaders leave slow nodes](decisions/slow-nodes.md) | Superseded by [node-delay](decisions/node-delay.md) |
 | [One measure of a node's delay](decisions/node-delay.md) | Current |
@@ -165,7 +165,8 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [A warm-up before the first leadership](decisions/warm-up.md) | Current |
 | [Growth under load](decisions/growth-under-load.md) | Current |
 | [Overload](decisions/overload.md) | Partly current. Its budget is superseded by [destination-limits](decisions/destination-limits.md). |
-| [Limits per destination, and fair queues at the gateway](decisions/destination-limits.md) | Partly current. Its windows are superseded by [failover-backlog](decisions/failover-backlog.md). |
+| [Limits per destination, and fair queues at the gateway](decisions/destination-limits.md) | Partly current. Its windows are superseded by [windows-under-overload](decisions/windows-under-overload.md). |
+| [Windows under overload](decisions/windows-under-overload.md) | Current |
 | [Refused requests back off](decisions/overload-backoff.md) | Current |
 | [What a client does in and after an outage](decisions/outage-containment.md) | Current |
 | [An outage lasts while its probe is in flight](decisions/outage-detection.md) | Current |
