@@ -420,11 +420,16 @@ class Leader:
                 transaction, failure, predecessor_timestamp if logs_timestamp else None
             )
         self.clock = max(self.clock + 1, self.get_wall_time(), transaction.causal_timestamp + 1)
+        proposal = self.clock
+        if "releases" in self.cluster.features and not self.is_coordinator(transaction):
+            lead = self.random.choice((0, self.random.randint(0, self.cluster.ceiling_margin)))
+            proposal = max(proposal, self.get_wall_time() + lead)
+            self.cluster.count_path("proposal above the clock", proposal > self.clock)
         self.append_entry(
             (
                 "prepare",
                 transaction,
-                Prepare(self.clock, self.recovery_number, predecessor_timestamp),
+                Prepare(proposal, self.recovery_number, predecessor_timestamp),
             )
         )
         if predecessor and predecessor.failure:

@@ -21,6 +21,7 @@ def test_rules_hold_on_every_path() -> None:
         "both sides withheld votes",
         "coordinator aborted alone",
         "participant released",
+        "proposal above the clock",
         "successor aborted alone",
         "split: answer from an inherited result",
         "split: committed by a later leader",

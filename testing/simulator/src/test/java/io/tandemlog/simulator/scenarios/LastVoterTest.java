@@ -211,6 +211,32 @@ class LastVoterTest {
     assertThat(scenario.readTexts(inbox)).endsWith("second", "third");
   }
 
+  @Test
+  void recordThatIsLoggedJustAfterAReleaseDoesNotWaitForIt() {
+    participant.getDisk().setExtraSyncDelayNanos(25 * MILLISECOND);
+    holdChainOfTwoForBusyInbox(
+        () -> {
+          for (int index = 0; index < 8; index++) {
+            var _ = otherClient.commit(appendToAll("pending", inbox).build());
+          }
+          scenario.runFor(10 * MILLISECOND);
+        });
+    scenario.network.heal();
+    for (int millis = 0;
+        millis < 100 && scenario.getCount("commit.last_vote_released") < 2;
+        millis++) {
+      scenario.runFor(MILLISECOND);
+    }
+    scenario.holdMessages(coordinator, participant);
+
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    scenario.runFor(2 * STEP_NANOS);
+
+    assertThat(other).isCompleted();
+    scenario.network.heal();
+    assertThat(scenario.readTexts(inbox)).endsWith("other", "second", "third");
+  }
+
   /** Their predecessor lacks the vote of a third partition, until the network heals. */
   private void holdChainOfTwoForBusyInbox(Runnable fault) {
     String third = scenario.findStream(cluster.getNode(2), "third");

@@ -44,6 +44,9 @@ final class Admission {
   /** A stream with this many unpublished writes counts as busy. */
   private static final int BUSY_PENDING_COUNT = 4;
 
+  /** A released transaction takes about this many replication rounds longer than a held one. */
+  private static final int LEAD_ROUND_COUNT = 2;
+
   final Conditions conditions;
 
   /** Whether a {@link SplitDrain} is running. */
@@ -400,8 +403,7 @@ final class Admission {
       if (candidate.chain != null) {
         candidate.chain.releaseParticipants(messages);
       }
-      driver.logPrepare(
-          attempt, overlay.clock.takeProposal(candidate.seenTimestamp), candidate.payload);
+      driver.logPrepare(attempt, takeProposal(candidate), candidate.payload);
       if (candidate.awaitsVote && attempt.isDecided() && !attempt.isAborted()) {
         // The next leader then needs no vote either.
         driver.logTimestamp(attempt);
@@ -409,6 +411,19 @@ final class Admission {
     } else {
       driver.logFence(attempt, reason);
     }
+  }
+
+  /**
+   * A participant that logs without the vote that it has awaited proposes a later timestamp, so
+   * that the records that it logs in the meantime do not wait for the outcome.
+   */
+  private long takeProposal(Candidate candidate) {
+    if (!candidate.awaitsVote || candidate.attempt.votes.allHaveAnyFlag(PeerVotes.VOTED)) {
+      return overlay.clock.takeProposal(candidate.seenTimestamp);
+    }
+    long leadNanos = LEAD_ROUND_COUNT * overlay.entries.getMeanLatencyNanos();
+    return overlay.clock.takeLateProposal(
+        candidate.seenTimestamp, TimeUnit.NANOSECONDS.toMicros(leadNanos));
   }
 
   /** A stream that has had a record has passed this check, so most writes need no second hash. */

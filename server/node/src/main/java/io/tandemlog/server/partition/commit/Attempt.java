@@ -47,6 +47,9 @@ final class Attempt extends TransactionId {
   long ordinal;
   long proposal;
 
+  /** The clock at its PREPARE row. It is at most {@code proposal}, and grows with the ordinal. */
+  long prepareMicros;
+
   /** The number under which the PREPARE was logged, or {@link Vote#MIXED}. */
   int recoveryNumber;
 
