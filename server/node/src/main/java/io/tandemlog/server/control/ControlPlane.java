@@ -197,7 +197,8 @@ public final class ControlPlane {
             sessions::isConnected,
             this::onReachabilityChanged);
     peers =
-        new PeerMonitor(context, settings, views, metadata, rollbackDetector, this::onPeerSilent);
+        new PeerMonitor(
+            context, settings, views, sessions, metadata, rollbackDetector, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
 
     progress = new ProgressMonitor(context, services, settings.diskTimeout());

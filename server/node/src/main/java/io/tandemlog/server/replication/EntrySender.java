@@ -8,6 +8,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Progress;
 import io.tandemlog.raft.Progress.Mode;
+import io.tandemlog.raft.RaftMessage;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.replication.log.EntryLocations;
 import io.tandemlog.server.replication.log.EntryReader;
@@ -99,6 +100,19 @@ final class EntrySender {
     if (hasSentSnapshot && isReceivingRecentEntries()) {
       restoreRateLimit();
     }
+  }
+
+  /**
+   * Sends {@code probe} behind the entries of a catch-up, or returns false if there is none. If it
+   * overtook them, the follower would ask for them a second time.
+   */
+  boolean trySendProbe(RaftMessage.Append probe) {
+    if (lane == Lane.BULK) {
+      RaftEnvelope.begin(
+          host.messenger, follower.getMemberId(), lane, state.groupId, probe, /* entryBytes= */ 0);
+      host.messenger.end();
+    }
+    return lane == Lane.BULK;
   }
 
   void onSnapshotReply(int sourceNodeId, SnapshotReply reply) {

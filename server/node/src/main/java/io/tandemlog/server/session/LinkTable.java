@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,13 @@ final class LinkTable {
   long getLastHeardNanos(int nodeId) {
     LinkState state = statesByNode.get(nodeId);
     return state == null ? Long.MIN_VALUE : state.detector.getLastHeardNanos();
+  }
+
+  OptionalLong findLastTransferNanos(int nodeId) {
+    LinkState state = statesByNode.get(nodeId);
+    return state == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(state.detector.getLastTransferNanos());
   }
 
   /** Returns up to {@code maxCount} random, directly connected nodes other than the target. */

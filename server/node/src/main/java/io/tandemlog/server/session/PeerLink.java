@@ -146,6 +146,9 @@ final class PeerLink implements ConnectionHandler {
   @Override
   public void onFrame(int frameType, ByteBuf body) {
     silenceDetector.recordReceive();
+    if (body.readableBytes() >= PeerFrames.MAX_BODY_BYTES / 2) {
+      silenceDetector.recordTransfer();
+    }
     if (frameType >= PeerFrames.MESSAGES && frameType < PeerFrames.FRAGMENT) {
       inbound[frameType - PeerFrames.MESSAGES].receiveMessages(body);
     } else if (frameType >= PeerFrames.FRAGMENT && frameType < PeerFrames.CREDIT) {
@@ -181,6 +184,7 @@ final class PeerLink implements ConnectionHandler {
 
   @Override
   public void onWritable() {
+    silenceDetector.recordTransfer();
     requestFlush();
   }
 

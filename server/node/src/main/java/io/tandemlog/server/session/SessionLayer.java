@@ -15,6 +15,7 @@ import io.tandemlog.server.kernel.security.TokenVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,11 @@ public final class SessionLayer {
   /** Returns when a frame last arrived from the node, or {@code Long.MIN_VALUE}. On loop 0. */
   public long getLastHeardNanos(int nodeId) {
     return links.getLastHeardNanos(nodeId);
+  }
+
+  /** Returns when the node's link last moved bulk bytes, which can delay others. On loop 0. */
+  public OptionalLong findLastTransferNanos(int nodeId) {
+    return links.findLastTransferNanos(nodeId);
   }
 
   /** Resets the session, which then opens again by itself. */

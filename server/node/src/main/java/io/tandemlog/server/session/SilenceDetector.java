@@ -30,6 +30,9 @@ final class SilenceDetector {
   /** Written on the link's loop, and also read by the control plane on loop 0. */
   private volatile long lastHeardNanos;
 
+  /** When the link last moved bulk bytes. Read like {@code lastHeardNanos}. */
+  private volatile long lastTransferNanos;
+
   private long firstUnansweredSendNanos = NEVER;
   private long unansweredPingNanos = NEVER;
   private boolean isStopped;
@@ -51,6 +54,7 @@ final class SilenceDetector {
   }
 
   void start() {
+    recordTransfer();
     recordReceive();
     checkKeepalive();
   }
@@ -61,6 +65,15 @@ final class SilenceDetector {
 
   long getLastHeardNanos() {
     return lastHeardNanos;
+  }
+
+  long getLastTransferNanos() {
+    return lastTransferNanos;
+  }
+
+  /** Records that a large frame has arrived, or that a full socket has taken more bytes. */
+  void recordTransfer() {
+    lastTransferNanos = loop.getNanos();
   }
 
   void recordReceive() {

@@ -12,6 +12,7 @@ import io.tandemlog.server.control.routing.NodeCondition;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
+import io.tandemlog.server.session.SessionLayer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,9 @@ import java.util.function.IntConsumer;
 /**
  * Exchanges heartbeats with replica peers: one per node pair, whatever the number of groups.
  *
- * <p>A heartbeat echoes the send time of the last one received. A peer is alive while its echo is
- * recent, so both ends detect a one-way cut at the same time, and heartbeats that waited in a queue
- * prove nothing. While echoes keep arriving late, {@link EchoDelay} extends the timeouts.
+ * <p>A heartbeat echoes the send time of the last one received. A peer stays alive while its echoes
+ * advance, so both ends detect a one-way cut at the same time. Only a recent echo makes it alive
+ * again. While echoes keep arriving late, {@link EchoDelay} extends the timeouts.
  */
 public final class PeerMonitor {
   public static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -42,6 +43,7 @@ public final class PeerMonitor {
 
   private final ControlContext context;
   private final LoopViews views;
+  private final SessionLayer sessions;
   private final MetadataService metadata;
   private final DiskRollbackDetector rollbackDetector;
   private final IntConsumer silenceHandler;
@@ -91,10 +93,12 @@ public final class PeerMonitor {
     /** The latest echo. Unlike {@code confirmedNanos}, no stall of this node moves it. */
     long echoNanos;
 
+    long echoArrivalNanos;
+
     /** The peer's clock in its last heartbeat of this session. */
     OptionalLong receivedNanos = OptionalLong.empty();
 
-    /** This node's clock when it sent the latest heartbeat that the peer has echoed. */
+    /** The time of the latest echo, or one interval before its arrival if that is later. */
     long confirmedNanos;
 
     long requestedNanos;
@@ -109,6 +113,7 @@ public final class PeerMonitor {
       jitter = new HeartbeatJitter(runningNanos);
       confirmedNanos = nowNanos;
       echoNanos = nowNanos;
+      echoArrivalNanos = nowNanos;
       requestedNanos = nowNanos - NON_PEER_EXPIRY_NANOS;
     }
   }
@@ -118,11 +123,13 @@ public final class PeerMonitor {
       ControlContext context,
       ControlSettings settings,
       LoopViews views,
+      SessionLayer sessions,
       MetadataService metadata,
       DiskRollbackDetector rollbackDetector,
       IntConsumer silenceHandler) {
     this.context = context;
     this.views = views;
+    this.sessions = sessions;
     this.metadata = metadata;
     this.rollbackDetector = rollbackDetector;
     this.silenceHandler = silenceHandler;
@@ -214,8 +221,16 @@ public final class PeerMonitor {
             .orElse(0);
   }
 
+  /**
+   * A transfer can fill a slow link before any echo shows that. So the timeouts also count from its
+   * last progress, for at most one more {@code timeoutNanos}.
+   */
   private long getExtensionNanos(Peer peer) {
-    return Math.max(timeoutExtensionNanos, peer.echoDelay.getExtensionNanos());
+    long transferNanos =
+        sessions.findLastTransferNanos(peer.nodeId).orElse(peer.echoArrivalNanos)
+            - peer.echoArrivalNanos;
+    return Math.max(timeoutExtensionNanos, peer.echoDelay.getExtensionNanos())
+        + Math.clamp(transferNanos - INTERVAL_NANOS, 0, timeoutNanos);
   }
 
   private long getEchoTimeoutNanos(Peer peer) {
@@ -299,12 +314,12 @@ public final class PeerMonitor {
       peer.requestedNanos = nowNanos;
     }
     long echoAgeNanos = (flags & HAS_ECHO) == 0 ? -1 : nowNanos - echoNanos;
-    if (echoAgeNanos >= 0 && echoNanos - peer.confirmedNanos > 0) {
-      peer.confirmedNanos = echoNanos;
-    }
     if (echoAgeNanos >= 0 && echoNanos - peer.echoNanos > 0) {
       peer.echoNanos = echoNanos;
+      peer.echoArrivalNanos = nowNanos;
       peer.echoDelay.recordEcho(echoAgeNanos);
+      long confirmedNanos = nowNanos - Math.min(echoAgeNanos, INTERVAL_NANOS);
+      peer.confirmedNanos += Math.max(0, confirmedNanos - peer.confirmedNanos);
     }
     // The margin keeps a peer whose round trip is near the timeout from flapping.
     if (echoAgeNanos >= 0 && echoAgeNanos < getEchoTimeoutNanos(peer) - 2 * INTERVAL_NANOS) {
