@@ -167,6 +167,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Overload](decisions/overload.md) | Partly current. Its budget is superseded by [destination-limits](decisions/destination-limits.md). |
 | [Limits per destination, and fair queues at the gateway](decisions/destination-limits.md) | Partly current. Its windows are superseded by [windows-under-overload](decisions/windows-under-overload.md). |
 | [Windows under overload](decisions/windows-under-overload.md) | Current |
+| [Timers that repeat messages](decisions/repeated-messages.md) | Current |
 | [Refused requests back off](decisions/overload-backoff.md) | Current |
 | [What a client does in and after an outage](decisions/outage-containment.md) | Current |
 | [An outage lasts while its probe is in flight](decisions/outage-detection.md) | Current |

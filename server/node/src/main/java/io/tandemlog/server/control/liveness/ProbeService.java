@@ -285,7 +285,8 @@ public final class ProbeService {
       if (probeState.isAwaited && !probeState.isDown) {
         if (wasPaused) {
           probeState.awaitedSinceNanos = nowNanos;
-        } else if (nowNanos - probeState.awaitedSinceNanos > timeout.getNanos() + extensionNanos) {
+        } else if (nowNanos - probeState.awaitedSinceNanos
+            > timeout.getExtendedNanos(extensionNanos)) {
           probeState.isDown = true;
           timedOutCount++;
         }

@@ -24,6 +24,11 @@ final class ProbeTimeout {
     return timeoutNanos;
   }
 
+  /** Returns the timeout under congestion. Its limit bounds how long a cut stays unnoticed. */
+  long getExtendedNanos(long extensionNanos) {
+    return Math.min(timeoutNanos + extensionNanos, MAX_NANOS);
+  }
+
   void recordRoundTrip(long roundTripNanos, int nodeCount) {
     long stepNanos = roundTripNanos > timeoutNanos / 2 ? timeoutNanos / 20 : -timeoutNanos / 100;
     long limitNanos = Math.clamp(MAX_NANOS_PER_NODE * nodeCount, MIN_NANOS, MAX_NANOS);
