@@ -51,12 +51,7 @@ final class Scenario {
 
   /** Starts three nodes with three partitions, in a cluster at {@code formatLevel}. */
   static Scenario startAtFormatLevel(int formatLevel) {
-    return startAtFormatLevel(formatLevel, 3);
-  }
-
-  static Scenario startAtFormatLevel(int formatLevel, int nodeCount) {
-    var cluster =
-        new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(nodeCount, nodeCount));
+    var cluster = new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(3, 3));
     cluster.setMaxFormatLevel(formatLevel);
     cluster.initialize();
     cluster.waitUntilReplicated();

@@ -67,7 +67,7 @@ class StreamBarriersTest {
     int writeCount = 1000;
     int readCount = 20_000;
     for (int i = 0; i < writeCount; i++) {
-      addWrite(/* leadMicros= */ 0);
+      addWrite();
     }
     int[] answeredCount = {0};
     for (int i = 0; i < readCount / 2; i++) {
@@ -97,7 +97,7 @@ class StreamBarriersTest {
       switch (random.nextInt(4)) {
         case 0 -> {
           if (pending.size() < 12) {
-            addWrite(/* leadMicros= */ random.nextBoolean() ? 0 : random.nextInt(10));
+            addWrite();
           }
         }
         case 1 -> {
@@ -120,8 +120,7 @@ class StreamBarriersTest {
   private Read startRead(Random random) {
     Read read = new Read();
     long timestamp = clock.getMicros();
-    boolean awaitsAll = random.nextBoolean();
-    if (awaitsAll) {
+    if (random.nextBoolean()) {
       barriers.awaitPending(NAME, () -> read.isRefused = true, _ -> read.isAnswered = true);
     } else {
       timestamp -= random.nextInt(10);
@@ -129,18 +128,16 @@ class StreamBarriersTest {
           NAME, timestamp, () -> read.isRefused = true, _ -> read.isAnswered = true);
     }
     for (PendingWrite write : pending) {
-      if (awaitsAll || write.getTimestamp() <= timestamp) {
+      if (write.getProposal() <= timestamp) {
         read.awaitedWrites.add(write);
       }
     }
     return read;
   }
 
-  private void addWrite(long leadMicros) {
+  private void addWrite() {
     clock.raiseTo(clock.getMicros() + 1);
-    pending.add(
-        PendingWrites.addWrite(
-            parser, clock.getMicros(), clock.getMicros(), clock.getMicros() + leadMicros));
+    pending.add(PendingWrites.addWrite(parser, clock.getMicros(), clock.getMicros()));
   }
 
   private void resolveWrite(int index) {

@@ -41,8 +41,7 @@ public final class PendingWrite {
   int startIndex;
   int endIndex;
 
-  /** The leader's clock at its PREPARE row, which is at most its proposal. */
-  long prepareMicros;
+  long proposal;
 
   /** The proposal, until the commit timestamp takes effect. */
   long timestamp;
@@ -123,8 +122,8 @@ public final class PendingWrite {
     };
   }
 
-  public long getPrepareMicros() {
-    return prepareMicros;
+  public long getProposal() {
+    return proposal;
   }
 
   /** Returns the commit timestamp, or a lower bound of it. */
