@@ -333,6 +333,11 @@ class Leader:
             self.peer_watermarks[source] = max(
                 value, self.peer_watermarks[source], key=lambda pair: pair[0]
             )
+        elif kind == "release":
+            self.cluster.count_path("participant released", subject.id in self.last_voter_ids)
+            self.last_voter_ids.discard(subject.id)
+            if attempt := self.attempts.get(subject.id):
+                attempt.needs_report = True
         elif kind in self.requests.handlers:
             self.requests.handlers[kind](subject, value)
         elif kind == "vote" and recovery_number > self.log[self.commit_count - 1].recovery_number:
@@ -415,11 +420,16 @@ class Leader:
                 transaction, failure, predecessor_timestamp if logs_timestamp else None
             )
         self.clock = max(self.clock + 1, self.get_wall_time(), transaction.causal_timestamp + 1)
+        proposal = self.clock
+        if "releases" in self.cluster.features and not self.is_coordinator(transaction):
+            lead = self.random.choice((0, self.random.randint(0, self.cluster.ceiling_margin)))
+            proposal = max(proposal, self.get_wall_time() + lead)
+            self.cluster.count_path("proposal above the clock", proposal > self.clock)
         self.append_entry(
             (
                 "prepare",
                 transaction,
-                Prepare(self.clock, self.recovery_number, predecessor_timestamp),
+                Prepare(proposal, self.recovery_number, predecessor_timestamp),
             )
         )
         if predecessor and predecessor.failure:
@@ -588,10 +598,23 @@ class Leader:
             )
         )
 
+    def release_participants(self) -> None:
+        """Take the last vote of held PREPAREs, and let their participants vote first."""
+        transactions = list(self.held.values())
+        if self.mutation == "release_after_vote":
+            transactions += [attempt.transaction for attempt in self.attempts.values()]
+        for transaction in transactions:
+            if self.is_coordinator(transaction) and self.random.random() < 0.5:
+                self.last_voter_ids.add(transaction.id)
+                for peer in self.get_peers(transaction):
+                    self.send_message(peer, "release", transaction)
+
     def run_timers(self) -> None:
         self.apply_committed_entries()
         if not self.is_serving:
             return
+        if "releases" in self.cluster.features:
+            self.release_participants()
         if self.set_intents and self.random.random() < 0.3:
             self.set_intents = set()
         for transaction_id in [held_id for held_id in self.held if self.random.random() < 0.3]:
@@ -613,7 +636,7 @@ class Leader:
                 or (attempt.offsets and self.random.random() < 0.2)
             ):  # A redundant query must be harmless.
                 is_withholding = (
-                    "busier side" in self.cluster.features
+                    not {"busier side", "releases"}.isdisjoint(self.cluster.features)
                     and attempt.outcome is None
                     and self.is_last_voter(attempt)
                 )

@@ -24,6 +24,7 @@ MUTATIONS: dict[str, tuple[str, ...]] = {
     "last_coordinator_sends_proposal": ("busier side",),
     "last_coordinator_inherits_flag": ("busier side",),
     "last_voter_ignores_withholding_peer": ("busier side",),
+    "release_after_vote": ("releases",),
     "split_with_transaction_in_doubt": (),
     "split_before_publication": (),
     "split_before_peers_are_durable": (),
@@ -42,7 +43,7 @@ MUTATIONS: dict[str, tuple[str, ...]] = {
     "child_drops_epoch": ("follows", "data loss"),
     "backup_continues_in_child": ("removals", "backups"),
 }
-FEATURES = ("failures", "agents", "removals", "follows", "backups", "busier side")
+FEATURES = ("failures", "agents", "removals", "follows", "backups", "busier side", "releases")
 
 
 def drop_inherited_state(log: list[LogEntry], category: str) -> list[LogEntry]:

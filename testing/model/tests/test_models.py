@@ -20,6 +20,8 @@ def test_rules_hold_on_every_path() -> None:
     assert (+path_counts).keys() >= {
         "both sides withheld votes",
         "coordinator aborted alone",
+        "participant released",
+        "proposal above the clock",
         "successor aborted alone",
         "split: answer from an inherited result",
         "split: committed by a later leader",

@@ -70,6 +70,14 @@ public interface ClusterView {
     return getNodeCount() > 3;
   }
 
+  /**
+   * Returns whether a coordinator tells the participants of a long chain to vote first. Otherwise
+   * the gateway must do so in advance.
+   */
+  default boolean canReleaseParticipants() {
+    return canHavePartialOutage() && getFormatLevel() >= FormatLevel.RELEASE_0_3_1;
+  }
+
   /** Returns the {@link ClusterTime}. It can step forward by years, so it measures no age. */
   long getClusterMicros();
 

@@ -7,8 +7,12 @@ import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
+import io.tandemlog.client.TandemClient;
+import io.tandemlog.client.Transaction;
+import io.tandemlog.server.kernel.FormatLevel;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class BusyInboxTest extends TwoPartitionFixture {
   private final List<String> otherSenders =
       ExchangeLoad.findStreams(scenario, "other", 200, thirdLeader);
+  private final String neighborOfSender = scenario.findStream(coordinator, "neighbor");
 
   @Test
   void burstOfASilentSenderDoesNotBlockTheInbox() {
@@ -51,15 +56,12 @@ class BusyInboxTest extends TwoPartitionFixture {
   @Test
   void overdueInboxStillVotesLastForASenderThatHasJustFallenSilent() {
     commitFromOtherSenders();
-    for (int round = 0; round < 2; round++) {
-      scenario.runFor(3 * STEP_NANOS);
-      scenario.commit(client, appendToAll("base latency", sender));
-    }
+    measureLatencies();
     scenario.holdMessages(participant, gateway);
     var _ = startCommit(client, appendToAll("overdue", receiver));
     scenario.runFor(STEP_NANOS);
     coordinator.getProcess().pause();
-    var _ = startCommit(otherClient, appendToAll("early", sender));
+    var _ = startCommit(client, appendToAll("early", neighborOfSender));
     scenario.runFor(20 * MILLISECOND);
     var _ = startCommit(client, appendToAll("late", sender, receiver));
     scenario.network.heal();
@@ -97,22 +99,15 @@ class BusyInboxTest extends TwoPartitionFixture {
   @Test
   void duplicatesAndFinalFailuresRefuseNoHeldSuccessor() {
     scenario.commit(client, appendToAll("keyed", sender, receiver).idempotencyKey("key"));
-    commitFromOtherSenders();
-    var duplicate =
-        client.commit(appendToAll("keyed", sender, receiver).idempotencyKey("key").build());
-    var failure =
-        client.commit(
-            appendToAll("failed", receiver)
-                .append(sender, "x")
-                .expectOffset(99)
-                .sender(sender)
-                .build());
 
-    submitBurst(3).forEach(cluster::waitFor);
+    var duplicate =
+        commitBeforeHeldSuccessors(appendToAll("keyed", sender, receiver).idempotencyKey("key"));
+    var failure =
+        commitBeforeHeldSuccessors(
+            appendToAll("failed", receiver).append(sender, "x").expectOffset(99).sender(sender));
 
     assertThat(cluster.waitFor(duplicate).isDuplicate()).isTrue();
     assertThat(failure).isCompletedExceptionally();
-    assertThat(scenario.getCount("commit.held_for_predecessor")).isPositive();
     assertThat(scenario.getCount("commit.refused_by_gateway.ABORTED")).isZero();
   }
 
@@ -135,19 +130,69 @@ class BusyInboxTest extends TwoPartitionFixture {
   }
 
   @Test
-  void fastSenderStopsWaitingForResults() {
+  void fastSenderWaitsForFewRoundTrips() {
     commitFromOtherSenders();
     scenario.network.setExtraDelay(participant.getHost(), 5 * MILLISECOND);
-    ExchangeLoad load = new ExchangeLoad(scenario, client, List.of(sender), List.of(receiver));
-    load.setResultBytes(10).setRate(2000);
-    scenario.runFor(5 * STEP_NANOS);
-    long heldCount = scenario.getCount("commit.held_for_predecessor");
-    assertThat(heldCount).isPositive();
+    LongSummaryStatistics latencyNanos = new LongSummaryStatistics();
 
-    scenario.runFor(STEP_NANOS);
+    for (int index = 0; index < 500; index++) {
+      long startNanos = scenario.getNanos();
+      var _ =
+          submitBurst(1)
+              .getFirst()
+              .thenRun(() -> latencyNanos.accept(scenario.getNanos() - startNanos));
+      scenario.runFor(2 * MILLISECOND);
+    }
 
-    assertThat(scenario.getCount("commit.held_for_predecessor")).isEqualTo(heldCount);
-    load.drainExchanges();
+    cluster.waitUntil("all results", () -> latencyNanos.getCount() == 500);
+    assertThat(latencyNanos.getMax()).isLessThan(STEP_NANOS);
+    assertThat(scenario.getCount("commit.release_sent")).isPositive();
+    assertThat(getAbortCount()).isZero();
+  }
+
+  @Test
+  void fastSenderThatHasFallenSilentDoesNotBlockTheInbox() {
+    commitFromOtherSenders();
+    submitBurst(300).forEach(cluster::waitFor);
+    coordinator.getProcess().pause();
+    var _ = submitBurst(300);
+    scenario.runFor(4 * SECOND);
+
+    assertCommitsAtOnce(receiver);
+  }
+
+  @Test
+  void chainBehindASilentReceiverDoesNotBlockTheInbox() {
+    commitFromOtherSenders();
+    thirdLeader.getProcess().pause();
+    var _ = client.commit(appendToAll("in doubt", sender, thirdStream).build());
+    var _ = submitBurst(5);
+    var next = startCommit(otherClient, appendToAll("next", receiver));
+    scenario.runFor(4 * STEP_NANOS);
+
+    assertThat(next).isCompleted();
+    assertThat(scenario.getCount("commit.release_sent")).isZero();
+  }
+
+  @Test
+  void longBurstNeedsNoReleaseAtTheFirstFormatLevel() {
+    Scenario old = Scenario.startAtFormatLevel(FormatLevel.RELEASE_0_3_0, /* nodeCount= */ 4);
+    TandemClient oldClient = old.connectClient();
+    String inbox = old.findStream(old.cluster.getNode(0), "inbox");
+    String fastSender = old.findStream(old.cluster.getNode(1), "sender");
+    otherSenders.stream()
+        .map(other -> oldClient.commit(appendToAll("other", other, inbox).build()))
+        .toList()
+        .forEach(old.cluster::waitFor);
+    long startNanos = old.getNanos();
+
+    IntStream.range(0, 200)
+        .mapToObj(_ -> oldClient.commit(appendToAll("x", fastSender, inbox).build()))
+        .toList()
+        .forEach(old.cluster::waitFor);
+
+    assertThat(old.getNanos() - startNanos).isLessThan(2 * STEP_NANOS);
+    assertThat(old.getCount("commit.release_sent")).isZero();
   }
 
   @Test
@@ -169,6 +214,7 @@ class BusyInboxTest extends TwoPartitionFixture {
     submitBurst(100).forEach(cluster::waitFor);
 
     assertThat(scenario.getCount("commit.held_for_predecessor")).isZero();
+    assertThat(scenario.getCount("commit.release_sent")).isZero();
   }
 
   @Test
@@ -183,13 +229,11 @@ class BusyInboxTest extends TwoPartitionFixture {
 
   @Test
   void senderIsFreedFromAReceiverThatHasBeenSilentForAFewRoundTrips() {
-    submitBurst(10).forEach(cluster::waitFor);
-    scenario.runFor(3 * STEP_NANOS);
-    submitBurst(10).forEach(cluster::waitFor);
+    measureLatencies();
     participant.getProcess().pause();
-    var _ = startCommit(otherClient, appendToAll("early", receiver));
+    var _ = startCommit(client, appendToAll("early", receiver));
     scenario.runFor(20 * MILLISECOND);
-    var _ = startCommit(otherClient, appendToAll("late", sender, receiver));
+    var _ = startCommit(client, appendToAll("late", sender, receiver));
     scenario.runFor(5 * SECOND);
 
     assertCommitsAtOnce(sender);
@@ -221,6 +265,29 @@ class BusyInboxTest extends TwoPartitionFixture {
 
     assertThat(backlog).allMatch(CompletableFuture::isDone);
     assertThat(scenario.readTexts(receiver)).contains("decided");
+  }
+
+  /** Lets the loop of {@code client} finish a round of latency samples for both partitions. */
+  private void measureLatencies() {
+    for (int round = 0; round < 3; round++) {
+      scenario.runFor(3 * STEP_NANOS);
+      submitBurst(10).forEach(cluster::waitFor);
+    }
+  }
+
+  /** Makes the coordinator overdue, so that the gateway holds successors for the result. */
+  private CompletableFuture<CommitResult> commitBeforeHeldSuccessors(Transaction.Builder builder) {
+    long heldCount = scenario.getCount("commit.held_for_predecessor");
+    scenario.holdMessages(coordinator, gateway);
+    var _ = client.commit(appendToAll("overdue", neighborOfSender).build());
+    scenario.runFor(2 * STEP_NANOS);
+    var result = client.commit(builder.build());
+    var successors = submitBurst(3);
+    scenario.runFor(20 * MILLISECOND);
+    assertThat(scenario.getCount("commit.held_for_predecessor")).isGreaterThan(heldCount);
+    scenario.network.heal();
+    successors.forEach(cluster::waitFor);
+    return result;
   }
 
   /** Leaves several unpublished writes in the receiver, until the network heals. */

@@ -184,6 +184,73 @@ class LastVoterTest {
     assertThat(other).isCompleted();
   }
 
+  @Test
+  void senderThatHasReleasedItsInboxIsFreedFromIt() {
+    holdChainOfTwoForBusyInbox(() -> participant.getProcess().pause());
+    scenario.network.heal();
+    scenario.runFor(5 * SECOND);
+    var other = otherClient.commit(appendToAll("other", sender).build());
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(scenario.getCount("commit.release_sent")).isEqualTo(2);
+    assertThat(other).isCompleted();
+  }
+
+  @Test
+  void releaseThatOvertakesItsPrepareAbortsNothing() {
+    holdChainOfTwoForBusyInbox(() -> scenario.holdMessages(gateway, participant));
+    scenario.network.heal();
+    scenario.holdMessages(gateway, participant);
+    scenario.runFor(STEP_NANOS);
+    assertThat(scenario.getCount("commit.release_sent")).isEqualTo(2);
+    assertThat(scenario.getCount("commit.last_vote_released")).isZero();
+    scenario.network.heal();
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(scenario.getCount("commit.last_vote_released")).isEqualTo(2);
+    assertThat(scenario.readTexts(inbox)).endsWith("second", "third");
+  }
+
+  @Test
+  void recordThatIsLoggedJustAfterAReleaseDoesNotWaitForIt() {
+    participant.getDisk().setExtraSyncDelayNanos(25 * MILLISECOND);
+    holdChainOfTwoForBusyInbox(
+        () -> {
+          for (int index = 0; index < 8; index++) {
+            var _ = otherClient.commit(appendToAll("pending", inbox).build());
+          }
+          scenario.runFor(10 * MILLISECOND);
+        });
+    scenario.network.heal();
+    for (int millis = 0;
+        millis < 100 && scenario.getCount("commit.last_vote_released") < 2;
+        millis++) {
+      scenario.runFor(MILLISECOND);
+    }
+    scenario.holdMessages(coordinator, participant);
+
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    scenario.runFor(2 * STEP_NANOS);
+
+    assertThat(other).isCompleted();
+    scenario.network.heal();
+    assertThat(scenario.readTexts(inbox)).endsWith("other", "second", "third");
+  }
+
+  /** Their predecessor lacks the vote of a third partition, until the network heals. */
+  private void holdChainOfTwoForBusyInbox(Runnable fault) {
+    String third = scenario.findStream(cluster.getNode(2), "third");
+    makeStreamBusy(inbox);
+    // The gateway holds successors for untested partitions after what may be a retransmission.
+    rawClient.commit(RawClient.Commit.of(2, "", sender, third, inbox));
+    fault.run();
+    scenario.holdMessages(cluster.getNode(2), coordinator);
+    rawClient.sendCommit(RawClient.Commit.of(20, "first", sender, third));
+    rawClient.sendCommit(RawClient.Commit.of(21, "second", sender, inbox).withPredecessor());
+    rawClient.sendCommit(RawClient.Commit.of(22, "third", sender, inbox).withPredecessor());
+    scenario.runFor(20 * MILLISECOND);
+  }
+
   private void makeStreamBusy(String stream) {
     for (int index = 0; index < 10; index++) {
       rawClient.commit(RawClient.Commit.of(10 + index, "", "other-" + index, stream));

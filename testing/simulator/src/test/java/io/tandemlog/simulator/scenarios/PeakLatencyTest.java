@@ -46,11 +46,15 @@ class PeakLatencyTest {
   @Test
   void slowestPercentTakesUnderThreeTimesTheMedian() {
     long hostDelayNanos = Integer.getInteger("peak.hostDelayMicros", 900) * MICROSECOND;
-    scenario.cluster.getNodes().forEach(node -> scenario.network.setExtraDelay(node.getHost(), hostDelayNanos));
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> scenario.network.setExtraDelay(node.getHost(), hostDelayNanos));
     for (int rank = 0; rank < PeakLoad.AGENT_COUNT; rank += getWeight(rank)) {
       int agent = load.getReceiver(rank);
       int receiverRank = rank;
-      load.getClient(agent).follow(load.formatStream(agent), 0, record -> onRecord(record, receiverRank));
+      load.getClient(agent)
+          .follow(load.formatStream(agent), 0, record -> onRecord(record, receiverRank));
     }
     scenario.runFor(SECOND);
 
@@ -84,7 +88,7 @@ class PeakLatencyTest {
                   .commit(
                       Scenario.appendToAll(UNMEASURED, load.formatStream(sender))
                           .append(load.formatStream(receiver), text)
-                          .ordered(!Boolean.getBoolean("unordered")).build());
+                          .build());
         });
   }
 
@@ -115,6 +119,10 @@ class PeakLatencyTest {
   }
 
   private static String formatGroup(String role, int rank) {
-    return role + " rank " + (rank < 10 ? "0 to 9" : rank < 100 ? "10 to 99" : rank < 1000 ? "100 to 999" : "from 1000");
+    return role
+        + " rank "
+        + (rank < 10
+            ? "0 to 9"
+            : rank < 100 ? "10 to 99" : rank < 1000 ? "100 to 999" : "from 1000");
   }
 }

@@ -61,7 +61,9 @@ final class PeakLoad {
   }
 
   void submitExchanges(int durationMillis, int exchangesPerSecond, Submitter submitter) {
-    for (long index = 0; index < durationMillis * MILLISECOND * exchangesPerSecond / SECOND; index++) {
+    for (long index = 0;
+        index < durationMillis * MILLISECOND * exchangesPerSecond / SECOND;
+        index++) {
       int sender = drawRank(senderWeights);
       int receiver = getReceiver(drawRank(receiverWeights));
       if (sender != receiver) {

@@ -17,6 +17,11 @@ final class PendingWrites {
 
   /** Adds a write of one record to the overlay of the stream "inbox". */
   static PendingWrite addWrite(PendingWrite.Parser parser, long clientId, long proposal) {
+    return addWrite(parser, clientId, proposal, proposal);
+  }
+
+  static PendingWrite addWrite(
+      PendingWrite.Parser parser, long clientId, long prepareMicros, long proposal) {
     PrepareHeader header = new PrepareHeader();
     header.clientId = clientId;
     header.writeCount = 1;
@@ -28,7 +33,7 @@ final class PendingWrites {
     encoded.writeVarint(10);
     Prepare prepare = new Prepare(new ArrayReader(encoded.getArray(), 0));
     PendingWrite write = parser.parseWrites(new TransactionId(clientId, 1), prepare)[0];
-    StreamOverlay.addWrite(write, proposal);
+    StreamOverlay.addWrite(write, prepareMicros, proposal);
     return write;
   }
 }

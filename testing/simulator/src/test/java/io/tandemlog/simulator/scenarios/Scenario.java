@@ -51,7 +51,12 @@ final class Scenario {
 
   /** Starts three nodes with three partitions, in a cluster at {@code formatLevel}. */
   static Scenario startAtFormatLevel(int formatLevel) {
-    var cluster = new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(3, 3));
+    return startAtFormatLevel(formatLevel, 3);
+  }
+
+  static Scenario startAtFormatLevel(int formatLevel, int nodeCount) {
+    var cluster =
+        new SimulatedCluster(new Scheduler(1), ClusterSettings.createDefault(nodeCount, nodeCount));
     cluster.setMaxFormatLevel(formatLevel);
     cluster.initialize();
     cluster.waitUntilReplicated();

@@ -67,7 +67,7 @@ class StreamBarriersTest {
     int writeCount = 1000;
     int readCount = 20_000;
     for (int i = 0; i < writeCount; i++) {
-      addWrite();
+      addWrite(/* leadMicros= */ 0);
     }
     int[] answeredCount = {0};
     for (int i = 0; i < readCount / 2; i++) {
@@ -97,7 +97,7 @@ class StreamBarriersTest {
       switch (random.nextInt(4)) {
         case 0 -> {
           if (pending.size() < 12) {
-            addWrite();
+            addWrite(/* leadMicros= */ random.nextBoolean() ? 0 : random.nextInt(10));
           }
         }
         case 1 -> {
@@ -120,7 +120,8 @@ class StreamBarriersTest {
   private Read startRead(Random random) {
     Read read = new Read();
     long timestamp = clock.getMicros();
-    if (random.nextBoolean()) {
+    boolean awaitsAll = random.nextBoolean();
+    if (awaitsAll) {
       barriers.awaitPending(NAME, () -> read.isRefused = true, _ -> read.isAnswered = true);
     } else {
       timestamp -= random.nextInt(10);
@@ -128,16 +129,18 @@ class StreamBarriersTest {
           NAME, timestamp, () -> read.isRefused = true, _ -> read.isAnswered = true);
     }
     for (PendingWrite write : pending) {
-      if (write.getProposal() <= timestamp) {
+      if (awaitsAll || write.getTimestamp() <= timestamp) {
         read.awaitedWrites.add(write);
       }
     }
     return read;
   }
 
-  private void addWrite() {
+  private void addWrite(long leadMicros) {
     clock.raiseTo(clock.getMicros() + 1);
-    pending.add(PendingWrites.addWrite(parser, clock.getMicros(), clock.getMicros()));
+    pending.add(
+        PendingWrites.addWrite(
+            parser, clock.getMicros(), clock.getMicros(), clock.getMicros() + leadMicros));
   }
 
   private void resolveWrite(int index) {

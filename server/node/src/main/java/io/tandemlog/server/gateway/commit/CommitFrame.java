@@ -293,8 +293,12 @@ public final class CommitFrame {
   /**
    * Lets the side with the busier stream vote last, because that side can abort alone if the other
    * one fails. See {@code journal/decisions/last-voter.md}.
+   *
+   * @param hasTwoPredecessors whether a participant that votes last would make a long chain serial,
+   *     unless the coordinator can release it
    */
-  void selectLastVoter(GatewayCommit commit, CommitScheduler scheduler) {
+  void selectLastVoter(
+      GatewayCommit commit, boolean hasTwoPredecessors, CommitScheduler scheduler) {
     int coordinatorWrites = getHighestInboxCount(/* isCoordinator= */ true);
     int participantWrites = getHighestInboxCount(/* isCoordinator= */ false);
     for (int i = 0; i < streamCount; i++) {
@@ -311,33 +315,9 @@ public final class CommitFrame {
     } else if (previousDistance == 0) {
       isCoordinatorLast = isCoordinatorBusier;
     } else {
-      isCoordinatorLast = !commit.senderLoad().isSerial();
+      isCoordinatorLast =
+          !isParticipantBusier || (hasTwoPredecessors && !cluster.canReleaseParticipants());
     }
-  }
-
-  private final double[] rates = new double[4096];
-  private final long[] rateNanos = new long[4096];
-
-  double recordSuccessor(long now, long latency) {
-    int i = senderNameHash & 4095;
-    rates[i] =
-        rates[i]
-                * Math.exp(
-                    -(double) Math.max(0, now - rateNanos[i])
-                        / latency
-                        / SenderLoad.WINDOW_LATENCY_COUNT)
-            + 1 / SenderLoad.WINDOW_LATENCY_COUNT;
-    rateNanos[i] = now;
-    return rates[i];
-  }
-
-  /** Returns the count of the only participant's inbox if that should vote last, or else 0. */
-  int getBusyInboxCount() {
-    if (participantCount != 1) {
-      return 0;
-    }
-    int count = getHighestInboxCount(/* isCoordinator= */ false);
-    return InboxCounts.isBusier(count, getHighestInboxCount(/* isCoordinator= */ true)) ? count : 0;
   }
 
   private int getHighestInboxCount(boolean isCoordinator) {

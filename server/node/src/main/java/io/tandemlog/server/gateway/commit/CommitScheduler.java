@@ -31,8 +31,6 @@ public final class CommitScheduler {
   /** After this, the transactions for a stalled partition no longer fill the clients' windows. */
   private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final long MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
   /** A successor enters a queue only after its predecessor was sent, but keeps its turn. */
   private static final Comparator<Ticket> TICKET_ORDER =
       Comparator.comparingLong(ticket -> ticket.commit.sequence());
@@ -188,11 +186,6 @@ public final class CommitScheduler {
       }
     }
     return false;
-  }
-
-  /** Returns about how long a commit takes at present. */
-  long getLatencyNanos() {
-    return Math.max(MIN_LATENCY_NANOS, loopStage.limit.getLatestLatencyNanos());
   }
 
   /** Returns whether a partition of {@code commit} has committed nothing for unusually long. */

@@ -20,11 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A coordinator aborts a transaction whose predecessor it does not know. So a successor waits
  * while its predecessor is held, and is refused here if that gets no final result.
  *
- * <p>A participant of a pipelined chain votes first, and is then blocked for as long as the
- * coordinator waits or is unavailable. So a successor waits for its predecessor's result if that
- * has an overdue partition, or if its own inbox is busy. The busier the inbox, the more <em>chain
- * delay</em> it justifies: the sum of the waits of the chain's transactions since it last had none
- * held. A chain that reaches the highest is <em>pipelined</em> until it has none in flight.
+ * <p>A participant that votes first is blocked for as long as the coordinator waits or is
+ * unavailable. So a successor waits for its predecessor's result if that has an overdue partition.
  */
 final class HeldCommits implements CommitScheduler.Sender {
   static final ErrorDetail PREDECESSOR_REFUSED =
@@ -111,7 +108,6 @@ final class HeldCommits implements CommitScheduler.Sender {
     /** What it, or its first held predecessor, waited for at its arrival. */
     int awaitedPartition;
 
-    boolean mayBeInDoubt;
     boolean isBacklog;
 
     /**
@@ -136,27 +132,6 @@ final class HeldCommits implements CommitScheduler.Sender {
 
   boolean containsSequence(long sequence) {
     return hasHeld() && findHeld(sequence) != null;
-  }
-
-  /** Returns the load of the sender of the transaction in the shared frame, which arrives now. */
-  SenderLoad computeSenderLoad(long nowNanos) {
-    CommitFrame frame = services.frame();
-    long previousSequence = frame.getPreviousSequence();
-    if (previousSequence == 0 || !services.context().cluster().canHavePartialOutage()) {
-      return SenderLoad.IDLE;
-    }
-    double rate = frame.recordSuccessor(nowNanos, 2 * scheduler.getLatencyNanos());
-    Held held = hasHeld() ? findHeld(previousSequence) : null;
-    GatewayCommit predecessor =
-        held != null ? held.ticket.commit : owner.findInFlight(previousSequence);
-    if (predecessor == null) {
-      return SenderLoad.IDLE.addSuccessor(0, frame.getBusyInboxCount(), rate);
-    }
-    double elapsedLatencyCount =
-        (double) (nowNanos - predecessor.arrivalNanos()) / (2 * scheduler.getLatencyNanos());
-    return predecessor
-        .senderLoad()
-        .addSuccessor(elapsedLatencyCount, frame.getBusyInboxCount(), rate);
   }
 
   /**
@@ -187,8 +162,7 @@ final class HeldCommits implements CommitScheduler.Sender {
             && predecessor == null
             && owner.findInFlight(previousSequence) == null;
     boolean isChained =
-        predecessor != null
-            || (!frame.isBacklog() && shouldAwaitResult(commit, previousSequence, mayBeInDoubt));
+        predecessor != null || (!frame.isBacklog() && shouldAwaitResult(previousSequence));
     boolean isPredecessorLimited = predecessor != null && !predecessor.flow.equals(resultFlow);
     boolean isLimited =
         isPredecessorLimited || (stageIndex != CommitScheduler.NO_STAGE && !isPredecessorAnswered);
@@ -214,7 +188,6 @@ final class HeldCommits implements CommitScheduler.Sender {
             previousSequence,
             copy.writeBytes(body, startIndex, length));
     held.awaitedPartition = awaitedPartition;
-    held.mayBeInDoubt = mayBeInDoubt;
     held.isBacklog = frame.isBacklog();
     addHeld(held);
     if (predecessor == null) {
@@ -261,19 +234,15 @@ final class HeldCommits implements CommitScheduler.Sender {
 
   private boolean shouldAwaitResult(Held held) {
     // A client sizes its backlog's window by the latency, and would take the wait for a queue.
-    return !held.isBacklog
-        && shouldAwaitResult(held.ticket.commit, held.previousSequence, held.mayBeInDoubt);
+    return !held.isBacklog && shouldAwaitResult(held.previousSequence);
   }
 
-  private boolean shouldAwaitResult(
-      GatewayCommit commit, long previousSequence, boolean mayBeInDoubt) {
+  private boolean shouldAwaitResult(long previousSequence) {
     GatewayCommit predecessor = owner.findInFlight(previousSequence);
     if (predecessor == null || !services.context().cluster().canHavePartialOutage()) {
       return false;
     }
-    // The transactions in flight may wait for a retransmission, so a busy inbox does not delay it.
-    return (!mayBeInDoubt && commit.senderLoad().shouldAwaitResult())
-        || scheduler.hasOverduePartition(predecessor)
+    return scheduler.hasOverduePartition(predecessor)
         || (services.context().loop().getNanos() - faultEndNanos < 0
             && scheduler.hasUntestedPartition(predecessor));
   }

@@ -155,11 +155,6 @@ final class InFlightLimit {
     return Long.signum(other.firstUncommittedNanos - firstUncommittedNanos);
   }
 
-  /** Returns the lowest latency of the last round, or 0. */
-  long getLatestLatencyNanos() {
-    return latestLatencyNanos;
-  }
-
   void chargeBytes(int bytes, long nowNanos) {
     if (!awaitsCommit) {
       awaitsCommit = true;

@@ -38,6 +38,12 @@ public record VoteMessage(
   /** The receiver's PREPARE may be large, and so arrive long after this vote. */
   public static final int LARGE_PREPARE_FLAG = 4;
 
+  /**
+   * Asks the receiver to vote first, because the source now withholds its vote. The source has not
+   * logged the transaction, so the message is no vote. It needs format level 2.
+   */
+  public static final int RELEASE_FLAG = 8;
+
   static VoteMessage read(ByteBuf input) {
     int flags = input.readUnsignedByte();
     TransactionId id = TransactionId.read(input);
@@ -92,6 +98,10 @@ public record VoteMessage(
 
   public boolean isQuery() {
     return (flags & QUERY_FLAG) != 0;
+  }
+
+  public boolean isRelease() {
+    return (flags & RELEASE_FLAG) != 0;
   }
 
   public boolean mayPrecedeLargePrepare() {

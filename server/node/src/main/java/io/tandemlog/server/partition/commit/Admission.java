@@ -44,6 +44,9 @@ final class Admission {
   /** A stream with this many unpublished writes counts as busy. */
   private static final int BUSY_PENDING_COUNT = 4;
 
+  /** A released transaction takes about this many replication rounds longer than a held one. */
+  private static final int LEAD_ROUND_COUNT = 2;
+
   final Conditions conditions;
 
   /** Whether a {@link SplitDrain} is running. */
@@ -54,6 +57,7 @@ final class Admission {
   private final StreamCache streams;
   private final KeyChecker keys;
   private final AttemptDriver driver;
+  private final CommitMessages messages;
   private final DeferredTask resumeTask;
 
   /** Held candidates to examine again. With a queue, a long chain needs no recursion. */
@@ -76,6 +80,9 @@ final class Admission {
     KeyChecker.@Nullable Lookup keyLookup;
     int loadCount;
     boolean awaitsVote;
+
+    /** Null unless it is held for a predecessor, in a cluster that releases participants. */
+    @Nullable HeldChain chain;
 
     /** Whether it is held for the PREPARE of {@code predecessor}, and not yet for its outcome. */
     boolean awaitsResend;
@@ -113,7 +120,8 @@ final class Admission {
     }
   }
 
-  Admission(Overlay overlay, KeyChecker keys, AttemptDriver driver) {
+  Admission(Overlay overlay, KeyChecker keys, AttemptDriver driver, CommitMessages messages) {
+    this.messages = messages;
     this.overlay = overlay;
     this.keys = keys;
     this.driver = driver;
@@ -311,12 +319,22 @@ final class Admission {
       streams.pinForWrite(write.stream);
     }
     if (candidate.isPredecessorUndecided()) {
+      addToChain(candidate);
       awaitPredecessor(candidate);
     } else if (candidate.isVoteMissing()) {
       overlay.countEvent("commit.held_for_late_vote");
       long transferNanos = Prepare.getTransferNanos(attempt.getPrepare().peerBytes);
       overlay.timeouts.setDeadline(
           attempt, overlay.getNanos() + Timeouts.MAX_RECOVERY_NANOS + transferNanos);
+    }
+  }
+
+  private void addToChain(Candidate candidate) {
+    if (context.cluster().canReleaseParticipants()) {
+      Candidate previous = requireNonNull(candidate.predecessor).candidate;
+      candidate.chain =
+          previous == null || previous.chain == null ? new HeldChain() : previous.chain;
+      candidate.chain.addAttempt(candidate.attempt);
     }
   }
 
@@ -382,8 +400,10 @@ final class Admission {
     }
     AbortReason reason = findAbortReason(candidate);
     if (reason == null) {
-      driver.logPrepare(
-          attempt, overlay.clock.takeProposal(candidate.seenTimestamp), candidate.payload);
+      if (candidate.chain != null) {
+        candidate.chain.releaseParticipants(messages);
+      }
+      driver.logPrepare(attempt, takeProposal(candidate), candidate.payload);
       if (candidate.awaitsVote && attempt.isDecided() && !attempt.isAborted()) {
         // The next leader then needs no vote either.
         driver.logTimestamp(attempt);
@@ -391,6 +411,19 @@ final class Admission {
     } else {
       driver.logFence(attempt, reason);
     }
+  }
+
+  /**
+   * A participant that logs without the vote that it has awaited proposes a later timestamp, so
+   * that the records that it logs in the meantime do not wait for the outcome.
+   */
+  private long takeProposal(Candidate candidate) {
+    if (!candidate.awaitsVote || candidate.attempt.votes.allHaveAnyFlag(PeerVotes.VOTED)) {
+      return overlay.clock.takeProposal(candidate.seenTimestamp);
+    }
+    long leadNanos = LEAD_ROUND_COUNT * overlay.entries.getMeanLatencyNanos();
+    return overlay.clock.takeLateProposal(
+        candidate.seenTimestamp, TimeUnit.NANOSECONDS.toMicros(leadNanos));
   }
 
   /** A stream that has had a record has passed this check, so most writes need no second hash. */

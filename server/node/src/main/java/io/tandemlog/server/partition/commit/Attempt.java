@@ -47,6 +47,9 @@ final class Attempt extends TransactionId {
   long ordinal;
   long proposal;
 
+  /** The clock at its PREPARE row. It is at most {@code proposal}, and grows with the ordinal. */
+  long prepareMicros;
+
   /** The number under which the PREPARE was logged, or {@link Vote#MIXED}. */
   int recoveryNumber;
 
@@ -152,6 +155,11 @@ final class Attempt extends TransactionId {
   /** Returns whether no vote has left while it is undecided, so that this leader may abort it. */
   boolean isLastVoter() {
     return !isInherited && (prepareFlags & Prepare.VOTES_LAST_FLAG) != 0;
+  }
+
+  /** It must have sent no vote. */
+  void setLastVoter() {
+    prepareFlags |= Prepare.VOTES_LAST_FLAG;
   }
 
   void clearLastVoter() {

@@ -166,8 +166,8 @@ final class InDoubtResolver {
   }
 
   /**
-   * Makes a last voter vote now. A split of its coordinator can add a participant, and the
-   * coordinator then sends nothing before it has all votes.
+   * Makes a last voter vote now, because its peer sends nothing before it has all votes. A
+   * coordinator does so after a release, and after a split that has added a participant.
    */
   void releaseLastVote(Attempt attempt) {
     if (attempt.isLastVoter()) {

@@ -5,9 +5,13 @@ import io.tandemlog.server.kernel.ClusterView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's hybrid logical clock: at or above every proposal and commit timestamp that it knows.
+ * A leader's hybrid logical clock: at or above every commit timestamp that it knows, and every
+ * proposal except those of {@link #takeLateProposal}.
  */
 public final class LeaderClock {
+  /** Well below the lead of a ceiling, which must also cover the differences in cluster time. */
+  private static final long MAX_LEAD_MICROS = ClusterTime.MAX_TIMESTAMP_LEAD_MICROS / 4;
+
   private final ClusterView cluster;
   private long micros;
 
@@ -37,6 +41,15 @@ public final class LeaderClock {
   long takeProposal(long seenTimestamp) {
     micros = Math.max(Math.max(micros, seenTimestamp), cluster.getClusterMicros()) + 1;
     return micros;
+  }
+
+  /**
+   * Returns a proposal up to {@code leadMicros} after cluster time. The clock does not reach it.
+   */
+  long takeLateProposal(long seenTimestamp, long leadMicros) {
+    return Math.max(
+        takeProposal(seenTimestamp),
+        cluster.getClusterMicros() + Math.min(leadMicros, MAX_LEAD_MICROS));
   }
 
   void raiseToClusterTime() {

@@ -19,7 +19,7 @@ final class RecentAttempts {
   private static final int CLIENT_ID = 0;
   private static final int SEQUENCE = 1;
   private static final int PREVIOUS_ORDINAL = 2;
-  private static final int PROPOSAL = 3;
+  private static final int PREPARE_MICROS = 3;
   private static final int FINAL_ENTRY = 4;
   private static final int OUTCOME = 5;
   private static final int PEER = 6;
@@ -78,8 +78,8 @@ final class RecentAttempts {
     return getField(ordinal, START_NANOS);
   }
 
-  long getProposal(long ordinal) {
-    return getField(ordinal, PROPOSAL);
+  long getPrepareMicros(long ordinal) {
+    return getField(ordinal, PREPARE_MICROS);
   }
 
   /** Returns {@link Attempt#getFinalEntry}. The outcome and the peer are valid once it is known. */
@@ -124,7 +124,7 @@ final class RecentAttempts {
     int index = FIELD_COUNT * getSlot(nextOrdinal);
     records[index + CLIENT_ID] = attempt.getClientId();
     records[index + SEQUENCE] = attempt.getSequence();
-    records[index + PROPOSAL] = attempt.proposal;
+    records[index + PREPARE_MICROS] = attempt.prepareMicros;
     records[index + START_NANOS] = attempt.startNanos;
     records[index + FINAL_ENTRY] = Attempt.UNKNOWN_ENTRY;
     linkNextOrdinal();

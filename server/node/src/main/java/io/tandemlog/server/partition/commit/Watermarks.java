@@ -20,8 +20,8 @@ final class Watermarks {
   private final DependencyLogger dependencies;
 
   /**
-   * In order of proposal, the inherited and the kept attempts from the first one that is not
-   * durable.
+   * In order of {@code prepareMicros}, the inherited and the kept attempts from the first one that
+   * is not durable.
    */
   private final ArrayDeque<Attempt> unfinished = new ArrayDeque<>();
 
@@ -47,7 +47,10 @@ final class Watermarks {
     firstUnfinishedOrdinal = state.getTransactions().getNextOrdinal();
   }
 
-  /** Adds an inherited or kept attempt whose proposal is not below that of any earlier one. */
+  /**
+   * Adds an inherited or kept attempt whose {@code prepareMicros} is not below that of any earlier
+   * one.
+   */
   void addOlderAttempt(Attempt attempt) {
     if (unfinished.size() >= compactionSize) {
       // A transaction in doubt must not retain the ones after it.
@@ -81,9 +84,9 @@ final class Watermarks {
     firstUnfinishedOrdinal = ordinal;
     long limit = clock.getMicros();
     if (!unfinished.isEmpty()) {
-      limit = unfinished.element().proposal - 1;
+      limit = unfinished.element().prepareMicros - 1;
     } else if (ordinal < recent.getNextOrdinal()) {
-      limit = recent.getProposal(ordinal) - 1;
+      limit = recent.getPrepareMicros(ordinal) - 1;
     }
     localWatermark = Math.min(limit, state.getCeiling());
   }

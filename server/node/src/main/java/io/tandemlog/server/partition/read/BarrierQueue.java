@@ -18,7 +18,7 @@ final class BarrierQueue {
       Comparator.<Barrier>comparingLong(barrier -> barrier.limitMicros)
           .thenComparingLong(barrier -> barrier.sequence);
 
-  /** These wait for the writes whose proposal is at or below their limit. */
+  /** These wait for the writes whose {@code prepareMicros} is at or below their limit. */
   private final TreeSet<Barrier> proposalBarriers = new TreeSet<>(BY_LIMIT);
 
   /** These wait until no pending write can commit at or below their limit. */
@@ -57,7 +57,7 @@ final class BarrierQueue {
 
   /**
    * Adds a barrier for all {@code pendingCount} writes of the stream. Its limit must be at or above
-   * their proposals and every earlier limit, and below every later proposal.
+   * their {@code prepareMicros} and every earlier limit, and below that of every later write.
    */
   void addProposalBarrier(Barrier barrier, int pendingCount) {
     barrier.sequence = nextSequence++;
@@ -75,9 +75,9 @@ final class BarrierQueue {
     return proposalBarriers.isEmpty() && timestampBarriers.isEmpty();
   }
 
-  void onWriteResolved(long proposal) {
+  void onWriteResolved(long prepareMicros) {
     // The search key has sequence 0, so it precedes all barriers of the same limit.
-    Barrier first = proposalBarriers.ceiling(new Barrier(proposal, 0, () -> {}, _ -> {}));
+    Barrier first = proposalBarriers.ceiling(new Barrier(prepareMicros, 0, () -> {}, _ -> {}));
     if (first != null) {
       first.writeCount--;
       awaitedWriteCount--;

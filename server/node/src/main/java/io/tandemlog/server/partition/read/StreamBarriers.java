@@ -104,7 +104,7 @@ public final class StreamBarriers {
   public void onWriteResolved(PendingWrite write) {
     BarrierQueue queue = barrierCount > 0 ? queuesByStream.get(write.stream) : null;
     if (queue != null) {
-      queue.onWriteResolved(write.getProposal());
+      queue.onWriteResolved(write.getPrepareMicros());
     }
   }
 

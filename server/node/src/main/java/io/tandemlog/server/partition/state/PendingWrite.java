@@ -41,7 +41,8 @@ public final class PendingWrite {
   int startIndex;
   int endIndex;
 
-  long proposal;
+  /** The leader's clock at its PREPARE row, which is at most its proposal. */
+  long prepareMicros;
 
   /** The proposal, until the commit timestamp takes effect. */
   long timestamp;
@@ -122,8 +123,8 @@ public final class PendingWrite {
     };
   }
 
-  public long getProposal() {
-    return proposal;
+  public long getPrepareMicros() {
+    return prepareMicros;
   }
 
   /** Returns the commit timestamp, or a lower bound of it. */

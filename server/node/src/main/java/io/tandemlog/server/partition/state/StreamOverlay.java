@@ -84,12 +84,12 @@ public final class StreamOverlay extends WriteHeap {
   }
 
   /** Adds an open write to its stream's overlay. */
-  public static void addWrite(PendingWrite write, long proposal) {
+  public static void addWrite(PendingWrite write, long prepareMicros, long proposal) {
     Stream stream = write.stream;
     if (stream.overlay == null) {
       stream.overlay = new StreamOverlay();
     }
-    write.proposal = proposal;
+    write.prepareMicros = prepareMicros;
     write.timestamp = proposal;
     stream.overlay.pushWrite(write);
     stream.overlay.countCursorNames(write, 1);

@@ -103,7 +103,7 @@ class CommitBudgetTest {
             nowNanos - TimeUnit.MILLISECONDS.toNanos(index == 0 ? lowestMillis : latencyMillis);
         budget.recordCommit(
             new GatewayCommit(
-                index, 0, COMMIT_BYTES, SenderLoad.IDLE, false, new int[1], sentNanos, sentNanos),
+                index, 0, COMMIT_BYTES, false, false, new int[1], sentNanos, sentNanos),
             nowNanos);
       }
       budget.updateShares(
