@@ -159,8 +159,9 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [The backlog of a failover](decisions/failover-backlog.md) | Partly current. Its windows are superseded by [windows-under-overload](decisions/windows-under-overload.md). |
 | [Planned changes of leadership](decisions/leadership-handover.md) | Partly current. Its preloading of classes is superseded by [warm-up](decisions/warm-up.md). |
 | [Leaders leave slow nodes](decisions/slow-nodes.md) | Superseded by [node-delay](decisions/node-delay.md) |
-| [One measure of a node's delay](decisions/node-delay.md) | Current |
-| [CPU wait and packet loss](decisions/cpu-wait-and-loss.md) | Current |
+| [One measure of a node's delay](decisions/node-delay.md) | Partly current. Its rules for an overload are superseded by [stable-shedding](decisions/stable-shedding.md). |
+| [CPU wait and packet loss](decisions/cpu-wait-and-loss.md) | Partly current. Its limits are superseded by [stable-shedding](decisions/stable-shedding.md). |
+| [Shedding that does not feed itself](decisions/stable-shedding.md) | Current |
 | [Leaderships follow the load](decisions/leader-load.md) | Current |
 | [A warm-up before the first leadership](decisions/warm-up.md) | Current |
 | [Growth under load](decisions/growth-under-load.md) | Current |

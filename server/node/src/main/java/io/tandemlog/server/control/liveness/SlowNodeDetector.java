@@ -78,14 +78,6 @@ public final class SlowNodeDetector {
 
   private static final int BUSY_MARGIN_PERCENT = 15;
 
-  /**
-   * A baseline this far above twice the usual one is an overload that the utilization may not show,
-   * such as that of cold code or of congested links.
-   */
-  private static final int CONGESTED_MARGIN_MICROS = 30_000;
-
-  private static final int USUAL_BASELINE_TICK_COUNT = 600;
-
   /** Above this baseline all nodes are congested, and their delays differ by chance. */
   private static final int MAX_BASELINE_MICROS = 200_000;
 
@@ -114,6 +106,8 @@ public final class SlowNodeDetector {
   /** The oldest report comes first. */
   private final LinkedHashMap<Integer, NodeDelay> delaysByNode = new LinkedHashMap<>();
 
+  private final CongestionDetector congestion = new CongestionDetector();
+
   private int baselineMicros;
   private int medianUtilizationPercent;
   private int medianCpuWaitPercent;
@@ -128,9 +122,6 @@ public final class SlowNodeDetector {
 
   /** The last time at which the other nodes had no capacity for this node's load. */
   private @Nullable Long lastOverloadNanos;
-
-  /** Follows a falling baseline at once, and a rising one within about a minute. */
-  private double usualBaselineMicros;
 
   private int slowTickCount;
   private int fastTickCount;
@@ -250,13 +241,8 @@ public final class SlowNodeDetector {
     limitFactor =
         1 + (reportCount - 1 - otherAvailableCount) / (LIMIT_DOUBLING_SHARE * reportCount);
     updateStarvation(getExcessCpuWaitPercent(), nowNanos);
-    usualBaselineMicros =
-        Math.min(
-            baselineMicros,
-            usualBaselineMicros
-                + (baselineMicros - usualBaselineMicros) / USUAL_BASELINE_TICK_COUNT);
-    if (wouldOverloadOthers()
-        || baselineMicros > SLOW_FACTOR * usualBaselineMicros + CONGESTED_MARGIN_MICROS) {
+    congestion.recordBaseline(baselineMicros);
+    if (wouldOverloadOthers()) {
       lastOverloadNanos = nowNanos;
     }
     boolean isNearBaseline =
@@ -321,7 +307,9 @@ public final class SlowNodeDetector {
 
   /** Full nodes shorten the backoff. It still grows with each relapse, which ends a cycle. */
   private boolean hasBackoffEnded(long nowNanos) {
-    int divisor = medianUtilizationPercent > MAX_UTILIZATION_PERCENT ? BACKOFF_FACTOR : 1;
+    boolean areOthersFull =
+        medianUtilizationPercent > MAX_UTILIZATION_PERCENT || congestion.isCongested();
+    int divisor = areOthersFull ? BACKOFF_FACTOR : 1;
     return nowNanos - changeNanos >= Math.max(backoffNanos / divisor, START_BACKOFF_NANOS)
         && !isRecent(
             lastStarvedNanos,
@@ -334,7 +322,8 @@ public final class SlowNodeDetector {
   }
 
   private boolean shouldShed(boolean hasHighDelay, long nowNanos) {
-    boolean hasSpareCapacity = !isRecent(lastOverloadNanos, SPARE_CAPACITY_NANOS, nowNanos);
+    boolean hasSpareCapacity =
+        !congestion.isCongested() && !isRecent(lastOverloadNanos, SPARE_CAPACITY_NANOS, nowNanos);
     if (isStarved) {
       return hasSpareCapacity
           ? hasHighDelay || starvedTickCount == STARVED_TICK_COUNT
