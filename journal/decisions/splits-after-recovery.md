@@ -42,8 +42,8 @@ a split because it already had that version number from the lost history.
 The price is depth. A cluster that was founded with 48 partitions can halve each range 8 times, to 1/12,288 of the hashes, and 1,000 nodes need 7. Before, one range could be halved until it had one hash.
 Splits of data format 6 keep their consecutive ids, and the tree starts above them. Such a split is not restored under its own ids if a recovery loses it.
 
-One case remains. Every node that knows of a split is down and is not named as lost, the controller is rolled back, and `recover` restarts the parent from an old disk. If those nodes return with the children,
-the children win, and the parent's later commits are lost. An operator has accepted data loss twice by then.
+One case remained (KN14). Every node that knew of a split was down and was not named as lost, the controller was rolled back, and `recover` restarted the parent from an old disk. When those nodes returned,
+the children won, and the parent's later commits were lost. [`recover` now waits for every member](../bugs/recovery/recovery-ignores-silent-split.md).
 
 ## A continuity file that cannot grow
 

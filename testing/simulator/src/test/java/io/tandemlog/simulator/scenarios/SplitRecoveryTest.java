@@ -3,6 +3,7 @@ package io.tandemlog.simulator.scenarios;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static io.tandemlog.simulator.scenarios.SplitScenario.STREAMS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.Transaction;
@@ -171,6 +172,71 @@ class SplitRecoveryTest {
     assertAllStreamsHave("first", "second");
     waitUntilHealthy();
     assertThat(split.scenario.getCount("controller.splits_merged")).isPositive();
+  }
+
+  @Test
+  void recoveryWaitsForTheOnlyNodesThatKnowOfASplit() {
+    startCluster(12, 2);
+    List<SimulatedNode> formerHosts = listVoters(1);
+    List<SimulatedNode> nodes = List.copyOf(cluster.getNodes());
+    List<SimulatedNode.Snapshot> snapshots =
+        nodes.stream().map(SimulatedNode::takeSnapshot).toList();
+    formerHosts.forEach(node -> runCommand("drain", "{\"node\":" + node.readNodeId() + "}"));
+    cluster.waitUntil(
+        "the drains",
+        () -> formerHosts.stream().allMatch(node -> node.getReplicaStatuses().isEmpty()));
+    split.split(1);
+    List<SimulatedNode> childHosts =
+        Stream.of(4, 5).flatMap(id -> listVoters(id).stream()).distinct().toList();
+    nodes.forEach(SimulatedNode::kill);
+    for (int i = 0; i < nodes.size(); i++) {
+      if (!childHosts.contains(nodes.get(i))) {
+        nodes.get(i).revertToSnapshot(snapshots.get(i));
+        nodes.get(i).start();
+      }
+    }
+    String lostIds = loseNodes(formerHosts.subList(1, 3));
+
+    assertThat(runCommand("recover", "{\"accept_data_loss\":true,\"lost\":" + lostIds + "}"))
+        .contains("start them, or name them as lost");
+    childHosts.forEach(SimulatedNode::start);
+    split.scenario.runFor(5 * SECOND);
+    split.appendToEach("second");
+    assertAllStreamsHave("first", "second");
+  }
+
+  /** Keeping the later commits is expected to fail; see the README's known issues. */
+  @Test
+  void returningChildrenReplaceAParentOnTrustedDisks() {
+    startCluster(3, 1);
+    List<SimulatedNode> restoredNodes = cluster.getNodes().subList(0, 2);
+    List<SimulatedNode.Snapshot> snapshots =
+        restoredNodes.stream().map(SimulatedNode::takeSnapshot).toList();
+    split.split(0);
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    for (int i = 0; i < restoredNodes.size(); i++) {
+      restoredNodes.get(i).getDisk().getStorage().restore(snapshots.get(i).storage());
+      restoredNodes.get(i).start();
+    }
+    split.scenario.runFor(10 * SECOND);
+    List.of(0, 1, 2).forEach(cluster::allowHistoryChange);
+    for (SimulatedNode node : restoredNodes) {
+      runCommand("trust-disk", "{\"accept_data_loss\":true,\"node\":" + node.readNodeId() + "}");
+    }
+    split.scenario.runFor(5 * SECOND);
+    split.appendToEach("second");
+    cluster.getNode(2).start();
+    split.scenario.runFor(5 * SECOND);
+    recoverCluster("[]", 0);
+    split.scenario.runFor(5 * SECOND);
+
+    // If the streams keep "second", invert this test and remove the known issue.
+    assertAllStreamsHave("first");
+    assertThat(restoredNodes)
+        .allMatch(
+            node ->
+                node.getDisk().getStorage().getForkFiles().values().stream()
+                    .anyMatch(file -> new String(file, ISO_8859_1).contains("second")));
   }
 
   @Test

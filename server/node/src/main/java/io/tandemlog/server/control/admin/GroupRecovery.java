@@ -216,6 +216,11 @@ public final class GroupRecovery {
         electingIds.add(groupId);
       }
     }
+    if (!survivors.isEmpty()) {
+      // A silent node may know of a split that the metadata has lost. Its children would later
+      // replace the restarted parent, with all that it has committed since.
+      checkNodesAnswer(status, streamStartedNodes(metadata), isLost);
+    }
     // A displaced disk may return until it is retired, and must not once a group has restarted.
     List<Integer> lostIds =
         survivors.isEmpty() && hasControllerReplica
