@@ -62,3 +62,11 @@ A load above a follower's rate still leaves it at its backlog limit, and the sta
 The kind of timeout remains. With quotas forced on, seed 1349 at 28b6f95d had syncs and reads of 12.8 ms, and a follower that read its unapplied entries back from the log, one or two at a time, 43 times a second.
 It applied 44% of its leader's entries. One read was always running, so reading ahead would not help, and the size of a read is that seed's memory budget. It is a known issue.
 `SaturatedFollowerTest` stages it, and asserts the lag so that a fix fails it: 314 entries after 1,000 commits and 708 after 2,000, with 517 reloads. With the default budgets the lag stays under 50.
+
+## Reloads that keep no payload
+
+The budget of a reload counted whole entries, although a replica keeps only their operations. With records of 3,000 bytes, a read of 16 KiB thus brought five entries, and filled a few percent of that memory.
+The worker now reads one entry at a time and keeps only its operations, until they fill the same budget or it has read eight times as much. The parsing has left the loop too.
+
+In `SaturatedFollowerTest`, which now asserts the catch-up, the lag after 1,500 commits fell from 511 entries to 19, and the reloads from 330 to 117.
+The simulator charges its delay for each job, and a real disk also for each byte, so the gain on real processes is smaller and was not measured. A follower whose disk cannot read as fast as the leader writes still stays behind.

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tandemlog.protocol.Wire;
 import io.tandemlog.raft.EntryDigest;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.raft.Raft;
@@ -21,6 +20,7 @@ import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.storage.SharedLog;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -37,6 +37,9 @@ final class LocalReplica implements Replica {
   private static final long BURST_INTERVAL_NANOS = 60_000_000;
 
   private static final int RELOAD_CHUNK_COUNT = 4;
+
+  /** A reload keeps no payload, so it reads up to this multiple of its memory. */
+  private static final int RELOAD_READ_FACTOR = 8;
 
   /**
    * A follower's backlog limit: this many entries, or this multiple of a leader's unapplied bytes.
@@ -541,29 +544,31 @@ final class LocalReplica implements Replica {
         Math.min(
             (long) RELOAD_CHUNK_COUNT * host.settings.chunkBytes(),
             host.reloads.getShareBytes(host.groups.size()));
-    long endIndex = Math.min(state.commitIndex + 1, all.findBatchEnd(startIndex, maxBytes));
+    long endIndex =
+        Math.min(
+            state.commitIndex + 1, all.findBatchEnd(startIndex, RELOAD_READ_FACTOR * maxBytes));
     EntryLocations locations = all.copyRange(startIndex, endIndex);
     host.reloads.submit(
-        locations.sumLengths(),
-        () -> EntryReader.readEntries(host.log, state.groupId, locations),
-        entries -> {
+        Math.clamp(maxBytes, all.getLength(startIndex), locations.sumLengths()),
+        () -> EntryReader.readOperations(host.log, state.groupId, locations, maxBytes),
+        operations -> {
           if (!member.isClosed()) {
-            onOperationsReloaded(locations, entries);
+            onOperationsReloaded(locations, operations);
           }
         });
   }
 
-  private void onOperationsReloaded(EntryLocations locations, ByteBuf entries) {
+  private void onOperationsReloaded(EntryLocations locations, List<Operations> operations) {
     long startIndex = locations.getFirstIndex();
-    if (!entries.isReadable()) {
+    if (operations.isEmpty()) {
       member.group.repair.onEntryDamaged(startIndex, locations.getPosition(startIndex));
     }
-    for (long index = startIndex; entries.isReadable() && index <= state.commitIndex; index++) {
+    long endIndex = Math.min(startIndex + operations.size(), state.commitIndex + 1);
+    for (long index = startIndex; index < endIndex; index++) {
       if (state.entries.locations.getPosition(index) != locations.getPosition(index)) {
         break; // A repair has moved the entry during the read, or a recovery has replaced it.
       }
-      state.entries.setOperations(
-          index, EntryRecord.parse(entries.readSlice(Wire.readLength(entries))).copyOperations());
+      state.entries.setOperations(index, operations.get((int) (index - startIndex)));
     }
     isReloading = false;
     member.scheduleUpdate();

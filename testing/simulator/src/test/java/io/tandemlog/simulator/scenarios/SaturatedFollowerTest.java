@@ -25,12 +25,9 @@ class SaturatedFollowerTest {
         .isLessThan(MAX_LAG_ENTRY_COUNT);
   }
 
-  /** Catching up is expected to fail; see {@code docs/reference/known-issues.md}. */
   @Test
-  void followerStaysBehindUnderLoadWithTinyBudgets() {
-    assertThat(measureFinalLag(ReplicationSettings.createTiny()))
-        .as("the lag in entries; if it is low, invert this test and remove the known issue")
-        .isGreaterThan(MAX_LAG_ENTRY_COUNT);
+  void followerCatchesUpUnderLoadWithTinyBudgets() {
+    assertThat(measureFinalLag(ReplicationSettings.createTiny())).isLessThan(MAX_LAG_ENTRY_COUNT);
   }
 
   /** Returns the entries that the follower has not applied at the end of the load. */

@@ -5,6 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.SharedLog;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,29 @@ public final class EntryReader {
       }
     }
     return output;
+  }
+
+  /**
+   * Returns the entries' operations, up to the first entry that was released or is damaged. It
+   * keeps no payload, and ends before an entry that would raise its heap above {@code
+   * maxHeapBytes}.
+   */
+  public static List<Operations> readOperations(
+      SharedLog log, int groupId, EntryLocations locations, long maxHeapBytes) {
+    List<Operations> result = new ArrayList<>();
+    long heapBytes = 0;
+    for (long index = locations.getFirstIndex(); index < locations.getEndIndex(); index++) {
+      if (!result.isEmpty() && heapBytes + locations.getLength(index) > maxHeapBytes) {
+        break;
+      }
+      ByteBuf entry = readEntries(log, groupId, locations.copyRange(index, index + 1));
+      if (!entry.isReadable()) {
+        break;
+      }
+      result.add(EntryRecord.parse(entry.readSlice(Wire.readLength(entry))).copyOperations());
+      heapBytes += result.getLast().getHeapBytes();
+    }
+    return result;
   }
 
   public static int countEntries(ByteBuf entries) {

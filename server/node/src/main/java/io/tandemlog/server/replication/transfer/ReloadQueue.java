@@ -1,6 +1,5 @@
 package io.tandemlog.server.replication.transfer;
 
-import io.netty.buffer.ByteBuf;
 import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.LargeReadQueue;
 import io.tandemlog.server.kernel.MemoryPool;
@@ -26,8 +25,8 @@ public final class ReloadQueue {
     return reads.getLimitBytes() / Math.max(1, groupCount);
   }
 
-  /** Runs {@code work}, which reads {@code bytes}, on a worker, and then {@code completion}. */
-  public void submit(long bytes, Supplier<ByteBuf> work, Consumer<ByteBuf> completion) {
+  /** Runs {@code work}, which allocates {@code bytes}, on a worker, and then {@code completion}. */
+  public <T> void submit(long bytes, Supplier<T> work, Consumer<T> completion) {
     reads.submitJob(
         bytes,
         release ->
@@ -35,8 +34,8 @@ public final class ReloadQueue {
                 Priority.COMMIT,
                 bytes,
                 work,
-                entries -> {
-                  completion.accept(entries);
+                result -> {
+                  completion.accept(result);
                   release.run();
                 }));
   }
