@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.StreamRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -32,6 +34,13 @@ class PeakLatencyTest {
 
   private final int seed = Integer.getInteger("peak.seed", 1);
   private final int rate = Integer.getInteger("peak.rate");
+
+  /** With {@code -Dpeak.slowWakeMicros=N}, one node reacts this late, and sometimes far later. */
+  private final int slowWakeMicros = Integer.getInteger("peak.slowWakeMicros", 0);
+
+  /** Their leader or their gateway is the slow node, so their own exchanges are not measured. */
+  private final BitSet slowAgents = new BitSet();
+
   private final Scenario scenario =
       new Scenario(
           seed,
@@ -45,11 +54,9 @@ class PeakLatencyTest {
 
   @Test
   void slowestPercentTakesUnderThreeTimesTheMedian() {
-    long hostDelayNanos = Integer.getInteger("peak.hostDelayMicros", 900) * MICROSECOND;
-    scenario
-        .cluster
-        .getNodes()
-        .forEach(node -> scenario.network.setExtraDelay(node.getHost(), hostDelayNanos));
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      scenario.network.setExtraDelay(node.getHost(), 900 * MICROSECOND);
+    }
     for (int rank = 0; rank < PeakLoad.AGENT_COUNT; rank += getWeight(rank)) {
       int agent = load.getReceiver(rank);
       int receiverRank = rank;
@@ -59,6 +66,9 @@ class PeakLatencyTest {
     scenario.runFor(SECOND);
 
     submitExchanges(WARM_UP_EXCHANGE_COUNT, /* isMeasured= */ false);
+    if (slowWakeMicros > 0) {
+      slowDownNode(scenario.cluster.getNode(NODE_COUNT - 1));
+    }
     submitExchanges(MEASURED_EXCHANGE_COUNT, /* isMeasured= */ true);
     submitExchanges(rate / 10, /* isMeasured= */ false);
     scenario.runFor(SECOND);
@@ -77,12 +87,22 @@ class PeakLatencyTest {
     assertThat(getQuantileMillis("all", 0.99)).isLessThan(3 * getQuantileMillis("all", 0.5));
   }
 
+  private void slowDownNode(SimulatedNode node) {
+    node.getProcess().setWakeDelayNanos(slowWakeMicros * MICROSECOND);
+    for (int agent = 0; agent < PeakLoad.AGENT_COUNT; agent++) {
+      slowAgents.set(
+          agent,
+          node.equals(scenario.findLeader(load.formatStream(agent)))
+              || node.equals(scenario.findGateway(load.getClient(agent))));
+    }
+  }
+
   private void submitExchanges(int count, boolean isMeasured) {
     load.submitExchanges(
         (int) (1000L * count / rate),
         rate,
         (sender, receiver) -> {
-          String text = isMeasured ? sender + " " + scenario.getNanos() : UNMEASURED;
+          String text = isMeasured && !slowAgents.get(sender) && !slowAgents.get(receiver) ? sender + " " + scenario.getNanos() : UNMEASURED;
           var _ =
               load.getClient(sender)
                   .commit(
