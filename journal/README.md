@@ -24,7 +24,8 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [The commit protocol](decisions/commit-protocol.md) | Partly current. Its second round is superseded by [one-round](decisions/one-round.md). |
 | [Commit in one round](decisions/one-round.md) | Current |
 | [The busier side votes last](decisions/last-voter.md) | Current |
-| [Keeping a silent outage off the busy inboxes](decisions/silent-outage.md) | Current |
+| [Keeping a silent outage off the busy inboxes](decisions/silent-outage.md) | Partly current. Its wait for busy inboxes is superseded by [released-chains](decisions/released-chains.md). |
+| [The coordinator releases a chain's busy inboxes](decisions/released-chains.md) | Current |
 | [Delivery after one replication round](decisions/early-delivery.md) | Superseded by [one-round](decisions/one-round.md) |
 | [What the wait for timestamp order costs](decisions/timestamp-order-wait.md) | Current |
 | [The partitions' hot path](decisions/partition-hot-path.md) | Current |

@@ -1,6 +1,6 @@
 # Keeping a silent outage off the busy inboxes
 
-It extends [last-voter.md](last-voter.md).
+It extends [last-voter.md](last-voter.md). [released-chains.md](released-chains.md) replaces its wait for busy inboxes in the gateway.
 
 ## Problem
 

@@ -6,8 +6,8 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.StreamRecord;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Random;
@@ -102,7 +102,10 @@ class PeakLatencyTest {
         (int) (1000L * count / rate),
         rate,
         (sender, receiver) -> {
-          String text = isMeasured && !slowAgents.get(sender) && !slowAgents.get(receiver) ? sender + " " + scenario.getNanos() : UNMEASURED;
+          String text =
+              isMeasured && !slowAgents.get(sender) && !slowAgents.get(receiver)
+                  ? sender + " " + scenario.getNanos()
+                  : UNMEASURED;
           var _ =
               load.getClient(sender)
                   .commit(

@@ -9,7 +9,8 @@ import java.util.ArrayDeque;
  * trip to that participant. If several are held, the coordinator <em>releases</em> them: it
  * withholds its own votes, and tells the participants to vote first, so that their round trips
  * overlap. It does so only when the chain advances. So no participant gives up its right to abort
- * for a coordinator that has failed, or that waits for a failed partition.
+ * for a coordinator that has failed, or that waits for a failed partition. See {@code
+ * journal/decisions/released-chains.md}.
  */
 final class HeldChain {
   /** With a single serial transaction, there are no round trips to overlap. */
