@@ -33,12 +33,16 @@ We replayed margins on each second's steal time of three runs. The cells have th
 |---|---|---|---|
 | 30 points; a third | 6; 2.7; 0.70 | 5; 3.5; 1.49 | 6; 4.4; 1.10 |
 | 25; half | 6; 3.3; 0.25 | 8; 6.2; 0.35 | 8; 5.7; 0.73 |
-| **20; half** | 8; 4.6; 0.12 | 9; 6.8; 0.26 | 8; 6.6; 0.22 |
+| 20; half | 8; 4.6; 0.12 | 9; 6.8; 0.26 | 8; 6.6; 0.22 |
 | 20; a fixed margin | 9; 4.9; 0.10 | 9; 7.4; 0.16 | 8; 6.6; 0.16 |
 | 15; half | 12; 6.6; 0.08 | 9; 7.4; 0.14 | 9; 7.5; 0.12 |
 
 The first row was our guess before these logs existed (15f3fe8b), and would have left a harmful node at work most of the time. The growing margin changes little on these hosts. It replaces the cap of 40%, which let in whichever nodes came first.
-The detector itself, replayed on the three logs, shed 12, 8 and 9 times, with at most 9 slow nodes. Only five of those were for a delay alone, and none of them in the run at up to 600,000/s. A replay does not include the inherited load.
+With 20 points, the detector itself, replayed on the three logs, shed 12, 8 and 9 times, with at most 9 slow nodes. Only five of those were for a delay alone, and none of them in the run at up to 600,000/s. A replay does not include the inherited load.
+
+**On another set of machines, 20 points were too many.** Seven or eight nodes shed and stayed out, but the p99 was no better than with release 0.3.0, which shed 15. Nodes with 10 to 15% of steal time took 1.6 times as long to replicate.
+Fewer working nodes also exchange fewer packets. One node is 2% of that cluster but a third of a small one, so the margin is now 10 points plus 30 divided by the node count. It grows with the square of the factor above, to 30 points
+when a third of 48 nodes are slow, and must be exceeded for 2.5 s. In replays of four runs, that raised the mean number of slow nodes from 4.6-6.8 to 7.1-8.4, and lowered the working nodes above 12% from 2.0-3.1 to 1.4-1.8.
 
 ## The lowest delay that counts
 
@@ -84,4 +88,5 @@ After a long congestion, such as a cold start, a real fault waits for up to 30 s
 
 - **Moves of clients.** With shedding off, 48 machines moved clients 48 times in 170 s, 44 of them in the first 38 s, and none after 71 s. That is the random start converging. Only a full node now refuses clients and load, because its throttled clients make it look light.
 - **Moves of leaderships by load.** That run had one.
+- **One load for both kinds of work.** Nodes with two clients and three or four leaderships have a delay of about 15 to 20 ms, against 8 ms. Counting leaderships in a gateway's load was not built: a client weighs about as much as a partition there, so few moves would pass the rule against returns.
 - **The clients' limit of silence.** The review suspected Java's 500 ms. In four local runs, of which three were overloaded, clients left a silent gateway 8 times, all during a cold start. Five of those had the full timeout of 1 s already. Raising the limit would slow every recovery from a pause.

@@ -36,7 +36,13 @@ public final class SlowNodeDetector {
   private static final int LOAD_DELAY_MICROS_PER_PERCENT = 400;
 
   /** A node is starved from this far above the median CPU wait, until it is within half of that. */
-  private static final int STARVED_MARGIN_PERCENT = 20;
+  private static final int STARVED_MARGIN_PERCENT = 10;
+
+  /** Divided by the node count and added to that margin, because a small cluster loses more. */
+  private static final double STARVED_CLUSTER_MARGIN_PERCENT = 30;
+
+  /** Added to that margin for each {@link #toleranceFactor} above 1. */
+  private static final int STARVED_TOLERANCE_PERCENT = 20;
 
   /**
    * Two nodes carry about 70% of the rate of three, so a node that is this far above the median CPU
@@ -45,7 +51,7 @@ public final class SlowNodeDetector {
   private static final int BOTTLENECK_MARGIN_PERCENT = 35;
 
   /** A node that is starved for this long is slow at any delay, which omits its longest stalls. */
-  private static final int STARVED_TICK_COUNT = 20;
+  private static final int STARVED_TICK_COUNT = 25;
 
   /**
    * Each unavailable node adds load to the others, and so raises their delays. The limits for
@@ -273,8 +279,12 @@ public final class SlowNodeDetector {
   }
 
   private void updateStarvation(int excessPercent, long nowNanos) {
-    int marginPercent = toleranceFactor * STARVED_MARGIN_PERCENT;
-    boolean isAboveMargin = excessPercent > limitFactor * marginPercent;
+    double marginPercent =
+        STARVED_MARGIN_PERCENT
+            + STARVED_CLUSTER_MARGIN_PERCENT / delaysByNode.size()
+            + STARVED_TOLERANCE_PERCENT * (toleranceFactor - 1);
+    // The square keeps capacity for the nodes whose delay is high.
+    boolean isAboveMargin = excessPercent > limitFactor * limitFactor * marginPercent;
     starvedTickCount = isAboveMargin ? Math.min(starvedTickCount + 1, STARVED_TICK_COUNT) : 0;
     isStarved = isAboveMargin || (isStarved && excessPercent > marginPercent / 2);
     if (isStarved) {

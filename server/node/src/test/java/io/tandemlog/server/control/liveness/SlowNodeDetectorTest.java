@@ -72,6 +72,21 @@ class SlowNodeDetectorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"48, 0, 15, true", "3, 0, 15, false", "48, 16, 28, false", "48, 16, 35, true"})
+  void marginOfTheCpuWaitGrowsWithTheLostCapacity(
+      int nodeCount, int slowCount, int cpuWaitPercent, boolean isSlow) {
+    SlowNodeDetector detector = new SlowNodeDetector(1, _ -> "a", _ -> true);
+    for (int index = 0; index < nodeCount - 1; index++) {
+      detector.recordDelay(2 + index, new NodeDelay(10_000, 20, 0, index >= slowCount));
+    }
+    for (int tick = 0; tick < 30; tick++) {
+      detector.onTick(
+          new NodeDelay(10_000, 20, cpuWaitPercent, true), tick * PeerMonitor.INTERVAL_NANOS);
+    }
+    assertThat(detector.isSlow()).isEqualTo(isSlow);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "3, 90, 45, false",
     "3, 90, 25, true",
