@@ -7,7 +7,7 @@ checked each against the code. Nothing was built for a row that says "checked ar
 
 | Id | Loss | Result | Reason | Open case |
 |---|---|---|---|---|
-| KN24 | A restore in place revives tokens. | **Fixed,** except for volume snapshots with a reboot | The argument was too wide: [the nodes had evidence](restore-detection.md). What remains has the bytes, file times and memory of a power loss. | `restore_revives_token.py --unconfirmed --snapshot --reboot` |
+| KN24 | A restore in place revives tokens. | **Fixed,** except for volume snapshots with a reboot | The argument was too wide: [the nodes had evidence](restore-detection.md). Files that are overwritten in place are detected too. What remains has the bytes, file times and memory of a power loss. | `restore_revives_token.py --unconfirmed --snapshot --reboot` |
 | KN7 | Disks from different times serve parts of transactions. | **Fixed,** with the same exception | The same. Data from before 0.2.0 has no dependencies to compare. | `unchecked_backup.py partial --in-place --snapshot` |
 | KN8 | A disk from a cluster's time with one node serves alone. | **Fixed,** with the same exception | The same | `old_disk_of_first_node.py --reboot --old-join-list --snapshot` |
 | KN1, W6 | A leader answers from a wrong store. | Checked argument | See below. | `inconsistent_replica.py --leader --strict` |

@@ -11,6 +11,8 @@ That is true only for a snapshot of the volume followed by a reboot. The manual'
 |---|---|
 | **The continuity file has a later log position** | Chosen. It is certain, and covers every kind of restore without a reboot. |
 | **A file's creation time differs from the time that it contains** | Chosen. It covers `cp`, `tar` and `rsync` to a new directory, also after a reboot. |
+| **That file is created anew at each start and each stop** | Chosen later. `cp` over the existing files, and `rsync`, which skips an unchanged file, had left it consistent. It costs two syncs each time. It misses a copy of a running node that is restored after the same run has crashed. |
+| A start counter on another persistent file system | It would cover a snapshot of the data volume. But the sample unit and the chart have no such writable path, so it needs a new setting, and the operator who forgets the command would not set that either. |
 | The inode number | A file system can reuse it after a delete, and some change it at each mount. |
 | The change time | A recursive `chown` changes it, which Kubernetes can run at each mount. |
 | Other nodes' stamps of this disk | The newer disks are the ones that serve parts of transactions, and no witness contradicts them. |
@@ -23,6 +25,8 @@ The detection never sets the mark that accepts new addresses, because that would
 
 A missing file counts as no copy, because otherwise the upgrade from 0.3.0 would suspend all tokens. The file is written at every format level: release 0.3.0 ignores it, and its name
 passes that release's check for foreign files. Where the file system has no creation times, the JDK reports the modification time, so the file gets that time too. Only tools that drop modification times are then detected.
+
+A snapshot of the volume followed by a reboot leaves the bytes, the file times and the memory of a power loss at the time of the snapshot. No rule on those inputs can serve after one and refuse after the other, so its three cases stay open.
 
 ## An only member
 

@@ -4,7 +4,8 @@ A token is revoked after a backup, which is then restored. With --recover it is 
 is down, and the cluster is recovered from that node alone. --control revokes it earlier.
 
 --unconfirmed leaves out `disk set-cluster`, and --reboot deletes the continuity files. --snapshot
-restores each file in place, and so keeps its creation time, as a snapshot of the volume does.
+keeps each file's creation time, as a snapshot of the volume does. --overwrite copies the backup
+over the existing files.
 """
 
 import shutil

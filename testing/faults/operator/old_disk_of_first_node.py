@@ -7,7 +7,7 @@ on. --control takes the backup after the growth.
 --reboot deletes the node's continuity file at the rollback, and changes its join list only if the
 cluster refuses to grow without that. --old-join-list also restores the join list of the backup, and
 corrects it if the node refuses it. --snapshot keeps the creation time of each file, as a snapshot
-of the volume does.
+of the volume does. --overwrite copies the backup over the existing files.
 """
 
 import sys

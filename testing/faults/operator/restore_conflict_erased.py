@@ -94,7 +94,7 @@ def check_restore():
     for node in NODES:
         # Nodes that detect their restore would wait for the late one, which hides the trigger.
         directories = map(servers.get_data_directory, (BACKUP_OFFSET + node, node))
-        restore_directory(*directories, keeps_files=True)
+        restore_directory(*directories, is_snapshot=True)
     servers.clear_continuity(NODES)
     if "--after-refusal" in sys.argv:
         return check_refusal_lasts(servers, {older_stream: older_nodes, newer_stream: newer_nodes})

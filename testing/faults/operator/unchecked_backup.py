@@ -1,4 +1,4 @@
-"""unchecked_backup.py partial|old-format [--in-place [--snapshot]] [--control].
+"""unchecked_backup.py partial|old-format [--in-place [--snapshot|--overwrite]] [--control].
 
 A copy of five nodes from different times must not serve a record of an incomplete transaction.
   partial     Only the three latest copies start at first.
@@ -6,7 +6,8 @@ A copy of five nodes from different times must not serve a record of an incomple
               so the copy must not start until `disk set-cluster` has accepted the loss.
 --control copies all directories while the whole cluster is stopped.
 --in-place restores the original nodes after a reboot, without `disk set-cluster`. --snapshot keeps
-the creation time of each file, as a snapshot of the volume does.
+the creation time of each file, as a snapshot of the volume does. --overwrite copies the backup
+over the existing files.
 """
 
 import os

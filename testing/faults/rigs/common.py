@@ -48,12 +48,19 @@ def run_and_exit(scenario, clusters):
     os._exit(exit_code)
 
 
-def restore_directory(backup, directory, keeps_files):
-    """With `keeps_files`, each file keeps its inode and creation time, as in a volume snapshot."""
-    if keeps_files:
+def restore_directory(backup, directory, is_snapshot):
+    """Replaces the directory by a copy, or overwrites its files if the case has --overwrite.
+
+    With `is_snapshot` it overwrites them too, but the file that has its own creation time stays
+    consistent, as in a snapshot of the volume.
+    """
+    times = {path: path.read_bytes() for path in directory.glob("*/label.created") if is_snapshot}
+    if is_snapshot or "--overwrite" in sys.argv:
         for path in list(directory.rglob("*")):
             if path.is_file() and not (backup / path.relative_to(directory)).exists():
                 path.unlink()
     else:
         shutil.rmtree(directory)
     subprocess.run(["cp", "-aT", "--sparse=always", backup, directory], check=True)
+    for path, content in times.items():
+        path.write_bytes(content)

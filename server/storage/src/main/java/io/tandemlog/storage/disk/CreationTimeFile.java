@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that contains its own creation time. A tool that copies files cannot set that time, so the
- * two differ in a copy. A snapshot of the volume keeps both.
+ * two differ in a copy. A node creates the file anew when it starts and stops, so they also differ
+ * once an earlier copy has overwritten it. A snapshot of the volume keeps both.
  */
 final class CreationTimeFile {
   /** Release 0.3.0 tolerates every name that extends the label's. */
@@ -36,11 +37,8 @@ final class CreationTimeFile {
     }
   }
 
-  /** Creates the file anew, unless it exists and is no copy. A failure is only logged. */
+  /** Creates the file anew. A failure is only logged. */
   static void renewFile(Path directory) {
-    if (Files.exists(directory.resolve(NAME)) && !isCopy(directory)) {
-      return;
-    }
     Path temporaryPath = directory.resolve(NAME + ".new");
     try {
       Files.deleteIfExists(temporaryPath);

@@ -68,6 +68,7 @@ public final class DataDirectory implements NodeStorage {
   private volatile long storeBytes;
   private volatile List<String> retainedCopies = List.of();
   private boolean isClosed;
+  private boolean areFilesAccepted;
 
   /** The format of the open contents. */
   private int formatVersion;
@@ -203,6 +204,7 @@ public final class DataDirectory implements NodeStorage {
   @Override
   public synchronized void acceptFileCopy() {
     CreationTimeFile.renewFile(path.resolve(CURRENT));
+    areFilesAccepted = true;
   }
 
   @Override
@@ -295,6 +297,10 @@ public final class DataDirectory implements NodeStorage {
     threadStarter.shutdown();
     try (lock) {
       closeContents();
+      if (areFilesAccepted) {
+        areFilesAccepted = false;
+        CreationTimeFile.renewFile(path.resolve(CURRENT));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock data directory " + path + ": " + e, e);
     }

@@ -75,6 +75,34 @@ class DataDirectoryTest extends StorageContract {
   }
 
   @Test
+  void fileThatAnEarlierCopyHasOverwrittenIsDetected() throws IOException {
+    var _ = storage.getLog();
+    storage.acceptFileCopy();
+    Path file = path.resolve("tandem").resolve(CreationTimeFile.NAME);
+    byte[] earlierContent = Files.readAllBytes(file);
+    awaitClockTick(file);
+    storage.acceptFileCopy();
+    byte[] runningContent = Files.readAllBytes(file);
+    assertThat(runningContent).isNotEqualTo(earlierContent);
+    awaitClockTick(file);
+    storage.close();
+    assertThat(CreationTimeFile.isCopy(path.resolve("tandem"))).isFalse();
+
+    Files.write(file, runningContent);
+
+    assertThat(CreationTimeFile.isCopy(path.resolve("tandem"))).isTrue();
+  }
+
+  /** Waits until the file system's clock is past the creation of {@code file}. */
+  private void awaitClockTick(Path file) throws IOException {
+    Path probe = path.resolve("probe");
+    do {
+      Files.write(probe, new byte[1]);
+    } while (Files.getLastModifiedTime(probe).compareTo(Files.getLastModifiedTime(file)) <= 0);
+    Files.delete(probe);
+  }
+
+  @Test
   void onlyTheOwnerCanReachTheRecords() throws IOException {
     var _ = storage.getLog();
     assertThat(Files.getPosixFilePermissions(path.resolve("tandem")))
