@@ -188,6 +188,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [One protocol thread, and why a node still has several loops](decisions/duty-cycle.md) | Superseded by [cycle](decisions/cycle.md) |
 | [One cycle, and loops that share threads](decisions/cycle.md) | Current |
 | [Idle cores buy latency](decisions/headroom.md) | Current |
+| [The highest rate of three nodes](decisions/highest-rate.md) | Current |
 | [Small buffers from a stack](decisions/buffer-reuse.md) | Current |
 | [One class for a loop's buffers](decisions/buffer-class.md) | Current |
 

@@ -13,7 +13,7 @@
 | 3 | da2b78bd | 143 µs | 13.9 ms | 23.0 ms | 37 ms | 134 s |
 | 3 | cec92371 | 145 µs | 14.6 ms | 24.8 ms | 261 ms | 121 s |
 
-The CPU and the typical latency have not changed. **The worst window was worse in all three pairs.** In the third pair it was the last window, in which the host also took 7.9 s from the machine. The cause was not traced, and may be a regression. The fixes were not timed one by one.
+The CPU and the typical latency have not changed. **The worst window was worse in all three pairs.** In the third pair it was the last window, in which the host also took 7.9 s from the machine. The cause was not traced, and may be a regression. A [later search](../decisions/highest-rate.md#no-periodic-stall-on-12-nodes) found no periodic stall. The fixes were not timed one by one.
 
 ## Fault cases and seeds
 
