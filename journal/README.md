@@ -155,7 +155,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 
 | Decision | Status |
 |---|---|
-| [Failure detection and routes](decisions/failure-detection.md) | Current |
+| [Failure detection and routes](decisions/failure-detection.md) | Current. Under congestion, [repeated-messages](decisions/repeated-messages.md) extends its timeouts. |
 | [Failover under load](decisions/failover.md) | Current |
 | [The backlog of a failover](decisions/failover-backlog.md) | Partly current. Its windows are superseded by [windows-under-overload](decisions/windows-under-overload.md). |
 | [Planned changes of leadership](decisions/leadership-handover.md) | Partly current. Its preloading of classes is superseded by [warm-up](decisions/warm-up.md). |
