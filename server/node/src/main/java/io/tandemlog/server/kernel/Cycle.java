@@ -167,7 +167,7 @@ public final class Cycle {
 
   /** Returns the interval between the iterations of a loop, or 0 if it reacts to every event. */
   public long getLengthNanos() {
-    return scaleWakeUpInterval(fullLengthNanos);
+    return scaleInterval(fullLengthNanos, getUsableHeadroom().iterationDivisor) / (isDense ? 2 : 1);
   }
 
   /** Returns when the iteration may start that follows one which began at {@code startNanos}. */
@@ -177,12 +177,14 @@ public final class Cycle {
 
   /** Returns when a leader may seal its next entry. */
   public long getSealNanos(long lastSealNanos) {
-    return getNextMultiple(lastSealNanos, scalePacketInterval(fullLengthNanos));
+    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos, /* divisor= */ 1));
   }
 
   /** Returns when {@link #tryStartSync} can succeed. */
   public long getSyncNanos() {
-    return getNextMultiple(lastSyncNanos.get(), scaleWakeUpInterval(fullSyncNanos));
+    return getNextMultiple(
+        lastSyncNanos.get(),
+        scaleInterval(fullSyncNanos, getUsableHeadroom().syncDivisor) / (isDense ? 2 : 1));
   }
 
   /** Returns whether the caller may request a sync. Only one loop may in each interval. */
@@ -206,7 +208,8 @@ public final class Cycle {
 
   /** Each hold counts from its own last write, so the writes of a node spread over the cycles. */
   private long getHoldEndNanos(long lastWriteNanos, long fullHoldNanos) {
-    long holdNanos = scalePacketInterval(Math.min(fullHoldNanos, maxHoldNanos));
+    long holdNanos =
+        scaleInterval(Math.min(fullHoldNanos, maxHoldNanos), getUsableHeadroom().holdDivisor);
     long lengthNanos = getLengthNanos();
     if (lengthNanos == 0) {
       return lastWriteNanos + holdNanos;
@@ -215,21 +218,13 @@ public final class Cycle {
     return getNextMultiple(lastWriteNanos, lengthNanos) + (cycleCount - 1) * lengthNanos;
   }
 
-  private long scaleWakeUpInterval(long fullNanos) {
-    return Math.min(
-        scaleInterval(fullNanos, scale) / (isDense ? 2 : 1),
-        scaleInterval(fullNanos, FULL_SCALE / headroom.getDivisor()));
+  /** A dense cycle is short already, and a still shorter one would lower the highest rate. */
+  private Headroom getUsableHeadroom() {
+    return isDense ? Headroom.NONE : headroom;
   }
 
-  /**
-   * A packet costs its receiver too, so the intervals that set their number shrink one step later.
-   */
-  private long scalePacketInterval(long fullNanos) {
-    return scaleInterval(fullNanos, Math.min(scale, 2 * FULL_SCALE / headroom.getDivisor()));
-  }
-
-  private long scaleInterval(long fullNanos, int eighthCount) {
-    return fullNanos / FULL_SCALE * eighthCount * lengthFactor;
+  private long scaleInterval(long fullNanos, int divisor) {
+    return fullNanos / FULL_SCALE * Math.min(scale, FULL_SCALE / divisor) * lengthFactor;
   }
 
   private long getNextMultiple(long nanos, long intervalNanos) {

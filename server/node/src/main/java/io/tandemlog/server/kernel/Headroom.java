@@ -3,20 +3,18 @@ package io.tandemlog.server.kernel;
 /** How much CPU a node can spend on shorter intervals of its {@link Cycle}, in ascending order. */
 public enum Headroom {
   /** The machine is full, or its load is not known. */
-  NONE,
+  NONE(1, 1, 1),
+  LOW(2, 4, 2),
+  HIGH(4, 4, 2);
 
-  /** Iterations and syncs take at most half of their full intervals. */
-  LOW,
+  // Each interval is at most its full length divided by these.
+  final int iterationDivisor;
+  final int syncDivisor;
+  final int holdDivisor;
 
-  /** They take at most a quarter, and seals and holds at most half. */
-  HIGH;
-
-  /** Returns by how much the intervals of iterations and syncs are at least shortened. */
-  int getDivisor() {
-    return switch (this) {
-      case NONE -> 1;
-      case LOW -> 2;
-      case HIGH -> 4;
-    };
+  Headroom(int iterationDivisor, int syncDivisor, int holdDivisor) {
+    this.iterationDivisor = iterationDivisor;
+    this.syncDivisor = syncDivisor;
+    this.holdDivisor = holdDivisor;
   }
 }

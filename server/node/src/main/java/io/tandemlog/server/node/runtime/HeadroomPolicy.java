@@ -9,7 +9,7 @@ import java.util.function.DoubleSupplier;
  * rises only after a delay. See {@code journal/decisions/headroom.md}.
  */
 final class HeadroomPolicy {
-  static final long SAMPLE_NANOS = 500_000_000;
+  static final long SAMPLE_NANOS = 1_000_000_000;
 
   /**
    * The delay of a rise doubles if the headroom has fallen within the maximum delay of the last.
@@ -18,15 +18,17 @@ final class HeadroomPolicy {
 
   static final long MAX_RISE_DELAY_NANOS = 16_000_000_000L;
 
-  private static final double MAX_MACHINE_UTILIZATION = 0.75;
+  private static final double MAX_MACHINE_UTILIZATION = 0.85;
 
-  /** Beyond one thread's work, each iteration wakes several threads. */
-  private static final double MAX_LOOP_CORES = 0.9;
+  /** The shortest iterations gain little, so they need a lighter machine, and only one thread. */
+  private static final double HIGH_MAX_MACHINE_UTILIZATION = 0.65;
+
+  private static final double HIGH_MAX_LOOP_CORES = 0.75;
 
   /** This also covers a container's quota, which the machine's utilization does not show. */
   private static final double MAX_LOOP_CORES_PER_PROCESSOR = 0.5;
 
-  /** One step costs about a sixth more CPU, so a rise from this share of the limits lasts. */
+  /** One step costs at most a fifth more CPU, so a rise from this share of the limits lasts. */
   private static final double MAX_LOAD_FOR_RISE = 0.8;
 
   private final DoubleSupplier machineUtilization;
@@ -42,7 +44,7 @@ final class HeadroomPolicy {
   /** {@code machineUtilization} returns the share of CPU time in use since its last call. */
   HeadroomPolicy(DoubleSupplier machineUtilization, int processorCount, long nowNanos) {
     this.machineUtilization = machineUtilization;
-    maxLoopCores = Math.min(MAX_LOOP_CORES, MAX_LOOP_CORES_PER_PROCESSOR * processorCount);
+    maxLoopCores = MAX_LOOP_CORES_PER_PROCESSOR * processorCount;
     sampleStartNanos = nowNanos;
     lastCallNanos = nowNanos;
     lowLoadStartNanos = nowNanos;
@@ -55,31 +57,37 @@ final class HeadroomPolicy {
     lastCallNanos = nowNanos;
     long elapsedNanos = nowNanos - sampleStartNanos;
     if (elapsedNanos >= SAMPLE_NANOS) {
-      applyLoad(
-          nowNanos,
-          Math.max(
-              machineUtilization.getAsDouble() / MAX_MACHINE_UTILIZATION,
-              loopCpuNanos / elapsedNanos / maxLoopCores));
+      applySample(nowNanos, machineUtilization.getAsDouble(), loopCpuNanos / elapsedNanos);
       sampleStartNanos = nowNanos;
       loopCpuNanos = 0;
     }
     return headroom;
   }
 
-  private void applyLoad(long nowNanos, double load) {
-    if (load > MAX_LOAD_FOR_RISE) {
-      lowLoadStartNanos = nowNanos;
-    }
-    if (load > 1 && headroom != Headroom.NONE) {
+  private void applySample(long nowNanos, double utilization, double loopCores) {
+    Headroom higher = headroom == Headroom.NONE ? Headroom.LOW : Headroom.HIGH;
+    if (headroom != Headroom.NONE && computeLoad(headroom, utilization, loopCores) > 1) {
       headroom = headroom == Headroom.HIGH ? Headroom.LOW : Headroom.NONE;
+      lowLoadStartNanos = nowNanos;
       riseDelayNanos =
           nowNanos - lastRiseNanos < MAX_RISE_DELAY_NANOS
               ? Math.min(2 * riseDelayNanos, MAX_RISE_DELAY_NANOS)
               : MIN_RISE_DELAY_NANOS;
-    } else if (nowNanos - lowLoadStartNanos >= riseDelayNanos && headroom != Headroom.HIGH) {
-      headroom = headroom == Headroom.NONE ? Headroom.LOW : Headroom.HIGH;
+    } else if (computeLoad(higher, utilization, loopCores) > MAX_LOAD_FOR_RISE) {
+      lowLoadStartNanos = nowNanos;
+    } else if (headroom != higher && nowNanos - lowLoadStartNanos >= riseDelayNanos) {
+      headroom = higher;
       lowLoadStartNanos = nowNanos;
       lastRiseNanos = nowNanos;
     }
+  }
+
+  /** Returns the highest share of a limit of {@code step}, which is LOW or HIGH. */
+  private double computeLoad(Headroom step, double utilization, double loopCores) {
+    return step == Headroom.HIGH
+        ? Math.max(
+            utilization / HIGH_MAX_MACHINE_UTILIZATION,
+            loopCores / Math.min(HIGH_MAX_LOOP_CORES, maxLoopCores))
+        : Math.max(utilization / MAX_MACHINE_UTILIZATION, loopCores / maxLoopCores);
   }
 }

@@ -18,12 +18,20 @@ class HeadroomPolicyTest {
   void idleCoresAreSpentAndGivenBack() {
     applyLoad(3, 0.4, 0.4, 1);
     assertThat(headroom).isEqualTo(Headroom.HIGH);
-    applyLoad(1, 0.9, 0.4, 1);
+    applyLoad(2, 0.9, 0.4, 1);
     assertThat(headroom).as("beside another process").isEqualTo(Headroom.NONE);
     applyLoad(10, 0.4, 0.4, 1);
     assertThat(headroom).isEqualTo(Headroom.HIGH);
-    applyLoad(1, 0.4, 1.2, 1);
-    assertThat(headroom).as("with full loops").isEqualTo(Headroom.NONE);
+    applyLoad(5, 0.4, 1.2, 1);
+    assertThat(headroom).as("with several threads").isEqualTo(Headroom.LOW);
+  }
+
+  @Test
+  void machineThatIsTwoThirdsFullRecoversFromASpike() {
+    applyLoad(3, 0.4, 0.4, 1);
+    applyLoad(3, 1, 0.4, 1);
+    applyLoad(10, 0.66, 0.4, 1);
+    assertThat(headroom).isEqualTo(Headroom.LOW);
   }
 
   @Test
