@@ -100,7 +100,7 @@ public final class Cycle {
 
   /** Returns whether the node spends idle CPU on short intervals. */
   public boolean hasHeadroom() {
-    return headroom != Headroom.NONE;
+    return getUsableHeadroom() != Headroom.NONE;
   }
 
   public void setHeadroom(Headroom headroom) {
@@ -168,6 +168,19 @@ public final class Cycle {
   /** Returns the interval between the iterations of a loop, or 0 if it reacts to every event. */
   public long getLengthNanos() {
     return scaleInterval(fullLengthNanos, getUsableHeadroom().iterationDivisor) / (isDense ? 2 : 1);
+  }
+
+  /**
+   * Returns the part of an iteration's duration that counts towards a full thread. Iterations that
+   * fill a shortened cycle only stretch it, which costs nothing until it has its full length again.
+   */
+  public long getRequiredWorkNanos(long workNanos) {
+    if (!hasHeadroom()) {
+      return workNanos;
+    }
+    long periodNanos = Math.max(workNanos, getLengthNanos());
+    long unshortenedNanos = scaleInterval(fullLengthNanos, /* divisor= */ 1);
+    return periodNanos >= unshortenedNanos ? workNanos : workNanos * periodNanos / unshortenedNanos;
   }
 
   /** Returns when the iteration may start that follows one which began at {@code startNanos}. */

@@ -69,6 +69,16 @@ class CycleTest {
   }
 
   @Test
+  void threadIsFullOnlyOnceItsIterationsFillTheFullCycle() {
+    applyLoad(25_000, 0.6);
+    assertThat(cycle.getRequiredWorkNanos(MILLISECOND)).isEqualTo(MILLISECOND);
+
+    cycle.setHeadroom(Headroom.LOW);
+    assertThat(cycle.getRequiredWorkNanos(MILLISECOND)).isEqualTo(MILLISECOND / 2);
+    assertThat(cycle.getRequiredWorkNanos(2 * MILLISECOND)).isEqualTo(2 * MILLISECOND);
+  }
+
+  @Test
   void expectedLoadKeepsLoopsApartForFiveSeconds() {
     assertThat(cycle.canShareThreads(ORIGIN)).as("when idle").isFalse();
     applyLoad(25_000, 0);

@@ -15,6 +15,8 @@ final class LoopLoad {
 
   private final Thread thread;
   private final AtomicLong workNanos = new AtomicLong();
+  private final AtomicLong requiredWorkNanos = new AtomicLong();
+  private double requiredUtilization;
   private long totalWorkNanos;
   private long sampledCpuNanos;
   private double usedCores;
@@ -24,7 +26,9 @@ final class LoopLoad {
     this.thread = thread;
   }
 
-  void recordWork(long nanos) {
+  /** {@code requiredNanos} is the result of {@link Cycle#getRequiredWorkNanos}. */
+  void recordWork(long nanos, long requiredNanos) {
+    requiredWorkNanos.addAndGet(requiredNanos);
     workNanos.addAndGet(nanos);
     totalWorkNanos += nanos;
   }
@@ -42,6 +46,7 @@ final class LoopLoad {
     double sampleCores = (double) (cpuNanos - sampledCpuNanos) / elapsedNanos;
     sampledCpuNanos = cpuNanos;
     usedCores = Cycle.updateAverage(usedCores, Math.clamp(sampleCores, 0, 1), elapsedNanos);
+    requiredUtilization = Cycle.updateAverage(requiredUtilization, Math.min(1, (double) requiredWorkNanos.getAndSet(0) / elapsedNanos), elapsedNanos);
     utilization =
         Cycle.updateAverage(
             utilization, Math.min(1, (double) sampleWorkNanos / elapsedNanos), elapsedNanos);
@@ -55,6 +60,11 @@ final class LoopLoad {
   /** Returns the utilization, as far as it comes from the thread's own work. */
   double getOwnUtilization() {
     return Math.min(utilization, MAX_UTILIZATION_PER_CORE * usedCores);
+  }
+
+  /** Returns the own utilization, without the part that only shortens the cycle. */
+  double getRequiredUtilization() {
+    return Math.min(requiredUtilization, getOwnUtilization());
   }
 
   double getUsedCores() {

@@ -117,7 +117,7 @@ final class LoopScheduler {
     }
     Iteration.runPhases(loops);
     long endNanos = System.nanoTime();
-    thread.load.recordWork(endNanos - startNanos);
+    thread.load.recordWork(endNanos - startNanos, cycle.getRequiredWorkNanos(endNanos - startNanos));
     // Threads that woke together would each get the other's tasks a whole cycle late.
     long phaseNanos = cycle.getLengthNanos() * thread.homeLoop.getIndex() / threads.size();
     long pauseNanos = cycle.getIterationNanos(startNanos - phaseNanos) + phaseNanos - endNanos;
@@ -142,17 +142,19 @@ final class LoopScheduler {
     }
     lastSampleNanos = nowNanos;
     double utilization = 0;
+    double requiredUtilization = 0;
     double usedCores = 0;
     for (LoopThread thread : threads) {
       thread.load.takeSample(elapsedNanos);
       utilization = Math.max(utilization, thread.load.getOwnUtilization());
+      requiredUtilization = Math.max(requiredUtilization, thread.load.getRequiredUtilization());
       usedCores += thread.load.getUsedCores();
     }
     cycle.setHeadroom(headroomPolicy.selectHeadroom(nowNanos, usedCores));
     cycle.recordLoad(elapsedNanos, utilization);
     setThreadCount(
         policy.selectThreadCount(
-            nowNanos, cycle.canShareThreads(nowNanos), utilization, usedCores));
+            nowNanos, cycle.canShareThreads(nowNanos), requiredUtilization, usedCores));
   }
 
   private void setThreadCount(int count) {
