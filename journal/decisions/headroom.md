@@ -36,9 +36,9 @@ One warm cluster of 695038bc switched its intervals every 5 s, at 150,000/s. Eac
 | Three steps, with a doubling delay of each rise | A continuous controller would move the grid all the time, and the table shows a plateau and no optimum to search for. |
 | Each node decides alone | A receiver could ask its peers for longer holds. That needs a new frame, and a starved node sheds its work anyway. |
 
-## What the rule gains by itself
+## The first rule
 
-Other machines ran 00494ddc, which has the rule, and switched every 5 s again. Their hosts withheld 7 to 9 cores, three servers had round trips of 12 ms, and the load machines had 8 cores. Each row has three or four slots.
+It had the bold row as its high step, and a cycle of 1 ms with syncs of 2 as its low one. It fell at 75% of the machine or 0.9 cores of the loops in any half second, and rose below four fifths of that. Other machines ran it in 00494ddc, and switched every 5 s again. Their hosts withheld 7 to 9 cores, three servers had round trips of 12 ms, and the load machines had 8 cores. Each row has three or four slots.
 
 | Shedding of slow nodes | Headroom | p50 | p99 | Each slot's p99 | Servers' cores; all busy cores | Packets per second, thousands |
 |---|---|---|---|---|---|---|
@@ -51,9 +51,29 @@ Other machines ran 00494ddc, which has the rule, and switched every 5 s again. T
 | | By the rule | 44.6 | 170 | 185, 204, 157, 152 | 35; 101 | 739 |
 
 - The rule takes 16% off the median and 22% off the p99, for 17% more CPU. It is as good as the shortest intervals at the median, and better at p99.
-- Clients that write every 1 ms gain 0.4 ms at their hop, and nothing that the total shows. They stay at 2 ms.
+- Clients that write every 1 ms gain 0.4 ms at their hop, and nothing that the total shows. Two later trials gave 0.6 and 0.7 ms, for a tenth more packets. They stay at 2 ms, because that would also cost a full cluster its rate.
 - **Beside starved nodes, no interval matters.** We had guessed that shedding only did harm, after it took 22 nodes out of a healthy cluster. But each busy inbox waits for the slowest node's votes. Fewer working nodes also have fewer links, and so send fewer packets.
 - The second to fifth rows also kept loops on one thread until its CPU time, without its waits, was 85%. Compared alone, that saved 1 core of 35 and no latency. It is not built, because a thread that loses a fifth of its time to the host would never get help.
+
+## Wrong guess: holds of 4 ms are the optimum
+
+Once [fewer nodes shed](stable-shedding.md), 40 to 42 worked instead of about 30, and the links between them had nearly doubled. On a third set of machines, the first rule then left 29 of 47 nodes without headroom, because their usual utilization was just above its limit for a rise. It gave 35.2 ms, against 38.1 without headroom and 32.6 with a forced cycle of 1 ms and holds of 4.
+
+So a second rule kept holds of 4 ms up to a utilization of 85%. **It was no faster than release 0.3.0** in the one pair of runs that we made: a p50 of 38.9 against 36.9 ms, and 120 against 107 ms in the median window. It sent 700,000 packets a second instead of 411,000, and the round trip rose from 2.9 to 4.0 ms. A fourth set of machines compared these, with 39 to 42 working nodes, 7 to 10 stolen cores, and five or six slots of 4 s each:
+
+| Cycle | Seal | Sync | Holds | p50 | p99; its median slot | Servers' cores | Packets per second, thousands | Round trip |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 2 | 4 | 8 | 39.6 | 88; 82 | 33 | 476 | 3.9 |
+| **1** | **2** | **2** | **8** | 35.8 | **76; 74** | 35 | 516 | 4.0 |
+| 0.5 | 1 | 1 | 8 | 35.8 | 87; 83 | 39 | 592 | 4.3 |
+| 0.5 | 2 | 1 | 8 | 35.1 | 83; 76 | 38 | 529 | 4.2 |
+| **0.5** | **2** | **1** | **6** | **33.8** | 82; 77 | 39 | 635 | 4.6 |
+| The second rule: mostly 1 or 0.5 | 2 | 1 | 4 | 36.2 | 91; 91 | 37 | 736 | 5.2 |
+
+The bold rows are today's low and high steps. The high one doubles the budget of packets instead of halving the hold, so a smaller cluster still gets the shorter holds that it can afford. Seals stay at 2 ms, because more entries only make more packets.
+
+- A lower margin for starved nodes, 9 points of CPU wait instead of 20, changed nothing that one run could show: 34.2 and 84 ms, against 33 to 36 and 83 to 90 just before.
+- A short cycle fills its thread with smaller batches, so the loops parted although nothing was behind. An iteration now counts only by its share of the full cycle. That put 70% of the nodes on one thread instead of 60%, and saved 2 cores of 38. The latency was equal within the noise.
 
 ## Wrong guess: the loops need a higher priority
 

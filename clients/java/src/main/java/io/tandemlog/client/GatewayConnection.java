@@ -49,7 +49,7 @@ final class GatewayConnection {
   private static final int OUTPUT_CHUNK_BYTES = 60 << 10;
 
   /** A packet costs both ends more than a transaction does. See journal/decisions/coalescing.md. */
-  private static final long PIPELINED_FLUSH_INTERVAL_NANOS = 1_000_000;
+  private static final long PIPELINED_FLUSH_INTERVAL_NANOS = 2_000_000;
 
   /** Receives the events of the connection that is in use, on the loop. */
   interface Listener {

@@ -167,7 +167,7 @@ public final class Cycle {
 
   /** Returns the interval between the iterations of a loop, or 0 if it reacts to every event. */
   public long getLengthNanos() {
-    return scaleInterval(fullLengthNanos, getUsableHeadroom().iterationDivisor) / (isDense ? 2 : 1);
+    return scaleWakeUpInterval(fullLengthNanos);
   }
 
   /**
@@ -179,7 +179,7 @@ public final class Cycle {
       return workNanos;
     }
     long periodNanos = Math.max(workNanos, getLengthNanos());
-    long unshortenedNanos = scaleInterval(fullLengthNanos, /* divisor= */ 1);
+    long unshortenedNanos = scaleInterval(fullLengthNanos);
     return periodNanos >= unshortenedNanos ? workNanos : workNanos * periodNanos / unshortenedNanos;
   }
 
@@ -190,14 +190,12 @@ public final class Cycle {
 
   /** Returns when a leader may seal its next entry. */
   public long getSealNanos(long lastSealNanos) {
-    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos, /* divisor= */ 1));
+    return getNextMultiple(lastSealNanos, scaleInterval(fullLengthNanos));
   }
 
   /** Returns when {@link #tryStartSync} can succeed. */
   public long getSyncNanos() {
-    return getNextMultiple(
-        lastSyncNanos.get(),
-        scaleInterval(fullSyncNanos, getUsableHeadroom().syncDivisor) / (isDense ? 2 : 1));
+    return getNextMultiple(lastSyncNanos.get(), scaleWakeUpInterval(fullSyncNanos));
   }
 
   /** Returns whether the caller may request a sync. Only one loop may in each interval. */
@@ -210,19 +208,23 @@ public final class Cycle {
   /** Returns when a link may write again. The links of a node share its budget of packets. */
   public long getLinkWriteNanos(long lastWriteNanos, int linkCount, boolean isReplication) {
     return getHoldEndNanos(
-        lastWriteNanos, packetNanos * linkCount / (isReplication ? REPLICATION_RATE_FACTOR : 1));
+        lastWriteNanos,
+        packetNanos
+            * linkCount
+            / getUsableHeadroom().packetFactor
+            / (isReplication ? REPLICATION_RATE_FACTOR : 1));
   }
 
   /** Returns when a loop may write to clients again, after it wrote to {@code clientCount}. */
   public long getClientWriteNanos(long lastWriteNanos, int clientCount) {
     return getHoldEndNanos(
-        lastWriteNanos, Math.max(fullLengthNanos, CLIENT_WRITE_NANOS * clientCount));
+        lastWriteNanos,
+        Math.max(fullLengthNanos / (hasHeadroom() ? 2 : 1), CLIENT_WRITE_NANOS * clientCount));
   }
 
   /** Each hold counts from its own last write, so the writes of a node spread over the cycles. */
   private long getHoldEndNanos(long lastWriteNanos, long fullHoldNanos) {
-    long holdNanos =
-        scaleInterval(Math.min(fullHoldNanos, maxHoldNanos), getUsableHeadroom().holdDivisor);
+    long holdNanos = scaleInterval(Math.min(fullHoldNanos, maxHoldNanos));
     long lengthNanos = getLengthNanos();
     if (lengthNanos == 0) {
       return lastWriteNanos + holdNanos;
@@ -236,8 +238,14 @@ public final class Cycle {
     return isDense ? Headroom.NONE : headroom;
   }
 
-  private long scaleInterval(long fullNanos, int divisor) {
-    return fullNanos / FULL_SCALE * Math.min(scale, FULL_SCALE / divisor) * lengthFactor;
+  private long scaleWakeUpInterval(long fullNanos) {
+    return Math.min(
+        scaleInterval(fullNanos) / (isDense ? 2 : 1),
+        fullNanos * lengthFactor / getUsableHeadroom().intervalDivisor);
+  }
+
+  private long scaleInterval(long fullNanos) {
+    return fullNanos / FULL_SCALE * scale * lengthFactor;
   }
 
   private long getNextMultiple(long nanos, long intervalNanos) {

@@ -3,18 +3,18 @@ package io.tandemlog.server.kernel;
 /** How much CPU a node can spend on shorter intervals of its {@link Cycle}, in ascending order. */
 public enum Headroom {
   /** The machine is full, or its load is not known. */
-  NONE(1, 1, 1),
-  LOW(2, 4, 2),
-  HIGH(4, 4, 2);
+  NONE(1, 1),
+  LOW(2, 1),
+  HIGH(4, 2);
 
-  // Each interval is at most its full length divided by these.
-  final int iterationDivisor;
-  final int syncDivisor;
-  final int holdDivisor;
+  /** Iterations and syncs take at most their full intervals divided by this. */
+  final int intervalDivisor;
 
-  Headroom(int iterationDivisor, int syncDivisor, int holdDivisor) {
-    this.iterationDivisor = iterationDivisor;
-    this.syncDivisor = syncDivisor;
-    this.holdDivisor = holdDivisor;
+  /** Multiplies the budget of packets. A packet costs its receiver too, so this rises last. */
+  final int packetFactor;
+
+  Headroom(int intervalDivisor, int packetFactor) {
+    this.intervalDivisor = intervalDivisor;
+    this.packetFactor = packetFactor;
   }
 }

@@ -49,17 +49,20 @@ class CycleTest {
   }
 
   @Test
-  void headroomShortensAllIntervalsExceptSeals() {
+  void headroomShortensWakeUpsBeforeHolds() {
     applyLoad(25_000, 0.6);
     cycle.tryStartSync(ORIGIN);
 
     cycle.setHeadroom(Headroom.LOW);
     assertThat(cycle.getLengthNanos()).isEqualTo(MILLISECOND);
+    assertThat(cycle.getSyncNanos()).isEqualTo(ORIGIN + 2 * MILLISECOND);
+    assertThat(cycle.getLinkWriteNanos(ORIGIN, 47, false)).isEqualTo(ORIGIN + 8 * MILLISECOND);
+
     cycle.setHeadroom(Headroom.HIGH);
     assertThat(cycle.getLengthNanos()).isEqualTo(MILLISECOND / 2);
     assertThat(cycle.getSyncNanos()).isEqualTo(ORIGIN + MILLISECOND);
     assertThat(cycle.getSealNanos(ORIGIN)).isEqualTo(ORIGIN + 2 * MILLISECOND);
-    assertThat(cycle.getLinkWriteNanos(ORIGIN, 47, false)).isEqualTo(ORIGIN + 4 * MILLISECOND);
+    assertThat(cycle.getLinkWriteNanos(ORIGIN, 48, false)).isEqualTo(ORIGIN + 6 * MILLISECOND);
 
     applyLoad(500_000, 0.8);
     assertThat(cycle.getLengthNanos()).as("when dense").isEqualTo(MILLISECOND);

@@ -20,7 +20,7 @@ final class HeadroomPolicy {
 
   private static final double MAX_MACHINE_UTILIZATION = 0.85;
 
-  /** The shortest iterations gain little, so they need a lighter machine, and only one thread. */
+  /** The shortest intervals gain little, so they need a lighter machine, and only one thread. */
   private static final double HIGH_MAX_MACHINE_UTILIZATION = 0.65;
 
   private static final double HIGH_MAX_LOOP_CORES = 0.75;

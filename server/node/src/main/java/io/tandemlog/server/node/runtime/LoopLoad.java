@@ -46,7 +46,11 @@ final class LoopLoad {
     double sampleCores = (double) (cpuNanos - sampledCpuNanos) / elapsedNanos;
     sampledCpuNanos = cpuNanos;
     usedCores = Cycle.updateAverage(usedCores, Math.clamp(sampleCores, 0, 1), elapsedNanos);
-    requiredUtilization = Cycle.updateAverage(requiredUtilization, Math.min(1, (double) requiredWorkNanos.getAndSet(0) / elapsedNanos), elapsedNanos);
+    requiredUtilization =
+        Cycle.updateAverage(
+            requiredUtilization,
+            Math.min(1, (double) requiredWorkNanos.getAndSet(0) / elapsedNanos),
+            elapsedNanos);
     utilization =
         Cycle.updateAverage(
             utilization, Math.min(1, (double) sampleWorkNanos / elapsedNanos), elapsedNanos);

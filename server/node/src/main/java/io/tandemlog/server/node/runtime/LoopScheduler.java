@@ -117,7 +117,8 @@ final class LoopScheduler {
     }
     Iteration.runPhases(loops);
     long endNanos = System.nanoTime();
-    thread.load.recordWork(endNanos - startNanos, cycle.getRequiredWorkNanos(endNanos - startNanos));
+    thread.load.recordWork(
+        endNanos - startNanos, cycle.getRequiredWorkNanos(endNanos - startNanos));
     // Threads that woke together would each get the other's tasks a whole cycle late.
     long phaseNanos = cycle.getLengthNanos() * thread.homeLoop.getIndex() / threads.size();
     long pauseNanos = cycle.getIterationNanos(startNanos - phaseNanos) + phaseNanos - endNanos;
