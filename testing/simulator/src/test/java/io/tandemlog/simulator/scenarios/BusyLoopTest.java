@@ -80,6 +80,30 @@ class BusyLoopTest {
     assertThat(all).allMatch(load -> getMaxLatencyMillis(load, startNanos) < 50);
   }
 
+  @Test
+  void overloadWithSlowSyncsKeepsItsRateWithFewAborts() {
+    loads.forEach(load -> load.setRate(4 * RATE_PER_CLIENT));
+    long firstCount = countCommitsDuring(loads, SECOND);
+    nodes.forEach(node -> node.getDisk().setExtraSyncDelayNanos(50 * MILLISECOND));
+    scenario.runFor(SECOND);
+
+    assertThat(countCommitsDuring(loads, SECOND)).isGreaterThan(firstCount * 3 / 4);
+    assertThat(scenario.getCount("commit.aborted")).isLessThan(firstCount / 100);
+  }
+
+  @Test
+  void overloadKeepsItsRateAfterAKill() {
+    loads.forEach(load -> load.setRate(4 * RATE_PER_CLIENT));
+    long firstCount = countCommitsDuring(loads, SECOND);
+    nodes.get(2).kill();
+    scenario.runFor(SECOND);
+    ExchangeLoad light = startLoad("light", nodes.getFirst(), 100);
+    long startNanos = scenario.getNanos();
+
+    assertThat(countCommitsDuring(loads, SECOND)).isGreaterThan(firstCount * 3 / 4);
+    assertThat(getMaxLatencyMillis(light, startNanos)).isLessThan(100);
+  }
+
   private long countCommitsDuring(List<ExchangeLoad> counted, long durationNanos) {
     long startNanos = scenario.getNanos();
     scenario.runFor(durationNanos);
