@@ -237,6 +237,26 @@ class LastVoterTest {
     assertThat(scenario.readTexts(inbox)).endsWith("other", "second", "third");
   }
 
+  @Test
+  void inboxBehindAReceiverThatHasNotVotedIsNotReleased() {
+    String third = scenario.findStream(cluster.getNode(2), "third");
+    String fourth = scenario.findStream(gateway, "fourth");
+    makeStreamBusy(inbox);
+    rawClient.commit(RawClient.Commit.of(2, "", sender, third, fourth, inbox));
+    scenario.holdMessages(cluster.getNode(2), coordinator);
+    gateway.getDisk().setExtraSyncDelayNanos(20 * MILLISECOND);
+    rawClient.sendCommit(RawClient.Commit.of(20, "first", sender, fourth));
+    rawClient.sendCommit(RawClient.Commit.of(21, "second", sender, inbox).withPredecessor());
+    rawClient.sendCommit(RawClient.Commit.of(22, "late", sender, third).withPredecessor());
+    rawClient.sendCommit(RawClient.Commit.of(23, "last", sender, inbox).withPredecessor());
+    scenario.runFor(STEP_NANOS);
+    var other = otherClient.commit(appendToAll("other", inbox).build());
+    scenario.runFor(4 * STEP_NANOS);
+
+    assertThat(scenario.getCount("commit.release_sent")).isEqualTo(1);
+    assertThat(other).isCompleted();
+  }
+
   /** Their predecessor lacks the vote of a third partition, until the network heals. */
   private void holdChainOfTwoForBusyInbox(Runnable fault) {
     String third = scenario.findStream(cluster.getNode(2), "third");

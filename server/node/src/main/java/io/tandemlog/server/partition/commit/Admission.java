@@ -401,7 +401,7 @@ final class Admission {
     AbortReason reason = findAbortReason(candidate);
     if (reason == null) {
       if (candidate.chain != null) {
-        candidate.chain.releaseParticipants(messages);
+        candidate.chain.releaseParticipants(attempt, messages);
       }
       driver.logPrepare(attempt, takeProposal(candidate), candidate.payload);
       if (candidate.awaitsVote && attempt.isDecided() && !attempt.isAborted()) {

@@ -8,37 +8,44 @@ import java.util.ArrayDeque;
  * <p>A transaction whose participant votes last is <em>serial</em>: its successor waits for a round
  * trip to that participant. If several are held, the coordinator <em>releases</em> them: it
  * withholds its own votes, and tells the participants to vote first, so that their round trips
- * overlap. It does so only when the chain advances. So no participant gives up its right to abort
- * for a coordinator that has failed, or that waits for a failed partition. See {@code
+ * overlap. It does so only when it logs one of them, and only up to the first transaction that
+ * lacks a vote. So no participant gives up its right to abort, or blocks its stream, for a
+ * coordinator that has failed, or for an earlier receiver whose vote is late. See {@code
  * journal/decisions/released-chains.md}.
  */
 final class HeldChain {
   /** With a single serial transaction, there are no round trips to overlap. */
   private static final int MIN_RELEASED_COUNT = 2;
 
-  private final ArrayDeque<Attempt> serialAttempts = new ArrayDeque<>(MIN_RELEASED_COUNT);
+  private final ArrayDeque<Attempt> attempts = new ArrayDeque<>(MIN_RELEASED_COUNT);
 
   /** Adds a held attempt of its coordinator to the end. */
   void addAttempt(Attempt attempt) {
-    if (!attempt.isLastVoter() && attempt.votes.getCount() > 0) {
-      serialAttempts.add(attempt);
+    attempts.add(attempt);
+  }
+
+  /** Must precede the PREPARE row of {@code first}, after which it may vote. */
+  void releaseParticipants(Attempt first, CommitMessages messages) {
+    while (!attempts.isEmpty() && !isHeld(attempts.element())) {
+      attempts.remove();
+    }
+    if (!isSerial(first)
+        || attempts.stream().filter(HeldChain::isSerial).limit(MIN_RELEASED_COUNT).count()
+            < MIN_RELEASED_COUNT) {
+      return;
+    }
+    for (Attempt attempt : attempts) {
+      if (isSerial(attempt)) {
+        attempt.setLastVoter();
+        messages.sendRelease(attempt);
+      } else if (isHeld(attempt) && !attempt.votes.allHaveAnyFlag(PeerVotes.VOTED)) {
+        return;
+      }
     }
   }
 
-  /** Must precede the PREPARE row of each of the chain's attempts, after which it may vote. */
-  void releaseParticipants(CommitMessages messages) {
-    while (!serialAttempts.isEmpty() && !isHeld(serialAttempts.element())) {
-      serialAttempts.remove();
-    }
-    if (serialAttempts.size() >= MIN_RELEASED_COUNT) {
-      for (Attempt attempt : serialAttempts) {
-        if (isHeld(attempt)) {
-          attempt.setLastVoter();
-          messages.sendRelease(attempt);
-        }
-      }
-      serialAttempts.clear();
-    }
+  private static boolean isSerial(Attempt attempt) {
+    return isHeld(attempt) && !attempt.isLastVoter() && attempt.votes.getCount() > 0;
   }
 
   /** A held attempt has sent no vote, and so may still become the last voter. */
