@@ -31,8 +31,9 @@ Transactions without any order give the limit for these rules. Each figure is fr
 | It keeps the last one serial | 26.2, 55.5, 70 | |
 | It also releases on arrival, once the chain has had a release | 25.9, 53.1, 64 | |
 | **Releases, and a released inbox proposes two rounds ahead** (7c881d33) | 25.9, 50.4, 65 | |
-| That with a lead of 1.3 rounds | 26.0, 50.8, 63 | |
-| That, and a flag that makes the inbox of a serial successor await the vote | 25.9, 50.8, 64 | |
+| **That, stopping at the first missing vote** | 25.9, 51.5, 66 | |
+| Releases with a lead of 1.3 rounds | 26.0, 50.8, 63 | |
+| Releases, the lead, and a flag that makes the inbox of a serial successor await the vote | 25.9, 50.8, 64 | |
 | That flag, and one round for every other transaction of a busy inbox | 25.5, 51.5, 67 | |
 | Releases and the lead, also for quiet receivers | 26.3, 51.1, 64 | |
 
@@ -48,6 +49,21 @@ A longer lead cannot cover a slow coordinator. Each commit raises the leaders' c
 A recovery of the predecessor's receiver with data loss could split a transaction whose own partitions lost nothing, and a next leader could abort none of the chain. It was not built.
 
 **One round for busy inboxes** gains 3 ms of p99 at 150,000/s among equal nodes. But on 48 machines with a few starved ones, it raised the mean wait behind earlier records from 3 to 10 ms, because one late vote then delays the whole inbox. The second round stays.
+
+## Slow nodes
+
+On 48 machines, the first version took the gateway's share of the slowest 1% at 150,000/s from 30 to 3.5 ms. The whole p99 did not improve on those noisy hosts, where it was 120 ms against 107 for release 0.3.0, which had shed twice as many nodes.
+At 450,000/s, the means were 3.6 ms in the gateway, 5.2 in the leader and 15.6 behind earlier records, against 38, 17 and 33 on an earlier set of machines. The busy inboxes still waited 25 ms for earlier records at the median, and 116 ms at p90. That build had neither the later proposal nor the rule below.
+
+The simulator had equal nodes, and had hidden the likely cause. A released inbox waits for the slowest receiver ahead of it in its chain, and every fast sender often writes to a slow node. A release therefore stops at the first transaction whose receiver votes first and has not voted.
+Those votes are all on their way already, so the chain does not become serial.
+
+The table has the latencies of the agents of the other nodes at 450,000/s, while one of 12 nodes wakes up to 5 ms late, and rarely 150 ms. The rare stalls differ between the runs, so only the trend is reliable.
+
+| Rule | p90 in ms, seeds 1 to 3 | p99 |
+|---|---|---|
+| Release the whole chain | 63, 39, 108 | 121, 98, 163 |
+| **Stop at the first missing vote** | 38, 40, 41 | 62, 102, 74 |
 
 ## Containment
 
@@ -72,6 +88,6 @@ Ordinary simulator seeds have few busy inboxes. So 200 seeds ran on a build in w
 
 ## Costs and limits
 
-- At 450,000/s, 0.3% of the exchanges need one more message. The ten busiest senders have a median of 41 ms, against 38 before and 34 if their inboxes always vote first.
+- At 450,000/s, 0.3% of the exchanges need one more message. The ten busiest senders have a median of 44 ms, against 38 before and 34 if their inboxes always vote first.
 - At format level 1 there are no releases, and a receiver votes first behind two predecessors. Until `tandem cluster upgrade`, a silent outage therefore blocks more busy inboxes than in release 0.3.0.
-- A released inbox waits for the slowest receiver ahead of it in the chain. With one of 12 nodes waking up to 5 ms late, and rarely 150 ms, the p99 of the other nodes' agents was 51 ms at 150,000/s, but 121 ms at 450,000/s. Such a node still has to shed its work.
+- A released inbox still waits for a slow coordinator, and for a slow inbox that was released with it. A slow node therefore still has to shed its work.
