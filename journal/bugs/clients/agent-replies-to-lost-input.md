@@ -12,4 +12,4 @@ Binding a series to a connection, as groups do, would cost nothing, but needs a 
 
 **Tests.** `GroupRestoreTest.agentsReplyToALostInputDoesNotCommit` and the fault case fail without the fix. The former replaces `agentSkipsNoInputThatHasTheOffsetOfALostOne`, which wrote the state that such a reply left.
 
-**Cost.** Each batch takes one more commit and one opening of a follow, before its replies. A lone input is a batch, and under load a batch has up to 1,024 inputs.
+**Cost.** Each batch takes one more commit and one opening of a follow, before its replies. A lone input is a batch, and under load a batch has up to 1,024 inputs. The effect on the highest rate was not measured.
