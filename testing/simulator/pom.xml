@@ -59,7 +59,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.2C</forkCount>
+          <forkCount>0.3C</forkCount>
         </configuration>
       </plugin>
       <!-- Collects the class path of bin/simulate. -->

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.server.partition.DataSettings;
 import io.tandemlog.server.replication.api.ReplicationSettings;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -26,10 +27,26 @@ class FullLeaderDiskTest {
     LongStream.rangeClosed(1, 10).forEach(seed -> runScenario(seed, nodeCount, storedRecordCount));
   }
 
+  /** At a low rate, the window is a quarter of the budget, and so twice the reserve. */
+  private static DataSettings createDataSettings(DataSettings data) {
+    return new DataSettings(
+        data.retryWindow(),
+        data.keyWindow(),
+        /* admissionBytes= */ 4 * data.admissionBytes(),
+        data.clientBufferBytes(),
+        data.followBytes(),
+        data.memory(),
+        data.keyFilterBytes(),
+        data.maintenanceInterval(),
+        data.eraseDeadline());
+  }
+
   private static void runScenario(long seed, int nodeCount, int storedRecordCount) {
     ClusterSettings defaults = ClusterSettings.createDefault(nodeCount, 1);
     StorageSettings storage =
-        StorageSettings.forSimulation().withDiskLimits(1 << 20, StorageSettings.UNLIMITED);
+        StorageSettings.forSimulation()
+            .withSizes(512 << 10, 32 << 10)
+            .withDiskLimits(1 << 20, StorageSettings.UNLIMITED);
     ReplicationSettings base = defaults.replication();
     // A snapshot's chunk must fit into the small log buffer.
     ReplicationSettings replication =
@@ -57,15 +74,14 @@ class FullLeaderDiskTest {
                 storage,
                 defaults.sessions(),
                 replication,
-                defaults.data(),
+                createDataSettings(defaults.data()),
                 defaults.control()));
     TandemClient client = scenario.connectClient();
     scenario.commit(client, appendToAll("first", "kept"));
     for (int count = 0; count < storedRecordCount; count++) {
       scenario.commit(client, appendToAll(".".repeat(10_000), "bulk"));
     }
-    // Fast commits raise the window to the one loop's budget, which is twice the reserve. They
-    // also leave segments that the delete can free.
+    // Fast commits raise the window. They also leave segments that the delete can free.
     for (int count = 0; count < 10; count++) {
       scenario.commit(client, appendToAll(".".repeat(10_000), "bulk"));
       scenario.runFor(Scenario.STEP_NANOS);
