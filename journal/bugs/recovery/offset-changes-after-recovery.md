@@ -14,4 +14,30 @@ The next leader asked for the vote again, got a no, aborted the transaction, and
 
 **Wrong guess.** The seed first looked like a write that only the survivor's disk held. It passed on later commits, on which the test still failed.
 
-**Not fixed.** If the intact leader fails before it has committed the number, its last offsets can still change, as `docs/guide/guarantees.md` says. Preventing that needs a second replication round in every exchange.
+## A leader that fails before the recovery (KN13)
+
+The fix above needs the intact leader to survive. If it failed right after an acknowledgement, together with the lost nodes, the record moved from offset 1 to 0. We had written that preventing this needs a second replication round in every exchange. That was too wide: only a record that overlaps with an earlier one on its stream depends on an outcome that is not logged.
+
+**Fix.** `WritePublisher` holds a stream's later writes until the outcome of its last record is in a committed row. A write that is prepared after that row needs no hold. On a stream with several pending writes, each timestamp is logged as soon as it is known.
+
+**Test.** `MixedOutcomeTest.offsetBehindARevokedTransactionSurvivesALeaderChange`.
+
+**Cost.** These delivery times are from one run each of `PeakLatencyTest` at 150,000 exchanges/s, in virtual time.
+
+| Variant | p50 | p99 | p99 of the 10 busiest inboxes | p99 of the inboxes from rank 1,000 |
+|---|---|---|---|---|
+| No hold | 24.2 ms | 44.3 ms | 50.0 ms | 39.7 ms |
+| Hold until the `PUBLISH` row is committed | 25.2 ms | 50.9 ms | 57.9 ms | 40.6 ms |
+| Log `DECIDE` at once, and hold until that row is committed (chosen) | 25.0 ms | 49.7 ms | 55.5 ms | 40.5 ms |
+
+The slowest commit of `BusyInboxTest.fastSenderWaitsForFewRoundTrips` now takes 113 ms, so its limit was raised from 100 to 200 ms. The rule that this test excludes takes over 380 ms.
+The counter `commit.waited_for_outcome` counts the holds. The cost on real machines was not measured by itself.
+
+No fix can avoid that wait. Let T and U be pending on one stream. In one run the lost partition votes yes for T with a low proposal, and in another it votes no. U gets different offsets, and until T's outcome is logged, the surviving disks of the two runs are equal.
+
+| Rejected by reasoning | Reason |
+|---|---|
+| The next leader commits a transaction whose vote is lost | The vote may have been a no for a failed condition, and the timestamp is unknown. |
+| Hold only the acknowledgement | A read or a follow would still see an offset that changes. |
+
+The revoked transaction itself can still vanish from the intact partition. It is one of those whose loss the operator has accepted.

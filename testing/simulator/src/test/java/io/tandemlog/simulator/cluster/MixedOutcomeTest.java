@@ -262,6 +262,44 @@ class MixedOutcomeTest {
         .containsExactly("decided", "acknowledged");
   }
 
+  /** The intact leader fails together with the lost nodes, right after its acknowledgement. */
+  @Test
+  void offsetBehindARevokedTransactionSurvivesALeaderChange() {
+    SimulatedNode stale = cluster.getNode(0);
+    List<SimulatedNode> lostNodes = cluster.getNodes().subList(1, 3);
+    List<SimulatedNode> intactNodes = cluster.getNodes().subList(3, 5);
+    int intactPartition = findPartitionLedBy(intactNodes);
+    String intact = findStream("intact", intactPartition);
+    String lost = findStream("lost", findPartitionOn(cluster.getNodes().subList(0, 3)));
+    stale.kill();
+    fixture.runFor(3 * SECOND);
+    SimulatedNode leader = requireNonNull(cluster.findLeader(intactPartition));
+    TandemClient exchangeWriter = connectClient(leader).client();
+    TandemClient writer = connectClient(leader).client();
+    List.of(exchangeWriter, writer).forEach(client -> cluster.waitFor(client.stat(lost)));
+    fixture.runFor(SECOND);
+
+    lostNodes.forEach(node -> node.getDisk().setExtraSyncDelayNanos(SECOND / 20));
+    var _ =
+        exchangeWriter.commit(
+            Transaction.builder().append(intact, "exchange").append(lost, "exchange").build());
+    fixture.runFor(SECOND / 50);
+    var acknowledged = writer.commit(Transaction.builder().append(intact, "acknowledged").build());
+    long offset = cluster.waitFor(acknowledged).getOffset(0);
+    leader.kill();
+    lostNodes.forEach(SimulatedNode::powerOff);
+    exchangeWriter.abort();
+    List.of(stale, leader).forEach(SimulatedNode::start);
+    fixture.runFor(5 * SECOND);
+    fixture.pollCommand(
+        stale, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
+
+    assertThat(offset).isEqualTo(1);
+    assertThat(cluster.waitFor(writer.readAll(List.of(intact), Position.earliest())))
+        .extracting(StreamRecord::getText)
+        .containsExactly("exchange", "acknowledged");
+  }
+
   /** After {@code delayMillis} of 3000, the intact partition has only a stored result. */
   @ParameterizedTest
   @CsvSource({"false, 100", "false, 3000", "true, 100", "true, 3000"})
