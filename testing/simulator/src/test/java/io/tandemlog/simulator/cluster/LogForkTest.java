@@ -247,12 +247,16 @@ class LogForkTest {
     SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
     List.of(reverted, intact).forEach(SimulatedNode::start);
     fixture.commitRecords();
+    fixture.runFor(SECOND);
+    // Only a later entry shows a restarted replica that those records were published.
+    fixture.commitRecords();
+    fixture.forgetLastCommit();
     fixture.runFor(3 * SECOND);
     intact.kill();
     reverted.revertToSnapshot(snapshot);
     fixture.forgetLastCommit();
     List.of(reverted, lagging).forEach(SimulatedNode::start);
-    IntStream.range(0, 3).forEach(_ -> fixture.commitRecords());
+    IntStream.range(0, 6).forEach(_ -> fixture.commitRecords());
     if (isReplaced) {
       cluster.addNode().start();
     }
