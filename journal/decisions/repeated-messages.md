@@ -70,7 +70,28 @@ A failure without congestion is detected as before. In 16 simulated runs under l
 
 **During congestion a pause or a cut takes longer to detect,** by about twice the round trip. A cut-off node then refuses writes after up to 12 s instead of 2 s, which held only above 50 nodes before. With round trips of seconds, no timeout can tell the two apart sooner. A killed process is still detected at once.
 
+## 100 real processes
+
+Each node had 450 MB, one processor and only the C1 compiler, and all shared 14 cores. 100 clients without placement keys raised the load in steps to 24,000 exchanges a second, and to 48,000 in the first run.
+The counts are those of two periods of 25 s in the overload. Each column is one run, and none had a violation.
+
+| | Before | The first rule for heartbeats, and the latency's timeout | The same, on a later build |
+|---|---|---|---|
+| Queries that timed out | 10,854; 9,772 | 4,114; 1,261 | 1,706; 2,546 |
+| Holds that timed out | 860; 1,196 | 371; 112 | 214; 516 |
+| Aborts | 6,376; 7,401 | 1,791; 1,732 | 1,448; 2,414 |
+| Heartbeat timeouts | 86; 91 | 2; 2 | 14; 12 |
+| Thousands of exchanges a second, in windows of 5 s | 7.5 to 11.9 | 9.9 to 16.5 | 7.2 to 10.9 |
+
+**These runs prove no gain in the rate.** The host withheld a varying share of the cores, which they did not record. After each overload, a load of 3,000 a second had a p99 of at most 520 ms in its first 10 s.
+
+Two further runs had too little hardware to compare rates. In one, the host withheld 8 of the 14 cores from the old build, which then held about 500 elections in every 27 s.
+In the other, both builds ran side by side on 8 cores each, of which the host withheld half, and their common disk stalled for seconds. Neither opened the benchmark's follows.
+In the same 27 s, the old build had 951 heartbeat timeouts, 318 relayed sessions and 2,479 elections, and the new one 4, 19 and 1,202.
+
 ## What remains
+
+- **If all disks stall, partitions still hold elections.** Each node compares its own syncs with `disk-timeout`, and each election needs further syncs. That is the likely cause of the 1,202 elections above.
 
 - **A far higher overload still collapses.** With simulated nodes that carry about 25 exchanges a second, the first windows hold many seconds of work, and the rate falls to between 0 and 6.
   With slow loops there is no election any more, but each client leaves its silent gateway every few seconds and repeats all that it has in flight. With slow links, the clients' probes of refused transactions fill over half of each link.
