@@ -39,12 +39,36 @@ The busy state, its two thresholds and its check at every commit are gone. One f
 | In a full window a client's turn is one transaction. | 263,000 to 283,000/s against 218,000/s, and in another run 273,000 against 230,000/s. Turns of four gave 248,000/s. |
 | Every other turn goes to the oldest transaction. | See [the bug](../bugs/clients/busy-senders-starve-in-overload.md). |
 
+## Result
+
+These are alternating runs of `workloads/overload.json` on a machine with 32 AMD EPYC cores and little steal, with default settings. The new build is 2a37496c, which also has even loops, spread checkpoints and new rules for shedding. No run had a violation. Rates are in thousands a second, in the windows with a backlog.
+
+| Build | Highest rate | Lowest rate | Its share, % | Aborts | Refusals | Reconnects |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 225, 235, 236 | 116, 154, 191 | 51, 65, 81 | 5,971; 4,159; 0 | 215,324; 218,379; 19,717 | 43, 76, 13 |
+| New | 364, 366, 349 | 268, 294, 259 | 74, 80, 74 | 101; 634; 1,003 | 18,697; 28,894; 15,807 | 3, 3, 2 |
+
+**Two of three runs miss the floor of 75% by a point, and clients still moved two or three times.** In each of the new build's lowest windows, the mean write of the disk took 2.0 to 2.2 ms instead of 0.16 ms. That disk does not sustain 450 MB/s. In the windows with writes under 0.5 ms, the lowest shares were 87, 85 and 86%.
+The backlog of the first overload drained within 11 to 16 s of the lower load. Release 0.3.0 was still over 16 s behind after 20 s.
+
+These are single runs of the build of f1300d49, with the loops' logging and the load generator's default buffers:
+
+| Condition | 0.3.0 | New |
+|---|---|---|
+| 470,000/s offered, and one node is killed for 20 s: the windows of that time, thousands/s | 136, 159, 157, 154 | 180, 219, 207, 198 |
+| The next four windows, in which it catches up | 153, 135, 122, 148 | 204, 193, 170, 211 |
+| 470,000/s offered, and each sync takes 50 ms longer | 123, 110, 121, 80, 86, 96 | 178, 151, 175, 185, 182, 180 |
+| A light client's p99 in the windows of an overload, ms | 54 to 311 | 73 to 125, and once 407 |
+
+With slow syncs the windows grow to the whole `admission-limit`. Clients that fill them then get about 4% of their transactions refused, and the servers' collections take 150 ms per second.
+
 ## What failed
 
 - **A fixed multiple of 2 or 3.** Both were stable under a simulated overload of the CPU. With 25 ms added to every hop, the mean was 3.5 times the lowest latency, and the window stayed at its floor while the loops were half idle.
 - **Larger windows.** The loops are only 70 to 80% busy under overload, which suggests them. Twice the floor carried 253,000 against 263,000/s, at 91 instead of 35 ms, and with refusals.
 - **No lower floor after an election.** The worst simulated latency after a pause rose from 808 to 998 ms, so that rule stays.
 - **A second average of the utilization.** A light client's worst latency at the start of a simulated overload was 106 ms with it, and is 86 ms without.
+- **A smaller margin for a backlog's latency.** In two simulated drains on 12 nodes, 96.9 to 99.3% of the other exchanges were on time. A margin of 8 instead of 20 ms gave 97.8 to 99.5%. That is too little to risk a slower drain on jittery machines, where it was not measured.
 - **Deleting `InFlightLimit`.** With small windows, real nodes carried the same with and without it. It stays for slow links and for one overloaded partition, which `GatewayLimitTest` covers.
 
 ## On 48 machines
@@ -59,8 +83,14 @@ At 450,000/s and more, an exchange had spent 65 ms held in the gateway, so we su
 
 **That guess was wrong.** A loop was at its limit in at most 3% of the samples, and the hold was longer without any limit. It is the wait of successors for their predecessors. Twice the bytes in flight carried at most a tenth more, at a longer latency.
 
+With the new windows, another cluster carried 445,000 to 457,000/s of 450,000/s, at a mean of about 68 ms and a hold of 3 ms, and 427,000 to 450,000/s of 600,000/s. Its windows were over 70% full in a third of the samples at the lower rate, and in most at the higher one. Whether a higher floor would now carry more there is untested.
+
+## Tests
+
+`CommitBudgetTest` covers each rule. `BusyLoopTest.overloadKeepsItsRateWithoutRetriesAndEndsWithTheLoad` fails with the old windows. Its two neighbors, for slow syncs and for a kill, check stability only, because the old windows pass them too.
+
 ## Limits
 
 - A light client waits in the same loops as the others, so its latency under overload is about the windows' 45 ms.
 - If one node's CPU is the only bottleneck, its partitions' limits still refuse transactions. In the simulator that cost up to a third of the rate until the node had shed its leaderships, and for some seconds afterwards.
-- Retransmissions still bypass the windows. No overloaded run without a fault had any, so they take no part in this collapse.
+- Retransmissions still bypass the windows. The overloaded runs above had 61 to 1,132 of them among 20 million exchanges.
