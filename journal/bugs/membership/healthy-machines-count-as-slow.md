@@ -7,4 +7,4 @@ A node that had inherited work thus counted as starved, and passed it on. The id
 
 **Fix.** The run queue counts only beyond twice the thread's run time. Slow nodes rank above the median, and the limits grow with their share. [The decision](../../decisions/stable-shedding.md) has the options.
 
-**Tests.** `CpuWaitMeterTest.preemptionByTheNodesOwnLoadIsNoWait`, `SlowNodeDetectorTest.limitHasAMinimumAndGrowsWithTheUnavailableNodes` and `BalanceStabilityTest`.
+**Tests.** `CpuWaitMeterTest.preemptionByTheNodesOwnLoadIsNoWait` and `SlowNodeDetectorTest.limitHasAMinimumAndGrowsWithTheUnavailableNodes`. The 48 nodes of `BalanceStabilityTest` guard the new limits, but also pass with the old ones, because the simulator has no run queue.

@@ -10,4 +10,4 @@ In the second, a load started on cold code. One node had 247 ms against a median
 
 **Fix.** The spare capacity must have lasted for 5 s, and always counts the inherited load. A median delay far above the usual one counts as no capacity. [The decision](../../decisions/stable-shedding.md) has the numbers and the cost.
 
-**Tests.** `SlowNodeTest.stallsInAnOverloadMoveNothingButALastingFaultDoes`, `moderateCpuWaitInAnOverloadMovesNothing` and `nodeReturnsEarlyIfTheOthersAreFull`, and the congested case of `SlowNodeDetectorTest`.
+**Tests.** `SlowNodeTest.stallsInAnOverloadMoveNothingButALastingFaultDoes`, `moderateCpuWaitInAnOverloadMovesNothing` and `nodeReturnsEarlyIfTheOthersAreFull`, the overload of `BalanceStabilityTest`, and the congested case of `SlowNodeDetectorTest`.

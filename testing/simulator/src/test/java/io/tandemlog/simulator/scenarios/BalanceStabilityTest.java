@@ -34,8 +34,9 @@ class BalanceStabilityTest {
   private List<SimulatedNode> starvedNodes = List.of();
 
   @ParameterizedTest
-  @CsvSource({"3, 0, 1", "3, 0, 2.2", "48, 4, 1"})
-  void onlyStarvedNodesShedAndNothingMovesBack(int nodeCount, int starvedCount, double loadFactor) {
+  @CsvSource({"3, 0, false", "3, 0, true", "48, 4, false"})
+  void onlyStarvedNodesShedAndNothingMovesBack(
+      int nodeCount, int starvedCount, boolean isOverloaded) {
     SimulatedCluster cluster =
         new SimulatedCluster(
             new Scheduler(1),
@@ -45,14 +46,14 @@ class BalanceStabilityTest {
     cluster.waitUntilReplicated();
     scenario = new Scenario(cluster);
     load = new SteadyLoad(scenario, 2 * nodeCount, 50);
-    runLoad(2, 1);
+    runLoad(2, false);
 
     // The first two are neighbors, so the next node inherits from both.
     starvedNodes =
         Stream.of(1, 2, 20, 30).limit(starvedCount).map(scenario.cluster::getNode).toList();
-    runLoad(14, loadFactor);
+    runLoad(14, isOverloaded);
     long transferCount = scenario.getCount("cluster.leader_transfer_started");
-    runLoad(6, loadFactor);
+    runLoad(6, isOverloaded);
 
     assertThat(scenario.getCount("cluster.node_became_slow")).isEqualTo(starvedCount);
     assertThat(starvedNodes).allMatch(node -> countLeaderships(node) == 0);
@@ -61,16 +62,21 @@ class BalanceStabilityTest {
         .allSatisfy(gateways -> assertThat(gateways).doesNotHaveDuplicates());
   }
 
-  /** {@code loadFactor} multiplies each node's load, and overloads the nodes from 2 on. */
-  private void runLoad(int seconds, double loadFactor) {
+  /** In an overload, one node stalls in every third step, which leaves all nodes partly idle. */
+  private void runLoad(int seconds, boolean isOverloaded) {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
     for (int step = 0; step < seconds / 2; step++) {
-      for (SimulatedNode node : scenario.cluster.getNodes()) {
+      boolean hasStall = isOverloaded && step % 3 == 2;
+      int stalledIndex = hasStall ? random.nextInt(nodes.size()) : -1;
+      double baseUtilization = isOverloaded ? (hasStall ? 0.35 : 0.6) : 0.1;
+      for (int index = 0; index < nodes.size(); index++) {
+        SimulatedNode node = nodes.get(index);
         double nodeLoad =
-            loadFactor * countLeaderships(node) / PARTITIONS_PER_NODE * random.nextDouble(0.7, 1.3);
-        node.getHost().setLoopUtilization(Math.min(0.95, 0.1 + 0.3 * nodeLoad));
+            random.nextDouble(0.7, 1.3) * countLeaderships(node) / PARTITIONS_PER_NODE;
+        node.getHost().setLoopUtilization(baseUtilization + 0.15 * nodeLoad);
         node.getHost()
-            .setCpuWaitShare(random.nextDouble(0.15) + (starvedNodes.contains(node) ? 0.35 : 0));
-        double delayMillis = 0.5 + 1.2 * nodeLoad * nodeLoad * loadFactor;
+            .setCpuWaitShare(random.nextDouble(0.08) + (starvedNodes.contains(node) ? 0.35 : 0));
+        double delayMillis = index == stalledIndex ? 40 : 0.2 + 1.6 * nodeLoad * nodeLoad;
         scenario.network.setExtraDelay(node.getHost(), (long) (delayMillis * MILLISECOND));
       }
       load.runFor(2 * SECOND);
