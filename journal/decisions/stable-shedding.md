@@ -58,7 +58,10 @@ Twice the median plus 6 ms still applies if it is higher, which is 27 ms on the 
 ## Spare capacity
 
 Three nodes carried about 215,000 exchanges/s, and two of them 155,000/s, at utilizations of 70 to 85%. So a successor gains about a quarter of the node's utilization, not half, because it was a follower already.
-A node with a CPU wait of 35 points above the median has less than that 70% of a normal capacity, and is the only one that sheds in an overload.
+A node with a CPU wait of 35 points above the median has less than that 70% of a normal capacity, and so sheds in an overload too.
+
+That exception was too narrow. On a host that withheld half of all CPU time, a node that was also stopped for 60% of the time was only 10 points above the median. It had a delay of up to 1.3 s, and held six nodes at 5,000 to 9,000 exchanges/s instead of 25,000 for the whole fault.
+A full node now also sheds above 400 ms, unless the median node is full. Overloads of the CPU without a fault stayed below 300 ms. Only a unit test with those figures covers this rule.
 
 A stall lowers everyone's utilization within a second, so the capacity must have lasted for 5 s. A lasting fault in an overload is therefore handled about 5 s later than before. Full nodes divide a slow node's backoff by four,
 which is also its factor of growth. Returning at once was rejected on paper: a node that is slow only with work would alternate for ever.

@@ -50,6 +50,9 @@ public final class SlowNodeDetector {
    */
   private static final int BOTTLENECK_MARGIN_PERCENT = 35;
 
+  /** The gateways' windows keep the delay of a full node below this, unless it has a fault. */
+  private static final int BOTTLENECK_DELAY_MICROS = 400_000;
+
   /** A node that is starved for this long is slow at any delay, which omits its longest stalls. */
   private static final int STARVED_TICK_COUNT = 25;
 
@@ -334,13 +337,21 @@ public final class SlowNodeDetector {
   private boolean shouldShed(boolean hasHighDelay, long nowNanos) {
     boolean hasSpareCapacity =
         !congestion.isCongested() && !isRecent(lastOverloadNanos, SPARE_CAPACITY_NANOS, nowNanos);
-    if (isStarved) {
-      return hasSpareCapacity
-          ? hasHighDelay || starvedTickCount == STARVED_TICK_COUNT
-          : hasHighDelay && getExcessCpuWaitPercent() > BOTTLENECK_MARGIN_PERCENT;
+    if (!hasSpareCapacity) {
+      return hasHighDelay && isBottleneck();
+    } else if (isStarved) {
+      return hasHighDelay || starvedTickCount == STARVED_TICK_COUNT;
     }
     // The work that a busy node has inherited would fill its successor too.
-    return hasHighDelay && hasSpareCapacity && !(isBusy() && hasInheritedWork);
+    return hasHighDelay && !(isBusy() && hasInheritedWork);
+  }
+
+  /** Returns whether this node limits the cluster's rate more than its absence would. */
+  private boolean isBottleneck() {
+    return (isStarved && getExcessCpuWaitPercent() > BOTTLENECK_MARGIN_PERCENT)
+        || (isFull()
+            && getOwnDelay().delayMicros() > BOTTLENECK_DELAY_MICROS
+            && medianUtilizationPercent <= MAX_UTILIZATION_PERCENT);
   }
 
   /** The utilization of a starved node includes its waits, so it is no sign of a higher demand. */

@@ -87,6 +87,21 @@ class SlowNodeDetectorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"220, 55, false", "600, 55, true", "600, 80, false"})
+  void fullNodeShedsInAnOverloadOnlyIfItsDelayIsExtreme(
+      int delayMillis, int otherPercent, boolean isSlow) {
+    SlowNodeDetector detector = new SlowNodeDetector(1, _ -> "a", _ -> true);
+    for (int nodeId = 2; nodeId <= 6; nodeId++) {
+      detector.recordDelay(nodeId, new NodeDelay(70_000, otherPercent, 48, true));
+    }
+    for (int tick = 0; tick < 15; tick++) {
+      detector.onTick(
+          new NodeDelay(1000 * delayMillis, 97, 56, true), tick * PeerMonitor.INTERVAL_NANOS);
+    }
+    assertThat(detector.isSlow()).isEqualTo(isSlow);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "3, 90, 45, false",
     "3, 90, 25, true",
