@@ -31,7 +31,7 @@ Transactions without any order give the limit for these rules. Each figure is fr
 | It keeps the last one serial | 26.2, 55.5, 70 | |
 | It also releases on arrival, once the chain has had a release | 25.9, 53.1, 64 | |
 | **Releases, and a released inbox proposes two rounds ahead** (7c881d33) | 25.9, 50.4, 65 | |
-| **That, stopping at the first missing vote** | 25.9, 51.5, 66 | |
+| **That, stopping at the first missing vote** | 25.9, 51.5, 66 | 24.5, 45.4, 56 |
 | Releases with a lead of 1.3 rounds | 26.0, 50.8, 63 | |
 | Releases, the lead, and a flag that makes the inbox of a serial successor await the vote | 25.9, 50.8, 64 | |
 | That flag, and one round for every other transaction of a busy inbox | 25.5, 51.5, 67 | |
@@ -71,7 +71,7 @@ The table has the latencies of the agents of the other nodes at 450,000/s, while
 
 | Lost replica set | Before | With releases | Also for quiet receivers |
 |---|---|---|---|
-| A random one, seed 4 | 93.7% | 95.3%; with the later proposal 95.9% | 95.8% |
+| A random one, seed 4 | 93.7% | 95.3%; with the later proposal, and with the final rule, 95.9% | 95.8% |
 | That of the busiest sender, seed 1 | 89.1% | 94.5% | |
 
 Before, that sender left five inboxes with 300 to 3,500 waiting writes in doubt. With releases the longest queue had 202. The streams that remain blocked get 10 to 100 writes a second, which is too few for a gateway's counts to choose the busier side reliably.
