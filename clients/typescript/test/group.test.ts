@@ -263,7 +263,8 @@ test("commits a reply after a reconnect only if the inbox still has its input", 
     if (calls.length > 2) return;
     // With another stamp, the node takes the input for a record that a restore has replaced.
     if (input.text === "lost") input.getHistory().stamp.ordinal++;
-    else proxy.resetConnections();
+    // Each reply meets a reset, because a follow that resumes after an earlier one is a check too.
+    proxy.resetConnections();
   };
   const { member } = await startHost(context, "reconnect/", handler, {}, () =>
     connect(`127.0.0.1:${proxy.port}`),
