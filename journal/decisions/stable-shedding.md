@@ -87,6 +87,19 @@ Each row is one seed, and the last two had other changes of the same hour. The m
 **The first second remains open.** The nodes whose queues grow first shed before the median has risen, and return after 5 s. Waiting longer would slow the response to every real fault.
 After a long congestion, such as a cold start, a real fault waits for up to 30 s.
 
+## Measured
+
+Three nodes on 12 cores were offered 230,000 and then 300,000 exchanges/s with results of 100 bytes, in one run for each build. The host withheld up to 1.3 cores.
+
+| Build | Sheds in the overload | Thousands of exchanges/s, in windows of 5 s |
+|---|---|---|
+| Before | 1 | 213, 193, 208, 177, 110, 154 |
+| b934ed9a | 0 | 178, 195, 206, 195, 193, 173 |
+
+The second run still shed once at its cold start, which led to the rule for congestion. Two later cold starts of six overloaded nodes shed nothing.
+
+**Real faults have not been timed on real processes with the final rules.** In both such runs the host withheld half of the CPU time, which overloaded all nodes. The simulator's cases keep their limits. The margin of 10 points has only been replayed.
+
 ## What we left alone
 
 - **Moves of clients.** With shedding off, 48 machines moved clients 48 times in 170 s, 44 of them in the first 38 s, and none after 71 s. That is the random start converging. Only a full node now refuses clients and load, because its throttled clients make it look light.
