@@ -89,9 +89,13 @@ Two further runs had too little hardware to compare rates. In one, the host with
 In the other, both builds ran side by side on 8 cores each, of which the host withheld half, and their common disk stalled for seconds. Neither opened the benchmark's follows.
 In the same 27 s, the old build had 951 heartbeat timeouts, 318 relayed sessions and 2,479 elections, and the new one 4, 19 and 1,202.
 
+**The only run of the final build collapsed.** The host withheld 6 to 7 of the 14 cores, and from about 30 s into the load the common disk stalled for all nodes.
+For the remaining three minutes, every 26 s had about 350 reports of a stalled disk, 2,000 to 2,800 elections and 11,000 to 26,000 queries that timed out, but at most 6 heartbeat timeouts.
+It was ended before the benchmark's check, and no node had logged an error. Whether the elections kept the disk stalled, or other work on the machine did, was not traced.
+
 ## What remains
 
-- **If all disks stall, partitions still hold elections.** Each node compares its own syncs with `disk-timeout`, and each election needs further syncs. That is the likely cause of the 1,202 elections above.
+- **If all disks stall, partitions still hold elections.** Each node compares its own syncs with `disk-timeout`, and each election needs further syncs. That is the likely cause of the elections in the last two runs above. Comparing a stall with those of the peers, as for delays, was not built.
 
 - **A far higher overload still collapses.** With simulated nodes that carry about 25 exchanges a second, the first windows hold many seconds of work, and the rate falls to between 0 and 6.
   With slow loops there is no election any more, but each client leaves its silent gateway every few seconds and repeats all that it has in flight. With slow links, the clients' probes of refused transactions fill over half of each link.
