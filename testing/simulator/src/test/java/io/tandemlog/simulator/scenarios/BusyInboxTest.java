@@ -145,7 +145,7 @@ class BusyInboxTest extends TwoPartitionFixture {
     }
 
     cluster.waitUntil("all results", () -> latencyNanos.getCount() == 500);
-    assertThat(latencyNanos.getMax()).isLessThan(2 * STEP_NANOS);
+    assertThat(latencyNanos.getMax()).isLessThan(STEP_NANOS);
     assertThat(scenario.getCount("commit.release_sent")).isPositive();
     assertThat(getAbortCount()).isZero();
   }
