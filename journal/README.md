@@ -271,6 +271,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 ### Speed since release 0.2.0
 
 - [Where the time goes](measurements/where-time-goes.md)
+- [Delivery after a kill, a pause and the loss of a majority](measurements/failover-after-the-speed-fixes.md)
 - [The main job on 48 machines](measurements/main-job-on-48-machines.md)
 - [Release 0.3.0 beside earlier releases and Kafka](measurements/release-0-3-0.md)
 - [Against 0.2.0 and Kafka](measurements/against-0-2-0-and-kafka.md)
@@ -307,6 +308,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 - [Checks of release 0.2.0](measurements/release-checks.md)
 - [Review](measurements/review.md)
 - [Review of changed tests](measurements/review-of-changed-tests.md)
+- [Review of the tests that changed with the fixes of latency and overload](measurements/review-of-tests-after-the-speed-fixes.md)
 - [Review of the replaced cases](measurements/review-of-replaced-cases.md)
 - [Three mistakes of the simulator](measurements/simulator-mistakes.md)
 - [The cost of a seed](measurements/simulator-speed.md)
