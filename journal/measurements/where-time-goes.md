@@ -43,4 +43,51 @@ The first figure of each cell is from one run of da2b78bd, with 11,825 sampled e
 
 That cluster had no fault, and its hosts withheld only 3 cores. Yet 22 nodes counted as slow after 260 s, and clients had reconnected 412 times.
 
-So the machines mostly waited, and the work was on how they coordinate: [shorter intervals](../decisions/headroom.md), the waits for other transactions, and the moves.
+So the machines mostly waited, and the work was on how they coordinate: [shorter intervals](../decisions/headroom.md), [the waits for other transactions](../decisions/released-chains.md), and [the moves](../decisions/stable-shedding.md).
+
+## After
+
+A fifth set of machines ran da2b78bd and 218582d4 in turn, each as a new cluster. The load machines had 6 cores, and the new build had the trace patch. Each run scored 30 s after a warm-up of 65 s, and then 30 s with placement keys after 20 s more. CPU is that of the server processes, in µs per exchange. No run had a violation.
+
+| Build | p50 | Median window's p99 | Worst window's p99 | CPU | Stolen cores | Reconnects | With keys: p50 | Median window's p99 | Worst window's p99 | CPU |
+|---|---|---|---|---|---|---|---|---|---|---|
+| da2b78bd | 36.1 | 87 | 109 | 198 | 2.7 | 89 | 23.8 | 92 | 191 | 177 |
+| **218582d4** | 31.9 | 64 | 71 | 221 | 3.5 | 66 | 17.9 | 43 | 72 | 199 |
+| da2b78bd | 37.4 | 93 | 121 | 197 | 7.7 | 79 | 23.0 | 51 | 71 | 172 |
+| **218582d4** | 30.9 | 58 | 87 | 220 | 5.8 | 50 | 16.6 | 34 | 35 | 197 |
+| da2b78bd | 36.9 | 82 | 92 | 199 | 4.1 | 80 | 25.0 | 116 | 467 | 176 |
+| **218582d4** | 33.5 | 72 | 173 | 230 | 6.7 | 47 | 18.8 | 44 | 136 | 206 |
+
+- **Without keys, the median is 86% of the release's, which misses the floor of 80%.** The p99 is 74% at the median of the runs, but 88% in the last pair. No window was within 50 ms.
+- With keys, the median is 75% and the p99 47%. Fifteen of 18 windows were within 50 ms, against two, and one run was on time throughout.
+- The CPU rose by 12%. At the end of each run, 8 to 10 nodes led nothing, against 10 to 13.
+- The first run on these machines still had [the reverted hold for outcomes](../bugs/recovery/offset-changes-after-recovery.md) (3d8809bb). It had a p50 of 36.4 and a p99 of 102 ms, or 19.8 and 55 with keys, while the hosts withheld 8.3 cores. That is one run, but it suggests that the hold costs more than the simulator's 5 ms.
+- The last pair went on with real tool results. At 300,000/s, the windows' p99 was 117 to 248 ms, against 131 to 155 for the release. Offered 450,000/s, the new build carried 411,000 to 447,000/s, and the release 349,000 to 407,000/s, both with a backlog.
+
+This table is from the last run without keys, which was the slowest of the three. It has 11,807 sampled exchanges, in ms. Its round trips (2.9 ms) and syncs (0.8 ms) give a limit of about 11 ms, so the median is three times the limit.
+
+| Phase | Limit | Typical | Mean | p99 | Mean in the slowest 1% | Machines' means: half, 90%, last |
+|---|---|---|---|---|---|---|
+| In the client | 0 | 0 | 0.1 | 0.5 | 2.7 | 0.1, 0.2, 0.3 |
+| Client to gateway | 1.5 | 2.9 | 3.3 | 11.4 | 9.4 | 3.0, 4.7, 6.7 |
+| Held in the gateway | 0 | 0 | 0.1 | 0.1 | 6.1 | 0.1, 0.4, 0.7 |
+| Gateway to leader | 1.5 | **6.6** | 7.0 | 21.1 | **19.5** | 6.6, 8.7, 10.5 |
+| Held in the leader | 0 | 0 | 0.5 | 19.1 | 9.0 | 0.4, 0.8, 1.9 |
+| Until the entry is sealed | 0 | 0.5 | 0.7 | 3.7 | 2.9 | 0.7, 0.9, 1.5 |
+| Replication | 3.7 | **9.0** | 10.5 | 29.8 | **23.7** | 9.5, 13.8, 16.0 |
+| Votes | 1.5 | **4.8** | 5.1 | 17.4 | 9.5 | 6.1, 8.0, 8.9 |
+| Behind earlier records of the stream | 0 | 0 | 0.9 | 18.4 | **16.5** | 0.7, 1.5, 3.2 |
+| Leader to gateway | 1.5 | **5.3** | 5.8 | 16.6 | 12.0 | 5.6, 7.3, 8.6 |
+| Gateway to handler | 1.5 | 1.5 | 1.9 | 7.3 | 7.4 | 1.9, 2.2, 2.2 |
+| **All** | **11** | **33.4** | 35.9 | **81.4** | 119 | |
+
+**What the machines did.** The servers used 34 of their 192 cores, and the tunnels and kernels 63. The hosts withheld 7, and the kernels counted 79 as idle. The median machine wrote 30 MB/s and sent 46 MB/s in 12,500 packets.
+
+**Why the last ones were last.** The gateway's hold has nearly left the tail, which is now spread over all hops. Of the slowest 1%, 38% took two rounds, against 18% of all. The two busiest machines were most often the cause: their loops used about 0.8 cores, and waited about as long for one.
+
+## What stands in the way
+
+1. **Packets.** Three hops run between any two nodes, and they take about 12 ms more than their limit. Shorter holds [do not help](../decisions/headroom.md#wrong-guess-holds-of-4-ms-are-the-optimum): from 476,000 to 736,000 packets a second, the round trip rose from 3.9 to 5.2 ms. Placement keys remove two of those hops, and 14 ms. Routing over a grid of 12 links would, by arithmetic, cost as much in its second hop as it saves, and was not built.
+2. **Idle cores are not available to a waiting thread.** A loop waits in the run queue for 0.2 to 0.9 s per second although 1.6 cores are idle, and a priority only moves that wait into the tunnels.
+3. **Uneven work.** A node that inherits from slow neighbors leads twice its share, and may have two clients as well. The balance of clients ignores leaderships.
+4. **Busy inboxes still take two rounds,** because one round would let [any slow node block them](../decisions/released-chains.md).
