@@ -59,7 +59,7 @@ A fifth set of machines ran da2b78bd and 218582d4 in turn, each as a new cluster
 | **218582d4** | 33.5 | 72 | 173 | 230 | 6.7 | 47 | 18.8 | 44 | 136 | 206 |
 
 - **Without keys, the median is 86% of the release's, which misses the floor of 80%.** The p99 is 74% at the median of the runs, but 88% in the last pair. No window was within 50 ms.
-- With keys, the median is 75% and the p99 47%. Fifteen of 18 windows were within 50 ms, against two, and one run was on time throughout.
+- With keys, the median is 75% and the p99 47%. Fifteen of 18 windows were within 50 ms, against at most two, and one run was on time throughout.
 - The CPU rose by 12%. At the end of each run, 8 to 10 nodes led nothing, against 10 to 13.
 - The first run on these machines still had [the reverted hold for outcomes](../bugs/recovery/offset-changes-after-recovery.md) (3d8809bb). It had a p50 of 36.4 and a p99 of 102 ms, or 19.8 and 55 with keys, while the hosts withheld 8.3 cores. That is one run, but it suggests that the hold costs more than the simulator's 5 ms.
 - The last pair went on with real tool results. At 300,000/s, the windows' p99 was 117 to 248 ms, against 131 to 155 for the release. Offered 450,000/s, the new build carried 411,000 to 447,000/s, and the release 349,000 to 407,000/s, both with a backlog.
