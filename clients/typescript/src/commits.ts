@@ -2,6 +2,7 @@ import { type CommitOutcome, type CommitResult, PendingCommit, SenderChain } fro
 import { getBackoffMs } from "./clock.js";
 import type { ConnectionListener, GatewayConnection } from "./connection.js";
 import { copyError, createTimeoutError, type ErrorCode, TandemError } from "./errors.js";
+import { GatewayOutage, isGatewayRefusal, OUTAGE_CONDITION } from "./gateway-outage.js";
 import { SendQueue } from "./send-queue.js";
 import { SequenceTable } from "./sequences.js";
 import { ChangeSignal } from "./signal.js";
@@ -16,8 +17,6 @@ const [COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED] = 
 const COMMIT_OVERHEAD_BYTES = 512;
 /** A transmission that starts this close to the deadline could still be unanswered at it. */
 const QUOTA_DEADLINE_MARGIN_MS = 100;
-/** The actual value of a refusal that concerns no particular partition. */
-const WHOLE_GATEWAY = -1n;
 /** The final errors that precede the check of a key, which an earlier copy may have committed. */
 const KEY_UNCHECKED_CODES: ErrorCode[] = ["EXPIRED", "PERMISSION_DENIED"];
 
@@ -46,6 +45,7 @@ export class CommitPipeline implements ConnectionListener {
   #isSendScheduled = false;
   /** Set from a refusal by the whole gateway until it has answered every transmission. */
   #cutOffError: TandemError | undefined;
+  readonly #gatewayOutage = new GatewayOutage();
 
   constructor(gateway: GatewayConnection, bufferLimitBytes: number, failsFast: boolean) {
     this.#failsFast = failsFast;
@@ -224,7 +224,8 @@ export class CommitPipeline implements ConnectionListener {
     } else if (status === ABORTED) {
       this.#onAborted(commit, reader.readError());
     } else if (status === REFUSED) {
-      this.#onRefused(commit, reader.readError());
+      const refusal = this.#gatewayOutage.classifyRefusal(reader.readError(), performance.now());
+      this.#onRefused(commit, refusal);
     } else if (status === RESEND) {
       this.#scheduleResend(commit);
     } else if (status === EXPIRED) {
@@ -232,6 +233,7 @@ export class CommitPipeline implements ConnectionListener {
     } else {
       throw new TandemError("MALFORMED_FRAME", `COMMIT_RESULT has the unknown status ${status}`);
     }
+    if (status !== REFUSED) this.#gatewayOutage.recordAdmission();
     this.#chargedBytes -= commit.chargedBytes;
     this.#enqueueChain(commit.chain);
     // Leaving earlier would turn the other refusals into unknown outcomes.
@@ -298,7 +300,7 @@ export class CommitPipeline implements ConnectionListener {
       this.#failsFast &&
       (error.code === "DISK_FULL" ||
         error.code === "QUOTA_EXCEEDED" ||
-        error.condition === "outage")
+        error.condition === OUTAGE_CONDITION)
     );
   }
 
@@ -338,8 +340,7 @@ export class CommitPipeline implements ConnectionListener {
   }
 
   #onRefused(commit: PendingCommit, error: TandemError): void {
-    if (error.code === "UNAVAILABLE" && error.actualValue === WHOLE_GATEWAY)
-      this.#cutOffError = error;
+    if (isGatewayRefusal(error)) this.#cutOffError = error;
     if (error.code === "EXPIRED" || (commit.isRetransmitted && !error.isRetryable)) {
       this.#finishCommit(commit, copyError(error, false));
     } else if (commit.isRetransmitted) {

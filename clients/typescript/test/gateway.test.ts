@@ -42,6 +42,16 @@ test("fails at once in an outage only with failFast, and its sender goes on", as
   }
 });
 
+test("fails fast once the nodes keep refusing all writes, but tries another first", async (context) => {
+  const cluster = new FakeCluster();
+  const client = await cluster.connectClient(context, { failFast: true, timeoutMs: 60_000 });
+  [cluster.commitMode, cluster.isCutOff] = ["refuse", true];
+  await assert.rejects(client.append("a", "0"), { condition: "outage", isOutcomeKnown: true });
+  assert.ok(cluster.commitCount > 1);
+  cluster.commitMode = "commit";
+  await client.append("a", "1");
+});
+
 test("keeps a transaction that was in flight when the outage began", async (context) => {
   const cluster = new FakeCluster();
   const client = await cluster.connectClient(context, { failFast: true });

@@ -1,4 +1,4 @@
-"""Fail-fast has no effect once a cluster of three nodes has lost its majority.
+"""Fail-fast must also work once a cluster of three nodes has lost its majority.
 
 Two of three nodes are killed, so every partition is unavailable, and the third node says so. Ten
 seconds later each interface commits with fail-fast and a timeout of 15 s, and must fail within 5 s.

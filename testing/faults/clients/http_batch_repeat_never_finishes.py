@@ -1,4 +1,4 @@
-"""Repeats of an HTTP batch under a rate quota never succeed, because duplicates use the quota.
+"""Repeats of an HTTP batch under a rate quota must finish, so duplicates must not use it up.
 
 One sender posts 1,000 keyed lines under a quota of 100 records a second, with a timeout of 3 s. It
 sends the same request again after retryable errors, as the guide says. Eight requests have more

@@ -1,4 +1,4 @@
-"""A node stops trying a timed-out HTTP commit once its caller has sent nothing for 10 to 20 s.
+"""A node must go on trying a timed-out HTTP commit, although its caller sends nothing more.
 
 Two of three nodes are paused for 28 s, and one commit gets 504 at the third. The guide says that
 the node goes on trying it. --control sends a request with the same credential every 2 s meanwhile.

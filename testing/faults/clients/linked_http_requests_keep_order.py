@@ -3,8 +3,8 @@
 Three nodes of 400 MB have one replica per partition, and one is killed. A caller sends 12 MB for
 one of its streams to one node, and every transaction times out. Once the cluster is healthy, the
 caller sends the next transaction, and then repeats them all. With --batch, it sends them
-as the lines of one request, without a cursor. With --idle, the outage lasts until the node has
-closed its idle client. --control sends 5 MB. --strict sends single requests without a cursor.
+as the lines of one request, without a cursor. With --idle, the outage outlasts the timeout of
+an idle client. --control sends 5 MB. --strict sends single requests without a cursor.
 """
 
 import http.client

@@ -10,6 +10,7 @@ from ._chain import IN_FLIGHT, UNSENT, PendingCommit, SenderChain, Waiter
 from ._commit_future import CommitFuture, RefusedFuture
 from ._connection import GatewayConnection
 from ._deadlines import CommitDeadlines
+from ._gateway_outage import OUTAGE_CONDITION, GatewayOutage, is_gateway_refusal
 from ._limits import COMMIT_OVERHEAD_BYTES
 from ._retries import RetryScheduler
 from ._sequences import SequenceTable
@@ -23,11 +24,7 @@ from .values import CommitResult
 
 COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED = range(7)
 
-# The actual value of a refusal that concerns no particular partition.
-_WHOLE_GATEWAY = -1
-# The condition of a refusal for a partition that has no leader, and elects none.
 _QUOTA_DEADLINE_MARGIN_SECONDS = 0.1
-_OUTAGE_CONDITION = "outage"
 
 
 class CommitPipeline:
@@ -73,6 +70,7 @@ class CommitPipeline:
         self._charged_bytes = 0
         # Set from a refusal by the whole gateway until it has answered every transmission.
         self._cut_off_reason: str | None = None
+        self._gateway_outage = GatewayOutage()
         self._close_reason: TandemError | None = None
 
     def submit_for_host(
@@ -216,7 +214,7 @@ class CommitPipeline:
             self._gateway.statistics.aborts += 1
             self._on_aborted(commit, reader.read_error())
         elif status == REFUSED:
-            refusal = reader.read_error()
+            refusal = self._gateway_outage.classify_refusal(reader.read_error(), self._loop.time())
             self._on_refused(commit, refusal)
         elif status == RESEND:
             self._schedule_resend(commit, None)
@@ -228,11 +226,10 @@ class CommitPipeline:
         if commit.is_backlog:
             self._backlog_bytes -= commit.charged_bytes
         self._queue_to_send(commit.chain)
-        # A node sends GOAWAY when it is cut off, which a client that connects later has missed.
-        if refusal and (refusal.code, refusal.actual_value) == (
-            ErrorCode.UNAVAILABLE,
-            _WHOLE_GATEWAY,
-        ):
+        if refusal is None:
+            self._gateway_outage.record_admission()
+        elif is_gateway_refusal(refusal):
+            # A node sends GOAWAY when it is cut off, which a client that connects later has missed.
             self._cut_off_reason = refusal.message
         # Leaving earlier would turn the other refusals into unknown outcomes.
         if self._cut_off_reason is not None and self._charged_bytes == 0:
@@ -377,7 +374,7 @@ class CommitPipeline:
     def _should_fail_fast(self, error: TandemError) -> bool:
         return self._fails_fast and (
             error.code in (ErrorCode.DISK_FULL, ErrorCode.QUOTA_EXCEEDED)
-            or error.condition == _OUTAGE_CONDITION
+            or error.condition == OUTAGE_CONDITION
         )
 
     def _fail_waiting_commit(self, commit: PendingCommit, cause: TandemError) -> None:

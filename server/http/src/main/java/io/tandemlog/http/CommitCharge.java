@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Charges one request's transactions for as long as a client holds them, which can be long after
@@ -25,16 +26,22 @@ final class CommitCharge {
   private final TokenShares shares;
   private final String credential;
   private final TandemClient client;
+  private final AtomicLong pendingCommitCount;
 
   /** The part of the charge that belongs to no submitted transaction. */
   private long unassignedBytes;
 
   CommitCharge(
-      TokenShares shares, String credential, TandemClient client, ScheduledExecutorService thread) {
+      TokenShares shares,
+      String credential,
+      TandemClient client,
+      AtomicLong pendingCommitCount,
+      ScheduledExecutorService thread) {
     this.thread = thread;
     this.shares = shares;
     this.credential = credential;
     this.client = client;
+    this.pendingCommitCount = pendingCommitCount;
   }
 
   void acquire(int bodyBytes, int transactionCount) {
@@ -46,6 +53,7 @@ final class CommitCharge {
   void holdWhilePending(Transaction transaction, CompletableFuture<?> commit, int lineBytes) {
     long byteCount = (long) lineBytes + Limits.COMMIT_OVERHEAD_BYTES;
     unassignedBytes -= byteCount;
+    pendingCommitCount.incrementAndGet();
     releaseWhenFinished(transaction, commit, byteCount);
   }
 
@@ -61,7 +69,7 @@ final class CommitCharge {
                         WAIT_PAUSE_MILLIS,
                         TimeUnit.MILLISECONDS);
               } else {
-                shares.release(credential, byteCount);
+                releaseTransaction(byteCount);
               }
             });
   }
@@ -70,10 +78,15 @@ final class CommitCharge {
     // This only waits for the pending submission. A closed client fails it at once.
     var nextWait = transaction.isPending() ? client.commit(transaction, WAIT_TIMEOUT) : null;
     if (nextWait == null || nextWait.isDone()) {
-      shares.release(credential, byteCount);
+      releaseTransaction(byteCount);
     } else {
       releaseWhenFinished(transaction, nextWait, byteCount);
     }
+  }
+
+  private void releaseTransaction(long byteCount) {
+    pendingCommitCount.decrementAndGet();
+    shares.release(credential, byteCount);
   }
 
   /** Called once, after the request's last submission. */

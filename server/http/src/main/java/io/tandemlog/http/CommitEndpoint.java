@@ -37,9 +37,7 @@ final class CommitEndpoint {
   private final CommitCharge charge;
   private final boolean mayPrecedePause;
 
-  /**
-   * Lines wait for a quota, because each repeat would spend it on the lines that have committed.
-   */
+  /** Lines wait for a quota, because a batch can be larger than its burst. */
   private final boolean isBatch;
 
   /** A line that the client gives up stops its sender's later lines, and no other request's. */
@@ -64,6 +62,7 @@ final class CommitEndpoint {
             call.services.commitShares(),
             RequestChecks.findCredential(call.request.headers()),
             client,
+            call.getBridgedClient().getPendingCommitCount(),
             call.channel.eventLoop());
   }
 

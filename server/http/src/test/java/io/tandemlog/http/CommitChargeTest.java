@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class CommitChargeTest {
@@ -25,9 +26,14 @@ class CommitChargeTest {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
     Quota quota = new Quota("commit_bytes", 1 << 20);
+    AtomicLong pendingCount = new AtomicLong();
     CommitCharge charge =
         new CommitCharge(
-            new TokenShares(quota, _ -> false), "", createRecordingClient(), channel.eventLoop());
+            new TokenShares(quota, _ -> false),
+            "",
+            createRecordingClient(),
+            pendingCount,
+            channel.eventLoop());
     Transaction transaction = Transaction.builder().append("a", "x").idempotencyKey("k").build();
     try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
         TandemClient owner =
@@ -43,11 +49,13 @@ class CommitChargeTest {
         waits.getLast().completeExceptionally(new IOException("failed fast"));
       }
       assertThat(quota.getUsedAmount()).isPositive();
+      assertThat(pendingCount).hasValue(1);
     }
 
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
     channel.runPendingTasks();
     assertThat(quota.getUsedAmount()).isZero();
+    assertThat(pendingCount).hasValue(0);
   }
 
   /** Returns a client whose every call adds its future to {@link #waits}. */

@@ -45,6 +45,7 @@ public final class BridgedClient {
   private final TandemClient client;
   private final CompletableFuture<@Nullable ErrorDetail> handshake = new CompletableFuture<>();
   private final CompletableFuture<ErrorDetail> closeReason = new CompletableFuture<>();
+  private final AtomicLong pendingCommitCount = new AtomicLong();
   private final Quota recordQuota;
   private final boolean isExclusive;
   private final long pageBufferBytes;
@@ -97,6 +98,11 @@ public final class BridgedClient {
 
   public TandemClient getClient() {
     return client;
+  }
+
+  /** Counts the transactions that the client still tries, even if their requests have ended. */
+  public AtomicLong getPendingCommitCount() {
+    return pendingCommitCount;
   }
 
   public boolean isClusterInitialized() {

@@ -71,7 +71,7 @@ public final class ClientPool {
         if (isExclusive) {
           preemptClient();
         } else {
-          closeIdleClients(0);
+          reclaimSharedClient();
         }
       }
       if (!quota.tryAcquire(1)) {
@@ -121,6 +121,20 @@ public final class ClientPool {
         .skip(Math.ceilDiv(preemptibleClients.size(), 4))
         .findFirst()
         .ifPresent(client -> client.close(exclusiveQuota.createError()));
+  }
+
+  /**
+   * Gives up timed-out commits only if no client is idle, so that an outage cannot stop the commits
+   * of other callers.
+   */
+  private void reclaimSharedClient() {
+    closeIdleClients(0);
+    if (sharedQuota.getUsedAmount() >= sharedQuota.getLimit()) {
+      sharedClients.values().stream()
+          .filter(client -> client.userCount == 0)
+          .min((left, right) -> Long.signum(left.lastUseNanos - right.lastUseNanos))
+          .ifPresent(client -> client.close(UNUSED));
+    }
   }
 
   public void closeAll(ErrorDetail reason) {
@@ -176,7 +190,9 @@ public final class ClientPool {
   private void closeIdleClients(long minIdleNanos) {
     long nowNanos = System.nanoTime();
     for (BridgedClient client : List.copyOf(sharedClients.values())) {
-      if (client.userCount == 0 && nowNanos - client.lastUseNanos >= minIdleNanos) {
+      if (client.userCount == 0
+          && client.getPendingCommitCount().get() == 0
+          && nowNanos - client.lastUseNanos >= minIdleNanos) {
         client.close(UNUSED);
       }
     }

@@ -64,6 +64,38 @@ class ClientConnectionTest extends ScriptedClientFixture {
     await(CompletableFuture.allOf(first, second));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"n1:7400", "n1:7400,n2:7400"})
+  void failsFastOnceTheNodesKeepRefusingAllWrites(String servers) {
+    startNode("n2", cluster);
+    TandemClient client = connect(createBuilder().servers(servers).pinGateway(true).failFast(true));
+    assertThat(measureRefusedCommit(client)).isBetween(800 * MILLISECOND, 2 * SECOND);
+    assertThat(measureRefusedCommit(client)).isLessThan(500 * MILLISECOND);
+
+    var admitted = client.commit(createAppend("a", "x").build());
+    runUntil(() -> !cluster.commits.isEmpty());
+    cluster.commits.removeFirst().answerCommitted(0);
+    await(admitted);
+    assertThat(measureRefusedCommit(client)).isBetween(800 * MILLISECOND, 2 * SECOND);
+
+    scheduler.runFor(11 * SECOND);
+    assertThat(measureRefusedCommit(client)).isBetween(800 * MILLISECOND, 2 * SECOND);
+  }
+
+  /** Refuses every transmission as a node that is cut off, and returns the call's duration. */
+  private long measureRefusedCommit(TandemClient client) {
+    long durationNanos = 0;
+    var result = client.commit(createAppend("a", "x").build());
+    for (; !result.isDone(); durationNanos += MILLISECOND) {
+      cluster.commits.forEach(commit -> commit.answerRefused(-1));
+      cluster.commits.clear();
+      scheduler.runFor(MILLISECOND);
+    }
+    assertThat(TandemException.unwrap(result.exceptionNow()).getCondition())
+        .isEqualTo(ErrorDetail.OUTAGE_CONDITION);
+    return durationNanos;
+  }
+
   @Test
   void spreadsClientsThatKnowOneAddress() {
     Map<String, Integer> counts = new TreeMap<>();

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What quotas admit and refuse, as clients see it. */
 class QuotaTest {
@@ -125,6 +126,29 @@ class QuotaTest {
 
     assertThat(scenario.getNanos() - startNanos).isBetween(4 * SECOND, 7 * SECOND);
     assertThat(scenario.readTexts("a/1")).isEqualTo(texts);
+  }
+
+  /** Each limit is 10 of these transactions per second. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'record_rate':10", "'write_rate':10400"})
+  void repeatedBatchSpendsTheRateOnlyOnItsNewTransactions(String limit) {
+    startCluster(3);
+    commitKeyedBatch(1000);
+    setQuota("'prefix':'a/'," + limit);
+    long startNanos = scenario.getNanos();
+
+    assertThat(commitKeyedBatch(1050)).filteredOn(CommitResult::isDuplicate).hasSize(1000);
+    assertThat(scenario.getNanos() - startNanos).isBetween(3 * SECOND, 7 * SECOND);
+  }
+
+  private List<CommitResult> commitKeyedBatch(int transactionCount) {
+    return IntStream.range(0, transactionCount)
+        .mapToObj(index -> appendToAll(KILOBYTE, "a/1").idempotencyKey("k" + index).build())
+        .map(client::commit)
+        .toList()
+        .stream()
+        .map(cluster::waitFor)
+        .toList();
   }
 
   @Test

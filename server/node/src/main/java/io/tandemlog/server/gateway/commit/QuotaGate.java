@@ -34,6 +34,9 @@ public final class QuotaGate {
     }
   }
 
+  /** What a transaction was charged under one quota. */
+  record Receipt(QuotaAccount account, long byteCount, long recordCount, long storedBytes) {}
+
   public QuotaGate(LoopContext context) {
     this.context = context;
   }
@@ -70,15 +73,30 @@ public final class QuotaGate {
     return null;
   }
 
-  /** Charges the last checked transaction. One without a record counts as one record. */
-  void chargeTransaction() {
+  /**
+   * Charges the last checked transaction, and returns the receipts if it has a key. One without a
+   * record counts as one record.
+   */
+  List<Receipt> chargeTransaction(boolean hasKey) {
+    List<Receipt> receipts = hasKey && !charges.isEmpty() ? new ArrayList<>(1) : List.of();
     for (int i = 0; i < charges.size(); i++) {
       Charge charge = charges.get(i);
+      long recordCount = Math.max(1, charge.recordCount);
       charge.account.chargeTransaction(
-          charge.byteCount,
-          Math.max(1, charge.recordCount),
-          charge.storedBytes,
-          context.loop().getNanos());
+          charge.byteCount, recordCount, charge.storedBytes, context.loop().getNanos());
+      if (hasKey) {
+        receipts.add(
+            new Receipt(charge.account, charge.byteCount, recordCount, charge.storedBytes));
+      }
+    }
+    return receipts;
+  }
+
+  /** Without this, each repeat of a batch would spend the rate on its committed lines again. */
+  void refundDuplicate(List<Receipt> receipts) {
+    for (Receipt receipt : receipts) {
+      receipt.account.refundDuplicate(
+          receipt.byteCount, receipt.recordCount, receipt.storedBytes, context.loop().getNanos());
     }
   }
 

@@ -22,16 +22,21 @@ public final class QuotaAccount {
   private static final int FORWARDED_BYTES_PER_SECOND = 4 << 20;
   private static final int MIN_FORWARDED_BYTES = 16 << 10;
 
+  // A duplicate stores nothing, but loads the cluster. The largest HTTP batch needs under 3 s.
+  private static final int REFUNDED_BYTES_PER_SECOND = 16 << 20;
+  private static final int MIN_REFUNDED_BYTES = 4 << 10;
+
   final QuotaRule rule;
   private final Consumer<QuotaAccount> resumeListener;
   private final RateShare bytes;
   private final RateShare records;
   private final TokenBucket forwardedBytes;
+  private final TokenBucket refundedBytes;
   private final DecayingSum recentReportCount = new DecayingSum();
   private final ErrorDetail bytesError;
   private final ErrorDetail recordsError;
   private final ErrorDetail storedError;
-  private final AtomicLong unreportedStoredBytes = new AtomicLong();
+  private final UnreportedAmount unreportedStoredBytes = new UnreportedAmount();
   private final AtomicLong lastUseNanos;
   private volatile boolean isUsedSinceReport;
   private volatile boolean isFull;
@@ -43,6 +48,7 @@ public final class QuotaAccount {
     bytes = new RateShare(rule.bytesPerSecond(), nowNanos);
     records = new RateShare(rule.recordsPerSecond(), nowNanos);
     forwardedBytes = new TokenBucket(FORWARDED_BYTES_PER_SECOND, nowNanos);
+    refundedBytes = new TokenBucket(REFUNDED_BYTES_PER_SECOND, nowNanos);
     lastUseNanos = new AtomicLong(nowNanos - 2 * IDLE_NANOS);
     bytesError = createError("write_rate", rule.bytesPerSecond() + " bytes per second");
     recordsError = createError("record_rate", rule.recordsPerSecond() + " records per second");
@@ -75,15 +81,20 @@ public final class QuotaAccount {
   public void chargeTransaction(long byteCount, long recordCount, long storedBytes, long nowNanos) {
     bytes.chargeAmount(byteCount, nowNanos);
     records.chargeAmount(recordCount, nowNanos);
-    unreportedStoredBytes.addAndGet(storedBytes);
+    unreportedStoredBytes.addAmount(storedBytes);
     isUsedSinceReport = true;
+  }
+
+  /** Reverses {@link #chargeTransaction} for a duplicate, unless it is part of a flood of them. */
+  public void refundDuplicate(long byteCount, long recordCount, long storedBytes, long nowNanos) {
+    if (refundedBytes.tryTakeTokens(Math.max(byteCount, MIN_REFUNDED_BYTES), nowNanos)) {
+      chargeTransaction(-byteCount, -recordCount, -storedBytes, nowNanos);
+    }
   }
 
   /** Returns whether a refused transaction may go to its leaders, to learn of an earlier copy. */
   public boolean tryForwardRefused(int byteCount, long nowNanos) {
-    boolean isAllowed = forwardedBytes.getBalance(nowNanos) > 0;
-    forwardedBytes.takeTokens(isAllowed ? Math.max(byteCount, MIN_FORWARDED_BYTES) : 0, nowNanos);
-    return isAllowed;
+    return forwardedBytes.tryTakeTokens(Math.max(byteCount, MIN_FORWARDED_BYTES), nowNanos);
   }
 
   /** Adds the use since the last report to {@code report}, unless there was no transaction. */
@@ -95,7 +106,7 @@ public final class QuotaAccount {
           .setIndex(index)
           .setBytes(bytes.takeUnreportedAmount(nowNanos))
           .setRecords(records.takeUnreportedAmount(nowNanos))
-          .setStoredBytes(unreportedStoredBytes.getAndSet(0));
+          .setStoredBytes(unreportedStoredBytes.takeAmount());
       recentReportCount.addAmount(1, nowNanos);
     }
   }

@@ -1,7 +1,6 @@
 package io.tandemlog.server.kernel.quota;
 
 import io.tandemlog.server.kernel.schema.QuotaBalancesProto;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's share of one rate limit of the cluster. Loop 0 reports it and adopts balances; any loop
@@ -16,7 +15,7 @@ final class RateShare {
   private final long limit;
   private final TokenBucket bucket;
   private final DecayingSum recentUse = new DecayingSum();
-  private final AtomicLong unreportedAmount = new AtomicLong();
+  private final UnreportedAmount unreportedAmount = new UnreportedAmount();
 
   /** A {@code limit} of 0 is off. */
   RateShare(long limit, long nowNanos) {
@@ -37,15 +36,16 @@ final class RateShare {
     return limit > 0 && bucket.getBalance(nowNanos) <= 0;
   }
 
+  /** {@code amount} is negative for a refund. */
   void chargeAmount(long amount, long nowNanos) {
     if (limit > 0) {
       bucket.takeTokens((double) amount, nowNanos);
     }
-    unreportedAmount.addAndGet(amount);
+    unreportedAmount.addAmount(amount);
   }
 
   long takeUnreportedAmount(long nowNanos) {
-    long amount = unreportedAmount.getAndSet(0);
+    long amount = unreportedAmount.takeAmount();
     recentUse.addAmount((double) amount, nowNanos);
     return amount;
   }
@@ -64,7 +64,7 @@ final class RateShare {
     double share = (reportShare + useShare) / 2;
     if (limit > 0) {
       bucket.resetBalance(
-          limit * share, cluster.getBalance() * share - unreportedAmount.get(), nowNanos);
+          limit * share, cluster.getBalance() * share - unreportedAmount.getAmount(), nowNanos);
     }
   }
 }

@@ -40,6 +40,15 @@ public final class TokenBucket {
     return requireNonNull(state.get()).computeBalance(nowNanos);
   }
 
+  /** Takes {@code amount} and returns true if the balance is positive. */
+  boolean tryTakeTokens(double amount, long nowNanos) {
+    boolean isAllowed = getBalance(nowNanos) > 0;
+    if (isAllowed) {
+      takeTokens(amount, nowNanos);
+    }
+    return isAllowed;
+  }
+
   public void takeTokens(double amount, long nowNanos) {
     state.updateAndGet(current -> current.takeTokens(amount, nowNanos));
   }

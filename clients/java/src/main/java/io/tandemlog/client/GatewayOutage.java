@@ -1,0 +1,47 @@
+package io.tandemlog.client;
+
+import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.ErrorDetail;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects that every node which the client reaches refuses all writes, as when the cluster has no
+ * majority. A node cannot report that, because it cannot tell it from being cut off. Runs on the
+ * loop.
+ */
+final class GatewayOutage {
+  /** The actual value of a refusal that concerns no particular partition. */
+  private static final long WHOLE_GATEWAY = -1;
+
+  /** The time that the client has to find another node. A partition has as long for an election. */
+  private static final long MIN_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /** Refusals that are further apart belong to different outages. */
+  private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private boolean isRefused;
+  private long firstRefusalNanos;
+  private long lastRefusalNanos;
+
+  static boolean isGatewayRefusal(ErrorDetail refusal) {
+    return refusal.code() == ErrorCode.UNAVAILABLE && refusal.actualValue() == WHOLE_GATEWAY;
+  }
+
+  /** Returns {@code refusal}, with the condition {@code outage} if it belongs to one. */
+  ErrorDetail classifyRefusal(ErrorDetail refusal, long nowNanos) {
+    if (!isRefused || nowNanos - lastRefusalNanos > MAX_GAP_NANOS) {
+      firstRefusalNanos = nowNanos;
+    }
+    lastRefusalNanos = nowNanos;
+    isRefused = isGatewayRefusal(refusal);
+    return isRefused && nowNanos - firstRefusalNanos >= MIN_DURATION_NANOS
+        ? new ErrorDetail(
+            refusal.code(), refusal.message(), "", ErrorDetail.OUTAGE_CONDITION, WHOLE_GATEWAY)
+        : refusal;
+  }
+
+  /** Called for each result that is no refusal. */
+  void recordAdmission() {
+    isRefused = false;
+  }
+}
