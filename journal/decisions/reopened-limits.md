@@ -16,7 +16,7 @@ checked each against the code. Nothing was built for a row that says "checked ar
 | KN3 | Two of three disks lose their last entries, and reboot. | Checked argument | The rolled-back disk may now know that it is a copy. But one old disk beside two that report no loss must serve, and damage to both leaves no copy. | `vanished_tail.py --reboot --strict` |
 | KN5 | Lost nodes return, and reach no member. | Checked argument | They are a majority of their own metadata, and get no message. Only a lease or fencing stops them. | `lost_nodes_keep_serving.py --members-stopped --old-join-list --strict` |
 | KN6 | A copy replaces its stopped original. | Checked argument | A node that was moved with `cp` is the same files. The copy has no proof, so it loses no record by itself. | None |
-| KN13 | After a recovery, the last offsets of an intact partition change. | A fix is left to try | [Only overlapping records need a second round](../bugs/recovery/offset-changes-after-recovery.md). The first attempt caused a hang, and was reverted. | None |
+| KN13 | After a recovery, the last offsets of an intact partition change. | **Fixed** | [Only overlapping records need a second round](../bugs/recovery/offset-changes-after-recovery.md). | None |
 | KN14 | A recovered parent loses to its returning children. | **Fixed** for `recover` | [It now waits for every member](../bugs/recovery/recovery-ignores-silent-split.md). `trust-disk` cannot. | `SplitRecoveryTest.returningChildrenReplaceAParentOnTrustedDisks` |
 | KN16, W5 | A later HTTP commit overtakes a timed-out one. | Checked argument | The first request can be lost before it reaches any node, so only the second can carry the order. | `linked_http_requests_keep_order.py --strict` |
 | KN17, W5 | Unrelated clients' commits are inverted. | Checked argument | The order needs a bound on clocks, or a quorum that all commits share. Each gives up another promise. | `unrelated_clients_keep_order.py --strict` |

@@ -34,7 +34,7 @@ The third column is from overloads without a fault: 12 simulated nodes with slow
 | Count from each pair's last progress | Not built. Among 1,000 nodes, two leaders exchange a vote every 3 s, so silence on one path means nothing. |
 | A budget of repeats | Not built. It bounds the queries, but a hold that times out still aborts its chain. |
 | The peak of the recent latencies | Not built. In an outage, longer holds would raise the peak, and the peak the holds. |
-| **At least four times the loop's mean latency** | Chosen. Only answers raise it, so an outage or a pause leaves every timeout as it was. A partition without a leader exempts its transactions. |
+| **At least four times the loop's mean latency** | Chosen. Only answers raise it, so an outage or a pause leaves every timeout as it was. [Late and repeated answers needed limits](../bugs/commits/repeated-votes-raise-their-timeout.md). A partition without a leader exempts its transactions. |
 
 The mean first included 4 samples of zero. `DelayedMessageTest` then never saw a fence, because one late transaction a second was enough to raise the timeout. It now includes 16.
 

@@ -18,37 +18,33 @@ The next leader asked for the vote again, got a no, aborted the transaction, and
 
 The fix above needs the intact leader to survive. If it failed right after an acknowledgement, together with the lost nodes, the record moved from offset 1 to 0. We had written that preventing this needs a second replication round in every exchange. That was too wide: only a record that overlaps with an earlier one on its stream depends on an outcome that is not logged.
 
-**Open. The attempt below is 3d8809bb, which was reverted** for the two bugs at the end of this file.
+**Fix.** `WritePublisher` holds a stream's later writes until the outcome of its last record is in a committed row. A write that is prepared after that row needs no hold. On a stream with several pending writes, each timestamp is logged as soon as it is known. The counter `commit.waited_for_outcome` counts the waits.
 
-**The attempt.** `WritePublisher` holds a stream's later writes until the outcome of its last record is in a committed row. A write that is prepared after that row needs no hold. On a stream with several pending writes, each timestamp is logged as soon as it is known.
+**Tests.** `MixedOutcomeTest.offsetBehindARevokedTransactionSurvivesALeaderChange` fails without it. The model now forbids a changed offset in a partition that was not recovered, and detects the mutation `publish_behind_unlogged_outcome`.
 
-**Test.** `MixedOutcomeTest.offsetBehindARevokedTransactionSurvivesALeaderChange` passed with it, and now expects its last assertion to fail.
-
-**Cost.** These delivery times are from one run each of `PeakLatencyTest` at 150,000 exchanges/s, in virtual time.
+**Cost.** These delivery times are from one run each of `PeakLatencyTest` at 150,000 exchanges/s, in virtual time. The first three rows are from an older commit. The cost on real machines was not measured by itself.
 
 | Variant | p50 | p99 | p99 of the 10 busiest inboxes | p99 of the inboxes from rank 1,000 |
 |---|---|---|---|---|
 | No hold | 24.2 ms | 44.3 ms | 50.0 ms | 39.7 ms |
 | Hold until the `PUBLISH` row is committed | 25.2 ms | 50.9 ms | 57.9 ms | 40.6 ms |
-| Log `DECIDE` at once, and hold until that row is committed (chosen) | 25.0 ms | 49.7 ms | 55.5 ms | 40.5 ms |
+| Log `DECIDE` at once, and hold until the transaction's last row is committed (3d8809bb) | 25.0 ms | 49.7 ms | 55.5 ms | 40.5 ms |
+| No hold, on the parent of the fix | 24.5 ms | 45.4 ms | 50.3 ms | 40.7 ms |
+| Log `DECIDE` at once, and hold until the first row with the outcome is committed (chosen) | 24.9 ms | 47.1 ms | 51.2 ms | 40.0 ms |
 
-The slowest commit of `BusyInboxTest.fastSenderWaitsForFewRoundTrips` then took 113 ms, so its limit was raised from 100 to 200 ms until the revert. The rule that this test excludes takes over 380 ms.
-The counter `commit.waited_for_outcome` counts the holds. The cost on real machines was not measured by itself.
-
-No fix can avoid that wait. Let T and U be pending on one stream. In one run the lost partition votes yes for T with a low proposal, and in another it votes no. U gets different offsets, and until T's outcome is logged, the surviving disks of the two runs are equal.
+No fix can avoid that wait if an aborted transaction takes no offset. Let T and U be pending on one stream. In one run the lost partition votes yes for T with a low proposal, and in another it votes no. U gets different offsets, and until T's outcome is logged, the surviving disks of the two runs are equal.
 
 | Rejected by reasoning | Reason |
 |---|---|
 | The next leader commits a transaction whose vote is lost | The vote may have been a no for a failed condition, and the timestamp is unknown. |
+| The next leader keeps T's offsets as a gap, and only a record that overtakes another waits | It costs less, but every reader relies on dense offsets, and a gap would also follow each honest no that was lost. |
 | Hold only the acknowledgement | A read or a follow would still see an offset that changes. |
 
 The revoked transaction itself can still vanish from the intact partition. It is one of those whose loss the operator has accepted.
 
-### Why it was reverted
+### The first attempt
 
-The attempt had run only 24 seeds, and caused two bugs in plain use, which is worse than a changed offset after an accepted loss.
+3d8809bb had run only 24 seeds, and was reverted in 218582d4 for two bugs in plain use.
 
-1. **A commit hung.** In `MisbehavingClientTest.contentsThatShareASequenceAreEachVisibleEverywhereOrNowhere` with `012`, a commit timed out after 60 s. The test passes without the attempt. We did not trace it, so the attempt may only have exposed an older hang.
-2. **Pipelined transactions that share k streams took up to k rounds.** The tester of overloads (OV1) found it (OV1-1): 50 transactions to the same 50 streams took 626 ms instead of 94, and 1,680 ms with syncs of 20 ms. The hold waits for `lastRowEntry`, which each `PUBLISH` row of the transaction raises. It should wait for the first row that has the outcome.
-
-The next attempt must fix both, and run thousands of seeds.
+1. **A commit hung** in `MisbehavingClientTest`. We suspected the hold, but it had only shifted the timing, and exposed [an older hang](../commits/repeated-votes-raise-their-timeout.md).
+2. **Pipelined transactions that share k streams took up to k rounds.** The tester of overloads (OV1) found it (OV1-1): 50 transactions to the same 50 streams took 626 ms instead of 94, and 1,680 ms with syncs of 20 ms. The hold waited for `lastRowEntry`, which each `PUBLISH` row of the transaction raises. It now waits for `timestampEntry`. `BusyInboxTest.burstThatSharesManyStreamsTakesFewRounds` takes 585 ms with the first attempt, and allows 200. The same mistake was most of that attempt's cost for the main job.

@@ -115,6 +115,8 @@ class Leader:
         attempt.missing_row_count -= kind in ("publish", "key")
         attempt.has_key_row |= kind == "key"
         attempt.has_logged_outcome |= kind in ("decide", "publish")
+        if attempt.first_outcome_index is None and kind in ("decide", "publish"):
+            attempt.first_outcome_index = index
         if kind == "decide":
             (attempt.outcome, attempt.recovery_number, attempt.failure), attempt.outcome_index = (
                 value,
@@ -495,10 +497,25 @@ class Leader:
             self.cluster.count_path("entry appended only for its ceiling")
         return timestamp <= self.store.ceiling
 
+    def ensure_last_outcome(self, stream: int) -> bool:
+        """Return whether no recovery can abort stream's last record. Otherwise log its row."""
+        attempt = self.records[stream] and self.attempts.get(
+            self.records[stream][-1].transaction_id
+        )
+        if not attempt or not self.get_peers(attempt.transaction):
+            return True
+        if attempt.first_outcome_index is None:
+            self.append_entry()
+        is_committed = (attempt.first_outcome_index or 0) < self.commit_count
+        self.cluster.count_path("record waited for the outcome before it", not is_committed)
+        return is_committed or self.mutation == "publish_behind_unlogged_outcome"
+
     def publish_records(self, stream: int, unpublished: list[Attempt]) -> None:
         for attempt in sorted(unpublished, key=self.get_lower_bound):
             timestamp, transaction = self.get_effective_outcome(attempt), attempt.transaction
             if timestamp is None or not (self.ensure_ceiling(timestamp)):
+                return
+            if not self.ensure_last_outcome(stream):
                 return
             offset = attempt.offsets[stream] = len(self.records[stream])
             self.records[stream].append(Record(timestamp, transaction.id, transaction.request))

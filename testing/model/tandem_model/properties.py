@@ -159,6 +159,8 @@ class Checker:
             differs = delivered != set(self.streams[stream][offset : offset + 1])
             if len(delivered) > 1 or (differs and epoch == self.epochs[stream]):
                 return "a delivery differs from the final stream without HISTORY_CHANGED"
+            if differs and stream in self.durable_streams and delivered & set(self.streams[stream]):
+                return "a recovery of another partition changed a delivered offset"
             cluster.count_path("delivery revoked with HISTORY_CHANGED", differs)
         key_results = [
             (

@@ -25,6 +25,7 @@ MUTATIONS: dict[str, tuple[str, ...]] = {
     "last_coordinator_inherits_flag": ("busier side",),
     "last_voter_ignores_withholding_peer": ("busier side",),
     "release_after_vote": ("releases",),
+    "publish_behind_unlogged_outcome": ("data loss",),
     "split_with_transaction_in_doubt": (),
     "split_before_publication": (),
     "split_before_peers_are_durable": (),

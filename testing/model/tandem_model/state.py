@@ -125,6 +125,7 @@ class Attempt:
     outcome: int | None = None  # None: undecided; ABORT; else the commit timestamp.
     failure: Failure | None = None
     has_logged_outcome: bool = False  # The entry need not be committed.
+    first_outcome_index: int | None = None  # The first entry that has the outcome.
     has_key_row: bool = False
     needs_report: bool = True
     offsets: Offsets = field(default_factory=dict)

@@ -10,6 +10,7 @@ FIRST_SEEDS = {
     "new_leader_serves_after_split": 48,
     "child_drops_recovery_count": 15,
     "child_drops_epoch": 17,
+    "publish_behind_unlogged_outcome": 214,
 }
 
 
@@ -22,6 +23,7 @@ def test_rules_hold_on_every_path() -> None:
         "coordinator aborted alone",
         "participant released",
         "proposal above the clock",
+        "record waited for the outcome before it",
         "successor aborted alone",
         "split: answer from an inherited result",
         "split: committed by a later leader",
@@ -38,4 +40,6 @@ def test_rules_hold_on_every_path() -> None:
 
 @pytest.mark.parametrize("mutation", MUTATIONS)
 def test_removal_of_a_rule_is_detected(mutation: str) -> None:
-    assert find_violation(range(FIRST_SEEDS.get(mutation, 0), 100), mutation, Counter())
+    first_seed = FIRST_SEEDS.get(mutation, 0)
+
+    assert find_violation(range(first_seed, max(100, first_seed + 1)), mutation, Counter())

@@ -86,9 +86,10 @@ class OutageContainmentTest extends ScriptedClientFixture {
   @Test
   void backlogGrowsOnlyWhileItsCommitsAreFast() {
     TandemClient client = connect(createBuilder());
-    createBacklog(client, 3000);
+    createBacklog(client, 1500);
     endOutage(/* windowBytes= */ 1 << 20);
 
+    assertThat(answerRounds(4, 50 * MILLISECOND)).isLessThan(40);
     assertThat(answerRounds(8, 10 * MILLISECOND)).isGreaterThan(100);
     assertThat(answerRounds(4, 50 * MILLISECOND)).isLessThan(40);
   }

@@ -4,7 +4,6 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tandemlog.client.FollowHandler;
 import io.tandemlog.client.FollowOptions;
@@ -263,11 +262,7 @@ class MixedOutcomeTest {
         .containsExactly("decided", "acknowledged");
   }
 
-  /**
-   * The intact leader fails together with the lost nodes, right after its acknowledgement. The last
-   * assertion is expected to fail; see {@code
-   * journal/bugs/recovery/offset-changes-after-recovery.md}.
-   */
+  /** The intact leader fails together with the lost nodes, right after its acknowledgement. */
   @Test
   void offsetBehindARevokedTransactionSurvivesALeaderChange() {
     SimulatedNode stale = cluster.getNode(0);
@@ -300,13 +295,9 @@ class MixedOutcomeTest {
         stale, "recover", "{\"lost\":[\"2\",\"3\"],\"accept_data_loss\":true}", "done");
 
     assertThat(offset).isEqualTo(1);
-    List<String> texts =
-        cluster.waitFor(writer.readAll(List.of(intact), Position.earliest())).stream()
-            .map(StreamRecord::getText)
-            .toList();
-    assertThat(texts).contains("acknowledged");
-    assertThatThrownBy(() -> assertThat(texts).containsExactly("exchange", "acknowledged"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.waitFor(writer.readAll(List.of(intact), Position.earliest())))
+        .extracting(StreamRecord::getText)
+        .containsExactly("exchange", "acknowledged");
   }
 
   /** After {@code delayMillis} of 3000, the intact partition has only a stored result. */

@@ -16,6 +16,8 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction in doubt stays off a stream to which many senders write. */
 class BusyInboxTest extends TwoPartitionFixture {
@@ -96,6 +98,23 @@ class BusyInboxTest extends TwoPartitionFixture {
     assertThat(getAbortCount()).isZero();
   }
 
+  /** Each record waits for the outcome before it, and one round must serve all streams. */
+  @Test
+  void burstThatSharesManyStreamsTakesFewRounds() {
+    String[] inboxes =
+        ExchangeLoad.findStreams(scenario, "inbox", 50, participant).toArray(String[]::new);
+    cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncDelayNanos(10 * MILLISECOND));
+    long startNanos = scenario.getNanos();
+
+    IntStream.range(0, 50)
+        .mapToObj(_ -> client.commit(appendToAll("x", inboxes).sender(sender).build()))
+        .toList()
+        .forEach(cluster::waitFor);
+
+    assertThat(scenario.getNanos() - startNanos).isLessThan(2 * STEP_NANOS);
+    assertThat(scenario.getCount("commit.waited_for_outcome")).isPositive();
+  }
+
   @Test
   void duplicatesAndFinalFailuresRefuseNoHeldSuccessor() {
     scenario.commit(client, appendToAll("keyed", sender, receiver).idempotencyKey("key"));
@@ -130,21 +149,42 @@ class BusyInboxTest extends TwoPartitionFixture {
   }
 
   @Test
-  void fastSenderWaitsForFewRoundTrips() {
+  void fastSenderStopsWaitingForResults() {
+    commitFromOtherSenders();
+    scenario.network.setExtraDelay(participant.getHost(), 5 * MILLISECOND);
+    ExchangeLoad load = new ExchangeLoad(scenario, client, List.of(sender), List.of(receiver));
+    load.setResultBytes(10).setRate(2000);
+    // The gateway holds successors only while their coordinator is overdue.
+    scenario.holdMessages(coordinator, gateway);
+    scenario.runFor(2 * STEP_NANOS);
+    scenario.network.heal();
+    scenario.runFor(3 * STEP_NANOS);
+    long heldCount = scenario.getCount("commit.held_for_predecessor");
+    assertThat(heldCount).isPositive();
+
+    scenario.runFor(STEP_NANOS);
+
+    assertThat(scenario.getCount("commit.held_for_predecessor")).isEqualTo(heldCount);
+    load.drainExchanges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2000})
+  void fastSenderWaitsForFewRoundTrips(int rate) {
     commitFromOtherSenders();
     scenario.network.setExtraDelay(participant.getHost(), 5 * MILLISECOND);
     LongSummaryStatistics latencyNanos = new LongSummaryStatistics();
 
-    for (int index = 0; index < 500; index++) {
+    for (int index = 0; index < rate; index++) {
       long startNanos = scenario.getNanos();
       var _ =
           submitBurst(1)
               .getFirst()
               .thenRun(() -> latencyNanos.accept(scenario.getNanos() - startNanos));
-      scenario.runFor(2 * MILLISECOND);
+      scenario.runFor(SECOND / rate);
     }
 
-    cluster.waitUntil("all results", () -> latencyNanos.getCount() == 500);
+    cluster.waitUntil("all results", () -> latencyNanos.getCount() == rate);
     assertThat(latencyNanos.getMax()).isLessThan(STEP_NANOS);
     assertThat(scenario.getCount("commit.release_sent")).isPositive();
     assertThat(getAbortCount()).isZero();

@@ -37,12 +37,7 @@ class MisbehavingClientTest {
   @ParameterizedTest
   @ValueSource(strings = {"0", "01", "012"})
   void contentsThatShareASequenceAreEachVisibleEverywhereOrNowhere(String firstStreams) {
-    // Opens the sessions, so that a held link delays a message and not a handshake.
-    for (TandemClient warmupClient : List.of(client, scenario.connectClient(otherGateway))) {
-      streams.forEach(
-          sender ->
-              scenario.commit(warmupClient, appendToAll("", selectStreams("012")).sender(sender)));
-    }
+    openSessions();
     List<Commit> commits = new ArrayList<>();
     long sequence = 0;
     for (String secondStreams : STREAM_LISTS) {
@@ -68,6 +63,23 @@ class MisbehavingClientTest {
     assertThat(texts.getFirst()).as("sequence 1 had no fault").contains("a1");
   }
 
+  /**
+   * A participant holds the second content until its timeout, so the first is in doubt for seconds.
+   * The commit behind it is resent in that time, and its repeated votes must not delay the query.
+   */
+  @Test
+  void commitBehindAReusedSequenceFinishes() {
+    openSessions();
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      sendBoth(
+          Commit.of(sequence, "first", selectStreams("012")),
+          /* heldMask= */ 0b101,
+          Commit.of(sequence, "second", selectStreams("12")));
+    }
+
+    assertThat(scenario.readTexts(selectStreams("012"))).containsOnly("");
+  }
+
   @Test
   void submitTimeFarInTheFutureIsRefused() {
     Commit commit = Commit.of(1, "first", selectStreams("01"));
@@ -90,6 +102,15 @@ class MisbehavingClientTest {
     // A partition that had logged the promise would answer EXPIRED.
     rawClient.shiftSubmitTime(Duration.ofDays(-2));
     assertThat(rawClient.commit(commit)).isEqualTo(Result.ofCommitted(0L, 0L));
+  }
+
+  /** A held link then delays a message and not a handshake. */
+  private void openSessions() {
+    for (TandemClient warmupClient : List.of(client, scenario.connectClient(otherGateway))) {
+      streams.forEach(
+          sender ->
+              scenario.commit(warmupClient, appendToAll("", selectStreams("012")).sender(sender)));
+    }
   }
 
   /** The parts of {@code first} for the leaders in {@code heldMask} arrive after {@code second}. */

@@ -80,6 +80,9 @@ final class Attempt extends TransactionId {
   long outcomeEntry;
   long lastRowEntry;
 
+  /** The first entry with its timestamp, or 0 if its PREPARE determines that. */
+  long timestampEntry;
+
   /** For the coordinator, the offsets in all streams, as far as they are known. */
   long[] offsets = Vote.NO_OFFSETS;
 

@@ -30,6 +30,9 @@ public final class StreamOverlay extends WriteHeap {
   /** The records of the unpublished writes whose commit timestamp is logged. */
   private long decidedRecordCount;
 
+  /** The leader's entry that has the timestamp of the last published record, or an applied one. */
+  private long timestampEntry;
+
   private @Nullable Map<String, CursorUses> cursorUses;
 
   /** The publications with conditions whose rows are not applied. */
@@ -94,6 +97,14 @@ public final class StreamOverlay extends WriteHeap {
     stream.overlay.pushWrite(write);
     stream.overlay.countCursorNames(write, 1);
     stream.overlay.countOpenWrite(write, 1);
+  }
+
+  public long getTimestampEntry() {
+    return timestampEntry;
+  }
+
+  public void setTimestampEntry(long entryNumber) {
+    timestampEntry = entryNumber;
   }
 
   public boolean hasOpenAppend() {
