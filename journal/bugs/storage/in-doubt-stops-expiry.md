@@ -14,6 +14,12 @@ timestamp is published later, the samples are lowered, and running passes that c
 Marks at the partition's clock were rejected, because the late record would then expire as soon as it was published. A second series of replicated marks was rejected
 as a change of format for a small gain: a new leader starts its samples again, which delays expiry by one limit.
 
+## Idle streams
+
+A later tester (a model) found that `--max-idle` still used only the marks, so no stream of an available partition expired during another's outage. It now uses the samples too.
+That needed two more rules. A late change of cursors or metadata lowers the samples as a record does, and each page of expiries is checked against late publications before it is logged.
+`StreamChangesTest.transactionInDoubtDelaysOnlyTheExpiryOfItsOwnStreams` and `commit/doubt_blocks_idle_expiry.py` fail without it.
+
 ## Tests and limits
 
 `LogCleanerTest.transactionInDoubtDelaysOnlyTheExpiryOfItsOwnRecords` and `storage/in_doubt_pins_log.py`.

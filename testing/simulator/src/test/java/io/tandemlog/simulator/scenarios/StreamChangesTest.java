@@ -432,4 +432,35 @@ class StreamChangesTest extends TwoPartitionFixture {
     cluster.waitFor(commit);
     assertThat(scenario.readTexts(receiver)).containsExactly("first", "second");
   }
+
+  /** The late transaction has a timestamp that has long expired, and needs its full limit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transactionInDoubtDelaysOnlyTheExpiryOfItsOwnStreams(boolean appendsRecord) {
+    String idle = scenario.findStream(participant, "receiver-idle");
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"receiver\",\"max_idle_s\":15}"));
+    scenario.holdMessages(thirdLeader, participant);
+    Transaction.Builder builder = appendToAll("late", thirdStream).sender(receiver);
+    var commit =
+        startCommit(
+            client,
+            appendsRecord ? builder.append(receiver, "late") : builder.setCursor(receiver, "c", 1));
+    scenario.commit(otherClient, appendToAll("first", idle));
+    scenario.checkpointNodes();
+
+    scenario.runFor(14 * SECOND);
+    assertThat(getState(idle).isUnused()).isFalse();
+    scenario.runFor(10 * SECOND);
+    assertThat(getState(idle).isUnused()).isTrue();
+
+    assertThat(commit).isNotDone();
+    scenario.network.heal();
+    cluster.waitFor(commit);
+    scenario.runFor(Scenario.STEP_NANOS);
+    scenario.checkpointNodes();
+    scenario.runFor(14 * SECOND);
+    assertThat(getState(receiver).isUnused()).isFalse();
+    scenario.runFor(10 * SECOND);
+    assertThat(getState(receiver).isUnused()).isTrue();
+  }
 }

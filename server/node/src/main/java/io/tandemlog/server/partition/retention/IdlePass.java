@@ -23,7 +23,7 @@ final class IdlePass {
   /** The stored values of {@code candidates} have had no change above {@code cutoff}. */
   record Page(long cutoff, List<Candidate> candidates) {}
 
-  /** {@code cutoffs} is {@link RetainedPartition#getExpiredTimestamp}. */
+  /** {@code cutoffs} maps an age to the highest timestamp whose publications have that age. */
   IdlePass(RetentionPolicy policy, LongUnaryOperator cutoffs) {
     NameRange.listIdleRanges(policy)
         .forEach(

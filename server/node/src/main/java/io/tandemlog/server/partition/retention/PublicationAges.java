@@ -4,9 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A leader's own measure of the age of its published records. A transaction in doubt holds back the
- * partition's age marks, which promise that nothing below them is published later. These samples
- * promise nothing, and are lowered when that happens, so the other streams go on expiring.
+ * A leader's own measure of the age of its published records and other changes. A transaction in
+ * doubt holds back the partition's age marks, which promise that nothing below them is published
+ * later. These samples promise nothing, and are lowered when that happens, so the other streams go
+ * on expiring.
  */
 final class PublicationAges {
   private static final int MAX_SAMPLE_COUNT = 512;

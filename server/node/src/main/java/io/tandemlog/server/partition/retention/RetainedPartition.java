@@ -15,7 +15,7 @@ public interface RetainedPartition {
   long getClock();
 
   /**
-   * Returns the lowest timestamp of the records applied since the last call, or {@link
+   * Returns the lowest timestamp of the publications applied since the last call, or {@link
    * Long#MAX_VALUE}.
    */
   long pollLowestPublishedTimestamp();

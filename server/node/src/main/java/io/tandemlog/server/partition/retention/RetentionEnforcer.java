@@ -132,7 +132,7 @@ public final class RetentionEnforcer {
     }
 
     void startPasses(Map<String, Long> sizeCutoffs) {
-      if (!publicationAges.recordPublications(partition.pollLowestPublishedTimestamp())) {
+      if (!areCutoffsValid()) {
         close();
         return;
       }
@@ -140,19 +140,14 @@ public final class RetentionEnforcer {
       publicationAges.addSample(nowMicros, partition.getClock(), partition.getExpiredTimestamp(0));
       RetentionPolicy policy = context.cluster().getRetentionPolicy();
       if (!isExpiring && policy.version() == policyVersion) {
-        expireNextPage(new IdlePass(policy, partition::getExpiredTimestamp));
+        expireNextPage(new IdlePass(policy, ageMicros -> findCutoff(ageMicros, nowMicros)));
       }
       if (!runningPasses.isEmpty()) {
         return;
       }
       for (SizeMeter.BuiltRange range : measurement.ranges()) {
         RetentionRule rule = range.rule();
-        long ageCutoff =
-            rule.maxAgeMicros() > 0
-                ? Math.max(
-                    partition.getExpiredTimestamp(rule.maxAgeMicros()),
-                    publicationAges.findCutoff(nowMicros - rule.maxAgeMicros()))
-                : 0;
+        long ageCutoff = rule.maxAgeMicros() > 0 ? findCutoff(rule.maxAgeMicros(), nowMicros) : 0;
         long cutoff = Math.max(ageCutoff, sizeCutoffs.getOrDefault(rule.prefix(), 0L));
         if (cutoff == 0 && rule.maxStreamBytes() == 0) {
           continue;
@@ -174,6 +169,18 @@ public final class RetentionEnforcer {
         }
       }
       runNextPage();
+    }
+
+    /** Returns the highest timestamp whose publications so far are all {@code ageMicros} old. */
+    private long findCutoff(long ageMicros, long nowMicros) {
+      return Math.max(
+          partition.getExpiredTimestamp(ageMicros),
+          publicationAges.findCutoff(nowMicros - ageMicros));
+    }
+
+    /** Returns false if a result of {@link #findCutoff} covers a later publication. */
+    private boolean areCutoffsValid() {
+      return publicationAges.recordPublications(partition.pollLowestPublishedTimestamp());
     }
 
     private void measureSizes(RetentionPolicy policy, Runnable onMeasured) {
@@ -220,6 +227,9 @@ public final class RetentionEnforcer {
     private void appendExpiries(IdlePass pass, IdlePass.Page page) {
       if (!canRemoveRecords()) {
         isExpiring = false;
+        return;
+      } else if (!areCutoffsValid()) {
+        close();
         return;
       }
       boolean hasRows = false;
@@ -274,8 +284,7 @@ public final class RetentionEnforcer {
         runNextPage();
         return;
       }
-      if (!canRemoveRecords()
-          || !publicationAges.recordPublications(partition.pollLowestPublishedTimestamp())) {
+      if (!canRemoveRecords() || !areCutoffsValid()) {
         // The pass counts the page as trimmed, so a later epoch must select it again.
         close();
         return;

@@ -313,6 +313,7 @@ public final class EntryApplier {
     WriteConditions conditions = write.getConditions();
     long trimOffset = StreamChanges.NO_TRIM;
     if (conditions != null && conditions.changesState()) {
+      state.recordPublication(timestamp);
       trimOffset = Math.min(conditions.changes().trimOffset(), offset);
       state.streams.setCursors(stream, conditions.cursors());
       state.streams.setAttributes(

@@ -297,11 +297,15 @@ public final class PartitionState {
     stream.appendRecord(
         recentIndex, streams.prepareAppend(stream), position, length, checksum, timestamp);
     publishedCount++;
+    recordPublication(timestamp);
+  }
+
+  void recordPublication(long timestamp) {
     lowestPublishedTimestamp = Math.min(lowestPublishedTimestamp, timestamp);
   }
 
   /**
-   * Returns the lowest timestamp of the records appended since the last call, or {@link
+   * Returns the lowest timestamp of the publications applied since the last call, or {@link
    * Long#MAX_VALUE}.
    */
   public long pollLowestPublishedTimestamp() {
