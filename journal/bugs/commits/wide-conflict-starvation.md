@@ -12,3 +12,21 @@ A limit by the transaction's width was rejected, because a participant does not 
 **Cost.** The flows on those values pause while the transaction collects its turns.
 
 **Tests.** `ConflictStarvationTest.transactionCollectsTheTurnsOfManyValues` fails without the fix. On real processes: `testing/faults/overload/wide_conflict_starvation.py`.
+
+## Values that are only sometimes busy
+
+**Found by** a later tester (a model). A transaction that closed 1,000 streams, each with five exchanges a second, was aborted until its timeout, and halved their rate. So was a broadcast beside writers with expected offsets.
+
+**Cause.** A transaction reserved only the values on which it clashed. Each retry clashed on some others, and used up the turns of the earlier ones.
+
+**Fix.** An abort for a conflict reserves all of the transaction's values, also in the partitions where it passed. A turn that is already running gets more time but no more attempts, so two transactions still cannot deadlock.
+A leader now tracks 2,048 values instead of 1,024, which is the most that one transaction can have.
+
+| Rejected by reasoning | Reason |
+|---|---|
+| Only wide transactions reserve everything | A participant does not know the width, and in a large cluster it has few of the streams. |
+| A clash waits for the open writes instead of aborting | Two transactions can wait for each other in two partitions. |
+
+**Cost.** After any conflict, writes that clash with the transaction on its other values also wait for its retry, which takes up to 100 ms. A plain append reserves nothing against other plain appends.
+
+**Tests.** `ConflictStarvationTest.wideTransactionGetsItsTurnAmongIntermittentWriters` fails in both cases without the fix. On real processes: `commit/wide_transaction_starves.py`.

@@ -13,12 +13,15 @@ import io.tandemlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction ends although a flow always has an open write that it clashes with. */
 class ConflictStarvationTest extends TwoPartitionFixture {
@@ -102,6 +105,22 @@ class ConflictStarvationTest extends TwoPartitionFixture {
     }
   }
 
+  /** Each attempt clashes on a few other streams, and passes in some partitions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wideTransactionGetsItsTurnAmongIntermittentWriters(boolean isBroadcast) {
+    Random random = new Random(1);
+    Transaction.Builder builder = Transaction.builder().sender(thirdStream);
+    for (int index = 0; index < 1000; index++) {
+      String stream = "job/" + index;
+      exchangeRepeatedly(stream, isBroadcast, 0, () -> random.nextLong(400 * MILLISECOND));
+      var _ = isBroadcast ? builder.append(stream, "notice") : builder.close(stream);
+    }
+    scenario.runFor(500 * MILLISECOND);
+
+    cluster.waitFor(otherClient.commit(builder.build(), Duration.ofSeconds(1)));
+  }
+
   @Test
   void transactionsThatEachWinOneOfTwoValuesDoNotDeadlock() {
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
@@ -141,6 +160,21 @@ class ConflictStarvationTest extends TwoPartitionFixture {
     scenario.commit(client, appendToAll("", sender));
 
     assertThat(getAbortCount()).isEqualTo(abortCount);
+  }
+
+  /** Ends at the first failure. */
+  private void exchangeRepeatedly(
+      String stream, boolean expectsOffset, long offset, LongSupplier pauseNanos) {
+    Transaction.Builder builder = appendToAll("", "peer/" + stream, stream).sender(stream);
+    Transaction exchange = (expectsOffset ? builder.expectOffset(offset) : builder).build();
+    Runnable next = () -> exchangeRepeatedly(stream, expectsOffset, offset + 1, pauseNanos);
+    cluster
+        .getScheduler()
+        .schedule(
+            pauseNanos.getAsLong(),
+            () -> {
+              var _ = client.commit(exchange).thenRun(next);
+            });
   }
 
   private void checkRepeatedly(String stream, String checker) {

@@ -125,7 +125,7 @@ final class Admission {
     this.overlay = overlay;
     this.keys = keys;
     this.driver = driver;
-    conditions = new Conditions(overlay.memory);
+    conditions = new Conditions(overlay.contendedValues, overlay.memory);
     context = overlay.context;
     streams = overlay.state.getStreams();
     resumeTask = new DeferredTask(context.loop(), this::resumeCandidates);

@@ -31,11 +31,12 @@ final class Conditions {
    */
   final Map<StreamName, Integer> deletingStreams = new HashMap<>();
 
-  private final ContendedValues contendedValues = new ContendedValues();
+  private final ContendedValues contendedValues;
 
   private final LeaderMemory memory;
 
-  Conditions(LeaderMemory memory) {
+  Conditions(ContendedValues contendedValues, LeaderMemory memory) {
+    this.contendedValues = contendedValues;
     this.memory = memory;
   }
 

@@ -1,6 +1,7 @@
 package io.tandemlog.server.partition.commit;
 
 import io.tandemlog.protocol.ErrorCode;
+import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.AbortReason;
 import io.tandemlog.server.messages.operation.CursorChange;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * clashed. An uncontended value has no state.
  */
 final class ContendedValues {
-  private static final int MAX_VALUE_COUNT = 1024;
+  private static final int MAX_VALUE_COUNT =
+      Limits.MAX_TRANSACTION_STREAMS + Limits.MAX_TRANSACTION_CURSORS;
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** In order of {@link ReservationQueue#getLastReservationNanos}. */
@@ -80,6 +82,20 @@ final class ContendedValues {
     }
   }
 
+  /**
+   * Reserves all values of an attempt that a conflict in any partition has aborted. The retry of a
+   * wide transaction would otherwise clash on other values each time.
+   */
+  void recordAbort(Attempt attempt, long nowNanos) {
+    if (isAbortedByConflict(attempt)) {
+      for (PendingWrite write : attempt.writes) {
+        for (Access access : listAccesses(write)) {
+          renewQueue(access.value).keepReservation(access.contender, nowNanos);
+        }
+      }
+    }
+  }
+
   void dropExpired(long nowNanos) {
     while (queues.size() > MAX_VALUE_COUNT
         || (!queues.isEmpty()
@@ -90,9 +106,13 @@ final class ContendedValues {
   }
 
   private void addReservation(Access access, ReservationQueue.Cause cause, long nowNanos) {
-    ReservationQueue queue = queues.computeIfAbsent(access.value, _ -> new ReservationQueue());
-    queues.putLast(access.value, queue);
-    queue.addReservation(access.contender, cause, nowNanos);
+    renewQueue(access.value).addReservation(access.contender, cause, nowNanos);
+  }
+
+  private ReservationQueue renewQueue(Value value) {
+    ReservationQueue queue = queues.computeIfAbsent(value, _ -> new ReservationQueue());
+    queues.putLast(value, queue);
+    return queue;
   }
 
   private void endTurn(Access access, long nowNanos) {

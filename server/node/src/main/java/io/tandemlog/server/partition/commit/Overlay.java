@@ -38,6 +38,7 @@ final class Overlay {
   final BlockedStreams blockedStreams;
   final LatencyTimeout voteTimeout;
   final Timeouts timeouts = new Timeouts();
+  final ContendedValues contendedValues = new ContendedValues();
 
   final RecentAttempts recentAttempts;
   final CommittedPrepares committedPrepares;

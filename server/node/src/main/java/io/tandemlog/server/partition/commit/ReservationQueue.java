@@ -122,6 +122,19 @@ final class ReservationQueue {
     }
   }
 
+  /** Reserves the value for a retry. A running turn gets more time, but no more attempts. */
+  void keepReservation(Contender contender, long nowNanos) {
+    Reservation turn = currentRound.get(contender);
+    if (turn == null || turn.cause != Cause.CONFLICT) {
+      addReservation(contender, Cause.CONFLICT, nowNanos);
+    } else {
+      lastReservationNanos = nowNanos;
+      currentRound.put(
+          contender,
+          new Reservation(turn.cause, nowNanos + turn.cause.timeoutNanos, turn.attemptCount));
+    }
+  }
+
   /** Reports that a transaction of {@code contender} needs no retry. */
   void endTurn(Contender contender, long nowNanos) {
     nextRound.remove(contender);
