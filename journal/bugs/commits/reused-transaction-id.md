@@ -34,7 +34,7 @@ data format 4 are still matched by time, for one retry window. `otherContentOfTh
 
 ## Successors of a transaction that the leader has not seen
 
-`ReusedIds` is in memory, so after a change of leader a clone's successor committed behind the other copy's transaction (KN19). The same needs no change of leader if the clone's own predecessor was lost on its way, or refused by its gateway. Only the last option was built.
+`ReusedIds` is in memory, so after a change of leader a clone's successor committed behind the other copy's transaction (KN19). The same needs no change of leader if the clone's own predecessor was lost on its way, or refused by its gateway. The last option was built first.
 
 | Option | Verdict |
 |---|---|
@@ -45,9 +45,24 @@ data format 4 are still matched by time, for one retry window. `otherContentOfTh
 
 The value travels in the `PREPARE` message at format level 2, and is not logged. `successorCommitsOnlyAfterItsOwnPredecessor` fails without the check. A transaction with a predecessor grows by 3 to 6 bytes from its client, and by 8 between nodes. The time for that was not measured.
 
+## Successors of the same microsecond
+
+The submit time left the clones that submit a sequence in the same microsecond, and the clients of release 0.3.0. So the gateway now adds the predecessor's digest after all, for 4 more bytes between nodes.
+It takes it from the transaction in flight, or from `UnresolvedCommits` after an answer without an outcome. A refused predecessor gets a digest that matches nothing. After a final answer no check is needed, because that answer has matched the digest.
+
+The objection above was the memory for refusals. An entry ends when its sequence is sent again or finished. Above 1,024 entries the lowest is dropped, and a successor at or below it aborts retryably, unless its predecessor is in flight.
+
+| Rejected by reasoning | Reason |
+|---|---|
+| Remember only the highest sequence without an outcome | In an overload that covers every predecessor, so each successor that crosses a commit's result would abort. |
+| Abort every successor of a `RESEND` | A new leader now waits for such predecessors, so that a handover aborts nothing. |
+| The client sends the digest | Three clients would compute the gateway's checksums, and released ones would stay exposed. |
+
+The three cases of `ReusedIdTest.successorOvertakesNo…` with other content fail without it. None ran on real processes, whose clocks cannot be made to agree to the microsecond.
+
 ## What remains
 
-- If both copies submit a sequence in the same microsecond, only `ReusedIds` tells them apart, so a successor can still commit first. The same holds for clients of release 0.3.0.
+- Before `tandem cluster upgrade`, only `ReusedIds` tells predecessors apart.
 - Clones still share their promises. The one with lower sequences is refused until it has caught up, which can take longer than its timeout.
 
 Three ways to stop the search for an id were rejected. A [fourth](../clients/matched-client-id.md) was built later.

@@ -126,9 +126,8 @@ class ReusedIdTest {
         .isEqualTo(isClone ? Result.ABORTED : Result.ofCommitted(1L));
   }
 
-  /** Keeping the order is expected to fail; see the README's known issues. */
   @Test
-  void successorOvertakesARefusedTransactionOfTheSameMicrosecondAfterALeaderChange() {
+  void successorOvertakesNoRefusedTransactionOfTheSameMicrosecondAfterALeaderChange() {
     client.commit(Commit.of(1, "original", sender));
     assertThat(client.commit(Commit.of(1, "first", sender))).isEqualTo(EXPIRED);
     senderLeader.kill();
@@ -136,8 +135,39 @@ class ReusedIdTest {
     scenario.cluster.waitUntilQuiescent();
 
     assertThat(client.commitWithPreviousSubmitTime(Commit.of(2, "second", sender)))
-        .as("if it aborts, invert this test and remove the known issue")
-        .isEqualTo(Result.ofCommitted(1L));
+        .isEqualTo(Result.ABORTED);
+  }
+
+  /** The successor crosses the answer to a transmission that the leader has lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorOvertakesNoLostTransactionOfTheSameMicrosecond(boolean isClone) {
+    client.commit(Commit.of(1, "original", sender));
+    Commit lost = Commit.of(1, isClone ? "first" : "original", sender);
+    senderLeader.getProcess().pause();
+    client.sendCommit(lost);
+    scenario.runFor(STEP_NANOS / 4);
+    scenario.restartNode(senderLeader);
+    assertThat(client.awaitResult(lost).status()).isEqualTo(CommitStatus.RESEND);
+    scenario.cluster.waitUntilQuiescent();
+
+    assertThat(client.commit(Commit.of(2, "second", sender).withPredecessor()))
+        .isEqualTo(isClone ? Result.ABORTED : Result.ofCommitted(1L));
+  }
+
+  @Test
+  void successorOvertakesNoTransactionOfTheSameMicrosecondThatItsGatewayRefused() {
+    client.commit(Commit.of(1, "original", sender));
+    senderLeader.kill();
+    scenario.runFor(STEP_NANOS);
+    Commit refused = Commit.of(1, "first", sender);
+    client.sendCommit(refused);
+    assertThat(client.awaitResult(refused).status()).isEqualTo(CommitStatus.REFUSED);
+    senderLeader.start();
+    scenario.cluster.waitUntilQuiescent();
+
+    assertThat(client.commit(Commit.of(2, "second", sender).withPredecessor()))
+        .isEqualTo(Result.ABORTED);
   }
 
   @Test

@@ -224,13 +224,16 @@ public final class CommitFrame {
     return previousDistance == 0 ? 0 : header.sequence - previousDistance;
   }
 
-  /** Returns the predecessor's submit time for the PREPARE of {@code partitionId}, or 0. */
-  long getPreviousSubmitMicros(int partitionId) {
+  /** Returns whether the PREPARE of {@code partitionId} has the predecessor's time and digest. */
+  boolean checksPredecessor(int partitionId) {
     return previousDistance != 0
-            && partitionId == coordinator
-            && cluster.getFormatLevel() >= FormatLevel.RELEASE_0_3_1
-        ? previousSubmitMicros
-        : 0;
+        && partitionId == coordinator
+        && cluster.getFormatLevel() >= FormatLevel.RELEASE_0_3_1;
+  }
+
+  /** Returns the predecessor's submit time, or 0 if the client has not sent it. */
+  long getPreviousSubmitMicros() {
+    return previousSubmitMicros;
   }
 
   long getWatermark() {

@@ -26,8 +26,8 @@ public final class CommitProtocol {
   /**
    * To a partition: {@code reply_loop:u8 token_version seen_timestamp:i64 prepare:bytes payload}.
    * With {@link #REFUSAL_FLAG} in {@code reply_loop}, {@code refusal:error} follows that byte. With
-   * {@link #PREVIOUS_SUBMIT_FLAG}, which needs format level 2, {@code previous_submit:i64} precedes
-   * {@code token_version}.
+   * {@link #PREDECESSOR_FLAG}, which needs format level 2, {@code previous_submit:i64
+   * previous_digest:i32} precede {@code token_version}. Each is 0 if unknown.
    */
   public static final MessageType<PrepareView> PREPARE =
       MessageType.ofView(
@@ -60,7 +60,7 @@ public final class CommitProtocol {
           (isFull, output) -> output.writeBoolean(isFull));
 
   private static final int REFUSAL_FLAG = 0x80;
-  private static final int PREVIOUS_SUBMIT_FLAG = 0x40;
+  private static final int PREDECESSOR_FLAG = 0x40;
 
   private CommitProtocol() {}
 
@@ -70,15 +70,17 @@ public final class CommitProtocol {
       int replyLoopIndex,
       @Nullable ErrorDetail refusal,
       long previousSubmitMicros,
+      int previousDigest,
       long tokenVersion) {
-    int firstByte = replyLoopIndex | (previousSubmitMicros == 0 ? 0 : PREVIOUS_SUBMIT_FLAG);
+    boolean hasPredecessorFields = previousSubmitMicros != 0 || previousDigest != 0;
+    int firstByte = replyLoopIndex | (hasPredecessorFields ? PREDECESSOR_FLAG : 0);
     if (refusal == null) {
       output.writeByte(firstByte);
     } else {
       refusal.write(output.writeByte(firstByte | REFUSAL_FLAG));
     }
-    if (previousSubmitMicros != 0) {
-      output.writeLong(previousSubmitMicros);
+    if (hasPredecessorFields) {
+      output.writeLong(previousSubmitMicros).writeInt(previousDigest);
     }
     Wire.writeVarint(output, tokenVersion);
   }
@@ -125,14 +127,16 @@ public final class CommitProtocol {
     private PrepareView read(ByteBuf input) {
       int firstByte = input.readUnsignedByte();
       replyLoopIndex =
-          MessageTargets.checkLoopIndex(firstByte & ~(REFUSAL_FLAG | PREVIOUS_SUBMIT_FLAG));
+          MessageTargets.checkLoopIndex(firstByte & ~(REFUSAL_FLAG | PREDECESSOR_FLAG));
       refusal = (firstByte & REFUSAL_FLAG) == 0 ? null : ErrorDetail.read(input);
-      long previousSubmitMicros = (firstByte & PREVIOUS_SUBMIT_FLAG) == 0 ? 0 : input.readLong();
+      long previousSubmitMicros = (firstByte & PREDECESSOR_FLAG) == 0 ? 0 : input.readLong();
+      int previousDigest = (firstByte & PREDECESSOR_FLAG) == 0 ? 0 : input.readInt();
       tokenVersion = Wire.readVarint(input);
       seenTimestamp = input.readLong();
       ArrayReader reader = new ArrayReader(Wire.readBytes(input), 0);
       prepare = new Prepare(reader);
       prepare.previousSubmitMicros = previousSubmitMicros;
+      prepare.previousDigest = previousDigest;
       payload = input;
       long recordBytes = 0;
       for (int i = 0; i < prepare.writeCount; i++) {
@@ -149,7 +153,12 @@ public final class CommitProtocol {
 
     private void write(ByteBuf output) {
       writePrepareStart(
-          output, replyLoopIndex, refusal, getPrepare().previousSubmitMicros, tokenVersion);
+          output,
+          replyLoopIndex,
+          refusal,
+          getPrepare().previousSubmitMicros,
+          getPrepare().previousDigest,
+          tokenVersion);
       output.writeLong(seenTimestamp);
       Wire.writeBytes(output, getPrepare().getEncoded());
       output.writeBytes(payload);

@@ -26,8 +26,9 @@ public final class Prepare extends PrepareHeader {
   private final int writesIndex;
   private final transient int firstNameHash;
 
-  /** The predecessor's submit time, or 0 if unknown. It is in the message, and is not logged. */
+  // The predecessor's values, or 0 if unknown. They are in the message, and are not logged.
   transient long previousSubmitMicros;
+  transient int previousDigest;
 
   /** Reads all of {@code input}'s array up to the first write. The array must never change. */
   public Prepare(ArrayReader input) {
@@ -75,8 +76,9 @@ public final class Prepare extends PrepareHeader {
    * Returns whether the known transaction with the predecessor's id is another one, as after the
    * client's machine was cloned.
    */
-  public boolean hasOtherPredecessor(long knownSubmitMicros) {
-    return previousSubmitMicros != 0 && previousSubmitMicros != knownSubmitMicros;
+  public boolean hasOtherPredecessor(long knownSubmitMicros, int knownDigest) {
+    return (previousSubmitMicros != 0 && previousSubmitMicros != knownSubmitMicros)
+        || (previousDigest != 0 && !matchesDigest(previousDigest, knownDigest));
   }
 
   /** Returns the number of streams in the whole transaction, or 0 for a participant. */

@@ -266,7 +266,7 @@ final class Admission {
       ClientTable clients = overlay.state.getClients();
       TransactionResult result = clients.findResult(previousId);
       if (result != null) {
-        return !prepare.hasOtherPredecessor(result.submitMicros())
+        return !prepare.hasOtherPredecessor(result.submitMicros(), result.vote().contentDigest())
             && (result.vote().value() != Vote.ABORT || survivesAbort(result.vote().reason()));
       } else if (!expectsResends || clients.isObsolete(previousId, Long.MAX_VALUE)) {
         return false;
@@ -450,7 +450,9 @@ final class Admission {
     Attempt predecessor = candidate.predecessor;
     if (predecessor != null
         && ((predecessor.isAborted() && !survivesAbort(predecessor.abortReason))
-            || attempt.getPrepare().hasOtherPredecessor(predecessor.submitMicros))) {
+            || attempt
+                .getPrepare()
+                .hasOtherPredecessor(predecessor.submitMicros, predecessor.contentDigest))) {
       return PREDECESSOR_ABORTED;
     }
     if (overlay.state.getClients().isObsolete(attempt, attempt.submitMicros)) {
