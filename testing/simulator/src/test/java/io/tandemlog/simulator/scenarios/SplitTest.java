@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients and operators see of a split. */
 class SplitTest {
@@ -56,6 +58,29 @@ class SplitTest {
     assertThat(delivered.values()).containsOnly(expected);
 
     assertThat(split.scenario.getCount("split.drain_timed_out")).isZero();
+  }
+
+  /** A drain needs several replication rounds, of this partition and of its peers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitFinishesUnderLoadAlthoughSyncsAreSlow(boolean isOnlyPeerSlow) {
+    Scenario scenario = Scenario.startUnreplicated(3, 3);
+    SimulatedCluster cluster = scenario.cluster;
+    List<String> senders = ExchangeLoad.findStreams(scenario, "sender", 50, cluster.getNode(0));
+    List<String> inboxes = ExchangeLoad.findStreams(scenario, "inbox", 50, cluster.getNode(1));
+    int partitionId = cluster.getPartitionId(senders.getFirst());
+    TandemClient client = scenario.connectClient();
+    ExchangeLoad load = new ExchangeLoad(scenario, client, senders, inboxes).setRate(20);
+    for (SimulatedNode node : cluster.getNodes().subList(isOnlyPeerSlow ? 1 : 0, 2)) {
+      node.getDisk().setExtraSyncDelayNanos(400 * MILLISECOND);
+    }
+    scenario.runFor(10 * SECOND);
+
+    cluster.waitFor(client.admin("split", "{\"partition\":" + partitionId + "}"));
+    scenario.runFor(20 * SECOND);
+
+    assertThat(cluster.getPartitions().containsId(partitionId)).isFalse();
+    load.drainExchanges();
   }
 
   @Test

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class SplitDrain {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** PREPARE, PUBLISH, RESULT and MARK each take one round, and can wait for an earlier one. */
+  private static final int ROUND_COUNT = 8;
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -49,7 +53,7 @@ final class SplitDrain {
     if (obstacle != null) {
       return obstacle;
     } else if (overlay.getNanos() - nextStartNanos < 0) {
-      return "another attempt, because its transactions did not finish within a second";
+      return "another attempt, because its transactions did not finish in time";
     }
     start();
     return "its transactions to finish";
@@ -60,9 +64,16 @@ final class SplitDrain {
     if (!admission.isDraining) {
       overlay.countEvent("split.drain_started");
       admission.isDraining = true;
-      deadlineNanos = overlay.getNanos() + TIMEOUT_NANOS;
+      deadlineNanos = overlay.getNanos() + computeTimeoutNanos();
       stepTimer.scheduleWithin(0);
     }
+  }
+
+  /** Only a transaction in doubt should end a drain, and not the usual latency of the others. */
+  private long computeTimeoutNanos() {
+    return TIMEOUT_NANOS
+        + ROUND_COUNT * overlay.entries.getMeanLatencyNanos()
+        + overlay.voteTimeout.computeNanos(overlay.getNanos());
   }
 
   private @Nullable String findObstacle() {
