@@ -25,6 +25,9 @@ This review is model-labelled, and its author did not write the argument. The at
 The argument stands, in a more exact form: the order needs a bounded clock error, or a quorum that every two commits share. Both are possible, and each gives up a
 promise: that safety does not depend on clocks, or that a commit needs only its own partitions. P3 promises neither this order nor anything that depends on it.
 
+A second review checked it against the code of 0.3.1. `LeaderClock` still takes a proposal only from its own clock, cluster time and the client's `seen_timestamp`, and a commit still sends messages only to its own partitions.
+Late proposals of released participants now add a second source of inversions, of at most 25 ms, which needs no leader change. The hold behind unlogged outcomes changes no timestamp. The argument stands.
+
 ## Decision
 
 The guarantees state the limit. `answers/unrelated_clients_keep_order.py` replaces both cases. With the same trigger, it checks what P3 does promise to two commands or two HTTP callers:

@@ -69,6 +69,7 @@ Twelve simulated nodes were offered 600 exchanges a second each for 24 s, and th
 A failure without congestion is detected as before. In 16 simulated runs under load, the worst commit was the same to the millisecond with both settings: 20 to 42 ms after a kill, and 451 to 573 ms after a pause.
 
 **During congestion a pause or a cut takes longer to detect,** by about twice the round trip. A cut-off node then refuses writes after up to 12 s instead of 2 s, which held only above 50 nodes before. With round trips of seconds, no timeout can tell the two apart sooner. A killed process is still detected at once.
+Those 12 s are a bound that no run has reached. Two of seven simulated nodes were cut off at steady round trips of 0, 0.1, 0.2, 0.5, 1, 2 and 4 s, once each, and refused writes after 0.4, 0.4, 0.5, 1.0, 1.5, 1.8 and 0.9 s.
 
 ## 100 real processes
 

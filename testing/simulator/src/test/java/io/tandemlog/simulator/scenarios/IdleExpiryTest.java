@@ -263,8 +263,8 @@ class IdleExpiryTest {
     assertThat(restored.cluster.waitFor(restored.connectClient().stat("job/1")))
         .isEqualTo(expected);
     assertThat(restored.readTexts("job/1")).containsExactly("new");
-    restored.checkpointNodes();
-    restored.runFor(15 * SECOND);
+    // A stream can expire once a checkpoint has stored it, which is 30 s after its change at most.
+    restored.runFor(34 * SECOND);
     assertThat(restored.readTexts("job/1")).isEmpty();
   }
 

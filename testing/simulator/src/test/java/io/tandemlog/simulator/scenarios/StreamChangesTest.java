@@ -420,12 +420,12 @@ class StreamChangesTest extends TwoPartitionFixture {
     cluster.waitFor(client.admin("retention", "{\"prefix\":\"receiver\",\"max_idle_s\":5}"));
     scenario.commit(client, appendToAll("first", receiver, idle).setCursor(receiver, "c", 1));
     scenario.runFor(4 * SECOND);
-    scenario.checkpointNodes();
     scenario.holdMessages(thirdLeader, participant);
     var commit =
         startCommit(
             client, appendToAll("second", receiver, thirdStream).expectCursor(receiver, "c", 1));
-    scenario.runFor(4 * SECOND);
+    // A stream can expire once a checkpoint has stored it, which is 30 s after its change at most.
+    scenario.runFor(34 * SECOND);
     assertThat(getState(idle).isUnused()).isTrue();
     scenario.network.heal();
 
