@@ -96,7 +96,7 @@ It was ended before the benchmark's check, and no node had logged an error. Whet
 
 ## What remains
 
-- **If all disks stall, partitions still hold elections.** Each node compares its own syncs with `disk-timeout`, and each election needs further syncs. That is the likely cause of the elections in the last two runs above. Comparing a stall with those of the peers, as for delays, was not built.
+- **If all disks stalled, partitions still held elections.** That is the likely cause of the elections in the last two runs above, and it was [fixed later](../bugs/membership/slow-disks-repeat-elections.md).
 
 - **A far higher overload still collapses.** With simulated nodes that carry about 25 exchanges a second, the first windows hold many seconds of work, and the rate falls to between 0 and 6.
   With slow loops there is no election any more, but each client leaves its silent gateway every few seconds and repeats all that it has in flight. With slow links, the clients' probes of refused transactions fill over half of each link.

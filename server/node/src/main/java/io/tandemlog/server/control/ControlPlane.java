@@ -36,6 +36,7 @@ import io.tandemlog.server.control.disk.DiskNotNeededException;
 import io.tandemlog.server.control.disk.DiskRollbackDetector;
 import io.tandemlog.server.control.disk.StoredMembership;
 import io.tandemlog.server.control.liveness.DelayMonitor;
+import io.tandemlog.server.control.liveness.DiskTimeout;
 import io.tandemlog.server.control.liveness.MinorityDetector;
 import io.tandemlog.server.control.liveness.NodeDelay;
 import io.tandemlog.server.control.liveness.PeerMonitor;
@@ -201,7 +202,9 @@ public final class ControlPlane {
             context, settings, views, sessions, metadata, rollbackDetector, this::onPeerSilent);
     minority = new MinorityDetector(context, probes);
 
-    progress = new ProgressMonitor(context, services, settings.diskTimeout());
+    progress =
+        new ProgressMonitor(
+            context, services, new DiskTimeout(context, metadata, peers, settings.diskTimeout()));
     delays = new DelayMonitor(context, peers, sessions, progress, services.cpuWaitShare());
     slowNodeDetector = new SlowNodeDetector(nodeId, this::findZone, this::isUp);
     probes.setDelayListener(slowNodeDetector::recordDelay);
@@ -570,7 +573,7 @@ public final class ControlPlane {
         isWorking,
         isStopping,
         services.storage().getLog().isNearlyFull(),
-        progress.isDiskStalled(),
+        progress.isDiskFaulty(),
         requester.getReadiness());
   }
 

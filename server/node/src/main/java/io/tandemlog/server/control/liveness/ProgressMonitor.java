@@ -3,7 +3,6 @@ package io.tandemlog.server.control.liveness;
 import io.tandemlog.server.control.context.ControlContext;
 import io.tandemlog.server.control.context.NodeServices;
 import io.tandemlog.storage.NodeStorage;
-import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,17 +13,20 @@ public final class ProgressMonitor {
   private final ControlContext context;
   private final NodeStorage storage;
   private final LoopMonitor loops;
+  private final DiskTimeout diskTimeout;
   private final long timeoutNanos;
   private boolean isLoopBlocked;
   private long waitNanos;
   private boolean isLogStalled;
   private boolean isDiskStalled;
+  private boolean isDiskFaulty;
 
-  public ProgressMonitor(ControlContext context, NodeServices services, Duration timeout) {
+  public ProgressMonitor(ControlContext context, NodeServices services, DiskTimeout diskTimeout) {
     this.context = context;
     storage = services.storage();
     loops = new LoopMonitor(services.loops());
-    timeoutNanos = timeout.toNanos();
+    this.diskTimeout = diskTimeout;
+    timeoutNanos = diskTimeout.getBaseTimeoutNanos();
   }
 
   /** Called every {@link PeerMonitor#INTERVAL_NANOS}. */
@@ -35,9 +37,12 @@ public final class ProgressMonitor {
     long syncDelayNanos = storage.getSyncDelayNanos(context.getNanos());
     waitNanos = Math.max(blockedNanos, loops.getWaitNanos()) + syncDelayNanos;
     isLoopBlocked = blockedNanos >= timeoutNanos;
-    isLogStalled = syncDelayNanos >= timeoutNanos;
-    isDiskStalled =
-        storage.getOperationDelayNanos(context.getNanos()) >= timeoutNanos || isLogStalled;
+    long diskDelayNanos =
+        Math.max(syncDelayNanos, storage.getOperationDelayNanos(context.getNanos()));
+    diskTimeout.publishDelay(diskDelayNanos);
+    isLogStalled = diskTimeout.isExceeded(syncDelayNanos);
+    isDiskFaulty = diskTimeout.isExceeded(diskDelayNanos);
+    isDiskStalled = diskDelayNanos >= timeoutNanos;
     if (isLoopBlocked != wasLoopBlocked) {
       LOGGER.warn(isLoopBlocked ? "An event loop is blocked" : "All event loops run again");
       context.counters().increment(isLoopBlocked ? "cluster.loop_blocked" : "cluster.loop_resumed");
@@ -60,6 +65,11 @@ public final class ProgressMonitor {
   /** Returns whether any read, write or sync hangs. */
   public boolean isDiskStalled() {
     return isDiskStalled;
+  }
+
+  /** Returns whether the disk is stalled, and other nodes could serve a group faster. */
+  public boolean isDiskFaulty() {
+    return isDiskFaulty;
   }
 
   /** Returns the wait for the slowest loop, plus that for a sync that has outlasted a tick. */

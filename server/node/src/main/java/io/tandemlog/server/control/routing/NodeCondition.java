@@ -6,8 +6,9 @@ import io.netty.buffer.ByteBuf;
  * What a node says of itself in a heartbeat.
  *
  * @param isWorking whether its replicas are open, its loops run and its log completes syncs
- * @param isDiskStalled whether any disk operation hangs. A working node then still counts in
- *     quorums, and leads only the groups that no other node can take.
+ * @param isDiskStalled whether any disk operation exceeds the timeout, which grows with the peers'
+ *     delays. A working node then still counts in quorums, and leads only the groups that no other
+ *     node can take.
  */
 public record NodeCondition(
     boolean isWorking,
