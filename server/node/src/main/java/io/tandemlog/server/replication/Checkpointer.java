@@ -43,14 +43,17 @@ final class Checkpointer {
   private final Collection<ReplicaGroup> groups;
   private final CheckpointRounds rounds;
 
-  /** By group id, the callbacks of the checkpoint in progress and of the later requests. */
-  private final Map<Integer, ArrayDeque<Runnable>> callbacksByGroupId = new HashMap<>();
+  /** By group id, the request in progress and the later ones. */
+  private final Map<Integer, ArrayDeque<Request>> requestsByGroupId = new HashMap<>();
 
   /** The captured checkpoints whose log records are durable, and that wait for a store job. */
   private final List<CapturedCheckpoint> readyCheckpoints = new ArrayList<>();
 
   private boolean isStoring;
   private boolean hasReportedChange;
+
+  /** {@code needsRaftState} is false if only the applied entries must be in the checkpoint. */
+  private record Request(boolean needsRaftState, Runnable onWritten) {}
 
   /**
    * @param writer runs on the store worker, and returns the failure of the state machine, if any
@@ -86,10 +89,22 @@ final class Checkpointer {
 
   /** Writes the group's state, if it changed, and then runs {@code onWritten}. */
   void checkpointGroup(ReplicaGroup group, Runnable onWritten) {
-    ArrayDeque<Runnable> callbacks =
-        callbacksByGroupId.computeIfAbsent(group.state.groupId, _ -> new ArrayDeque<>(2));
-    callbacks.add(onWritten);
-    if (callbacks.size() == 1) {
+    addRequest(group, new Request(/* needsRaftState= */ true, onWritten));
+  }
+
+  /**
+   * Writes the state machine's changes. A replica with an apply backlog skips the sync of the log,
+   * so it can apply faster than its leader if both wait for their checkpoints.
+   */
+  void checkpointAppliedEntries(ReplicaGroup group) {
+    addRequest(group, new Request(/* needsRaftState= */ false, () -> {}));
+  }
+
+  private void addRequest(ReplicaGroup group, Request request) {
+    ArrayDeque<Request> requests =
+        requestsByGroupId.computeIfAbsent(group.state.groupId, _ -> new ArrayDeque<>(2));
+    requests.add(request);
+    if (requests.size() == 1) {
       loop.execute(() -> captureGroup(group));
     }
   }
@@ -121,12 +136,16 @@ final class Checkpointer {
     }
   }
 
+  private ArrayDeque<Request> getRequests(ReplicaGroup group) {
+    return requireNonNull(requestsByGroupId.get(group.state.groupId));
+  }
+
   private void finishRequest(ReplicaGroup group) {
-    ArrayDeque<Runnable> callbacks = requireNonNull(callbacksByGroupId.get(group.state.groupId));
-    callbacks.getFirst().run();
-    callbacks.removeFirst();
-    if (callbacks.isEmpty()) {
-      callbacksByGroupId.remove(group.state.groupId);
+    ArrayDeque<Request> requests = getRequests(group);
+    requests.getFirst().onWritten.run();
+    requests.removeFirst();
+    if (requests.isEmpty()) {
+      requestsByGroupId.remove(group.state.groupId);
     } else {
       loop.execute(() -> captureGroup(group));
     }
@@ -143,7 +162,10 @@ final class Checkpointer {
     state.isDirty = false;
     StateMachine.Checkpoint machineCheckpoint =
         member == null ? null : member.replica.startCheckpoint();
-    GroupCheckpoint checkpoint = state.captureCheckpoint();
+    GroupCheckpoint advanced =
+        getRequests(group).getFirst().needsRaftState ? null : state.advanceLastCheckpoint();
+    GroupCheckpoint checkpoint = advanced != null ? advanced : state.captureCheckpoint();
+    state.isDirty |= advanced != null;
     EntryLocations applied =
         state.entries.locations.copyRange(state.checkpointIndex + 1, state.appliedIndex + 1);
     boolean hasStaleTables = state.hasStaleTables;
@@ -198,14 +220,20 @@ final class Checkpointer {
               }
             });
     // The store may become durable at any time, and must never refer to unsynced log records.
-    group.writer.runWhenDurable(
-        () -> {
-          readyCheckpoints.add(captured);
-          if (!isStoring) {
-            isStoring = true;
-            loop.deferWork(this::storeReadyCheckpoints);
-          }
-        });
+    if (advanced != null) {
+      counters.increment("replication.checkpoint_skipped_sync");
+      queueStoreJob(captured);
+    } else {
+      group.writer.runWhenDurable(() -> queueStoreJob(captured));
+    }
+  }
+
+  private void queueStoreJob(CapturedCheckpoint captured) {
+    readyCheckpoints.add(captured);
+    if (!isStoring) {
+      isStoring = true;
+      loop.deferWork(this::storeReadyCheckpoints);
+    }
   }
 
   private void storeReadyCheckpoints() {

@@ -258,7 +258,7 @@ final class LocalReplica implements Replica {
     if (!isCheckpointRequested && !member.isClosed()) {
       isCheckpointRequested = true;
       host.markDirty(state);
-      host.checkpointer.checkpointGroup(member.group, () -> {});
+      host.checkpointer.checkpointAppliedEntries(member.group);
     }
   }
 

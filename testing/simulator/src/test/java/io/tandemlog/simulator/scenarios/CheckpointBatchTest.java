@@ -18,7 +18,7 @@ class CheckpointBatchTest {
 
   @Test
   void followerWithASlowDiskKeepsUpInAllPartitions() {
-    Scenario scenario = new Scenario(1, createSettings());
+    Scenario scenario = new Scenario(1, createSettings(PARTITION_COUNT));
     SimulatedNode follower = scenario.cluster.getNode(0);
     TandemClient client = scenario.connectClient(scenario.cluster.getNode(1));
     follower.getDisk().setExtraSyncDelayNanos(10 * MILLISECOND);
@@ -38,8 +38,51 @@ class CheckpointBatchTest {
     scenario.cluster.waitUntilQuiescent();
   }
 
-  private static ClusterSettings createSettings() {
-    ClusterSettings settings = ClusterSettings.createDefault(3, PARTITION_COUNT).withLoopCount(1);
+  @Test
+  void followerWithAnApplyBacklogDoesNotWaitForItsSyncs() {
+    Scenario scenario = new Scenario(1, createSettings(1));
+    SimulatedNode leader = scenario.cluster.findLeader(0);
+    SimulatedNode follower = scenario.listOtherNodes(leader).getFirst();
+    TandemClient client = scenario.connectClient(leader);
+    follower.getDisk().setExtraSyncDelayNanos(100 * MILLISECOND);
+
+    appendRecords(scenario, client, 1500);
+
+    ReplicaStatus status = follower.getReplicaStatuses().getFirst();
+    assertThat(status.commitIndex() - status.appliedIndex()).isLessThan(100);
+  }
+
+  @Test
+  void checkpointWithoutASyncSurvivesAPowerLoss() {
+    Scenario scenario = new Scenario(1, createSettings(1));
+    SimulatedNode leader = scenario.cluster.findLeader(0);
+    SimulatedNode follower = scenario.listOtherNodes(leader).getFirst();
+    TandemClient client = scenario.connectClient(leader);
+    follower.getDisk().setExtraSyncDelayNanos(40 * MILLISECOND);
+
+    for (int round = 0; round < 6; round++) {
+      long skipCount = scenario.getCount("replication.checkpoint_skipped_sync");
+      appendRecords(scenario, client, 200 + round);
+      assertThat(scenario.getCount("replication.checkpoint_skipped_sync")).isGreaterThan(skipCount);
+      follower.getDisk().getStorage().getStore().flush();
+      follower.powerOff();
+      follower.start();
+      scenario.cluster.waitUntilReplicated();
+    }
+
+    // This compares the states of all replicas.
+    scenario.cluster.waitUntilQuiescent();
+  }
+
+  private static void appendRecords(Scenario scenario, TandemClient client, int recordCount) {
+    for (int i = 0; i < recordCount; i++) {
+      var _ = client.commit(appendToAll("text", "stream-" + i % 100).build());
+      scenario.runFor(5 * MILLISECOND);
+    }
+  }
+
+  private static ClusterSettings createSettings(int partitionCount) {
+    ClusterSettings settings = ClusterSettings.createDefault(3, partitionCount).withLoopCount(1);
     DataSettings data = settings.data();
     MemorySettings memory = data.memory();
     return settings.withData(
