@@ -9,12 +9,9 @@ No assertion about the loss, order or atomicity of records was loosened, but the
 | Test | Change | Verdict |
 |---|---|---|
 | `LogForkTest.forkWithinOneTerm…` | The holder commits a second round before it stops, and the other side commits six rounds instead of three. | **Weaker** than its first version, which is also new since 695038bc. That version fails in both cases: only 3 of 4 forked replicas are saved. A restarted holder has not published its last entry, so **a fork of only that entry is not saved**, although it was acknowledged. [The bug's entry](../bugs/recovery/split-hides-fork.md) names unpublished records as a limit, but the README does not, and no test shows it now. |
-| `ArchiveTest.backupHasArchivedRecords` | It forces a checkpoint before it waits. | Its subject is checked as before, but it no longer bounds the delay. The former version fails, because restored records are still local after 40 s. They wait for the partition's checkpoint, whose turn was early for low ids and now falls anywhere in its 30 s. That worst case is unchanged and documented, but **a small cluster expires and archives later than before**. |
-| `SlowNodeTest.cpuWaitAloneMovesWork…` | The utilization that must prevent shedding rose from 60% to 70%. Waits grew from 3 and 4 s to 6 s. | **Weaker**, by [design](../decisions/stable-shedding.md). The former version fails, because four of nine nodes now shed at 60%. The test no longer guards the reserve between 60% and 70%, and allows slower shedding. |
 | `SlowNodeDetectorTest.fullNodeShedsOnly…` | A node at 90% among 19 at 60% must now keep its work. Two rows are new. | Equally exact, but **the expectation is inverted**: a full node with 3.5 times the others' delay now stays. |
 | `CpuWaitMeterTest.shareIsTheHigher…` | A wait of 500 ms for 400 ms of work counts as 0 instead of 0.5. Two other rows have longer waits. | Equally exact, but **the expectation is inverted**. A competing process that takes up to two thirds of a thread's processor no longer counts as a wait, so only the node's delay can reveal it. |
 | `OutageContainmentTest.slowSuccessorsDoNotShrinkTheBacklog` | Nine rounds instead of eight must reach 100 commits. | Slightly weaker. The former version fails with 93. The change came with the predecessor's submit time, which makes each successor larger. The assertion about shrinking is unchanged. |
-| `PlannedRestartTest.onlyABusyClusterWaits…` | The killed node restarts after 1 s instead of at once. | Weaker. The former version fails, because a node that returns during the elections wins 4 partitions and keeps them while it warms up. Over ten seeds it failed once, and never at 695038bc, which is too few to show a regression. The new version passed all ten. The immediate restart now has no test. |
 
 ## Restored since
 
@@ -22,7 +19,9 @@ No assertion about the loss, order or atomicity of records was loosened, but the
 |---|---|---|
 | `OutageContainmentTest.backlogGrowsOnlyWhile…` | The assertion that a backlog stays small while its first commits are slow was deleted, and the backlog doubled. | The former version, unchanged. |
 | `BusyInboxTest.fastSenderStopsWaitingForResults` | It was replaced by `fastSenderWaitsForFewRoundTrips`, at 500 instead of 2,000/s. | It is back with its rate and assertions, and the replacement runs at both rates. Its first hold had come by luck, and vanished with [a change of timing](../bugs/recovery/offset-changes-after-recovery.md). An overdue coordinator now causes it, so the holds have 300 instead of 500 ms to end. |
-| `IdleExpiryTest.backupHasAnExpiry…`, `StreamChangesTest.streamDoesNotExpireUnder…` | They forced a checkpoint, and so did not bound the delay of an expiry. | They force none, and allow the documented 30 s plus 4 s. The former limits of 15 and 8 s held only for a partition whose turn came early, and are not restored. The transaction is in doubt for 34 instead of 4 s. |
+| `IdleExpiryTest.backupHasAnExpiry…`, `StreamChangesTest.streamDoesNotExpireUnder…`, `ArchiveTest.backupHasArchivedRecords` | They forced a checkpoint, and so did not bound the delay of an expiry or an upload. | They force none, and have their former waits. Their clusters have a checkpoint interval of 3 s, about the delay that their low partition ids had before. With the default of 30 s, a small cluster still expires and archives later than it did, within the documented limit. |
+| `SlowNodeTest.cpuWaitAloneMovesWork…` | The utilization that must prevent shedding rose from 60% to 70%. Waits grew from 3 and 4 s to 6 s. | It has its former waits. The utilization is 61%, the lowest at which [the rule](../decisions/stable-shedding.md) prevents shedding. |
+| `PlannedRestartTest.onlyABusyClusterWaits…` | The killed node restarts after 1 s instead of at once, because a node that returns during the elections wins 4 partitions and keeps them while it warms up. | A new test restarts it at once, and requires that no leadership is transferred to it during its warm-up. **It may still win elections.** Delaying the campaign of a restarted leader would move most leaderships twice after a restart of all nodes, and a real process needs longer to start than those elections take. |
 
 ## As strict as before, or stricter
 

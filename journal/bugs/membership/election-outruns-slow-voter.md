@@ -10,4 +10,4 @@ The probe had passed because the node was marked as slow only 6.7 s after its fa
 
 **Fix.** A member grants no pre-vote while one of its votes waits for a sync. If the election needs that member, no new term can start before its vote is sent. If it does not, the others decide without it. A backoff for every member would also work, but only up to its limit, and would delay elections after a split vote.
 
-**Test.** `ElectionTest.termWaitsForTheSyncOfAVoteThatItsElectionNeeds`. With the fix switched on at the stop, all partitions of the seed committed 2.9 s later.
+**Test.** `ElectionTest.termWaitsForTheSyncOfAVoteThatItsElectionNeeds`. Without the refusal it reaches terms 19 and 22 instead of 3. With the fix switched on at the stop, all partitions of the seed committed 2.9 s later.

@@ -13,4 +13,6 @@ The simulated operator found this in seed 2048 of `bin/simulate --rollouts`. It 
 
 **Tests.** Without the fixes, `ApplyBacklogTest` has commits of 4.1 s and 3.4 s, against limits of 1 s and 2 s. With them switched on at the stop, all partitions of the seed committed 0.3 s later.
 
+A later check removed each fix again. The second test then had a commit of 6.0 s, but **the first one passed**, because the backlog took under a second by then. It now also requires that the voter without a backlog leads, and fails in both cases without the handover.
+
 **What remains.** A partition whose quorum needs such a follower commits only as fast as that follower applies.

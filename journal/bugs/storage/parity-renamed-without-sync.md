@@ -6,6 +6,6 @@ Real power losses showed it: `StoreParity` logged an `EOFException` on 49 of 49 
 
 **Fix.** The content is synced before the rename. A lost rename only leaves the old file, or none.
 
-**Test.** None: the tests have no file system that drops unsynced writes under RocksDB's directory. The power losses were not repeated.
+**Test.** `ParityFileTest` records the JVM's file events, and requires a sync of the temporary file after its last write. It fails without the sync. The power losses were not repeated.
 
 **Cost.** One sync for each table and each change of the MANIFEST, on a background thread.

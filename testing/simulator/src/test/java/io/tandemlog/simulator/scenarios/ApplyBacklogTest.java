@@ -32,7 +32,9 @@ class ApplyBacklogTest {
 
     leader.kill();
 
-    assertThat(measureMaxLatencyNanos(client, 1)).isLessThan(SECOND);
+    long latencyNanos = measureMaxLatencyNanos(client, 1);
+    assertThat(scenario.cluster.findLeader(0)).isEqualTo(followers.get(1 - slowIndex));
+    assertThat(latencyNanos).isLessThan(SECOND);
   }
 
   @Test

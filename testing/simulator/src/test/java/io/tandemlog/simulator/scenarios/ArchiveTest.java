@@ -240,7 +240,8 @@ class ArchiveTest extends ArchiveFixture {
     BackupCreation.Result backup =
         cluster.waitFor(new SteppedOperator(scenario, false).operator.createBackup());
     listRecordObjects().forEach(store::deleteObject);
-    Scenario restored = SteppedOperator.startEmptyCluster(scenario);
+    Scenario restored =
+        SteppedOperator.startEmptyCluster(scenario, Scenario::shortenCheckpointInterval);
     if (!hasArchive) {
       restored.cluster.getNodes().forEach(node -> node.getHost().setArchive(null));
       restored.cluster.getNodes().forEach(restored::restartNode);
@@ -250,7 +251,6 @@ class ArchiveTest extends ArchiveFixture {
     var restore = steps.operator.restoreBackup(backup.manifest().getNumber());
     steps.runUntil(
         (_, request) -> request.getSetRestoreStage() == RestoreStage.RESTORE_STAGE_FINISHED);
-    restored.checkpointNodes();
     restored.runFor(40 * SECOND);
     assertThat(new ArchiveContents(restored.cluster).getLocalRecordCount() == 0)
         .isEqualTo(hasArchive);

@@ -258,13 +258,15 @@ class IdleExpiryTest {
     StreamState expected = getState("job/1");
     BackupCreation.Result result = steps.runToEnd(backup);
 
-    Scenario restored = SteppedOperator.restoreIntoNewCluster(scenario, result);
+    Scenario restored =
+        SteppedOperator.startEmptyCluster(scenario, Scenario::shortenCheckpointInterval);
+    restored.cluster.waitFor(
+        new SteppedOperator(restored, false).operator.restoreBackup(result.manifest().getNumber()));
 
     assertThat(restored.cluster.waitFor(restored.connectClient().stat("job/1")))
         .isEqualTo(expected);
     assertThat(restored.readTexts("job/1")).containsExactly("new");
-    // A stream can expire once a checkpoint has stored it, which is 30 s after its change at most.
-    restored.runFor(34 * SECOND);
+    restored.runFor(15 * SECOND);
     assertThat(restored.readTexts("job/1")).isEmpty();
   }
 

@@ -90,6 +90,25 @@ class PlannedRestartTest {
     assertThat(countLeaderships(node)).isEqualTo(8);
   }
 
+  /** A node that returns during the elections can win them, but no leader hands over to it. */
+  @Test
+  void nodeThatRestartsAtOnceGetsNoTransferDuringItsWarmUp() {
+    nodes.forEach(node -> node.getHost().setLoopUtilization(0.2));
+    scenario.runFor(3 * SECOND);
+    long transferCount = scenario.getCount("cluster.leader_transfer_started");
+    SimulatedNode node = nodes.get(0);
+    scenario.restartNode(node);
+    node.getNode().setWarmingUp(true);
+    scenario.runFor(10 * SECOND);
+    assertThat(countLeaderships(node)).isLessThan(8);
+    assertThat(scenario.getCount("cluster.leader_transfer_started")).isEqualTo(transferCount);
+
+    node.getNode().setWarmingUp(false);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(countLeaderships(node)).isEqualTo(8);
+  }
+
   @Test
   void addedNodeJoinsAfterItsWarmUp() {
     SimulatedNode node = scenario.cluster.addNode();

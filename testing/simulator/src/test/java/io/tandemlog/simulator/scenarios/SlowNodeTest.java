@@ -332,7 +332,8 @@ class SlowNodeTest {
     nodes.get(1).getHost().setCpuWaitShare(0.6);
     scenario.runFor(2 * SECOND);
     nodes.get(1).getHost().setCpuWaitShare(0.3);
-    setUtilization(0.7);
+    // With a quarter of a node's load on top, the others would be just above their limit of 75%.
+    setUtilization(0.61);
     scenario.runFor(3 * SECOND);
     for (int index = 0; index < 8; index += 2) {
       nodes.get(index).getHost().setCpuWaitShare(0.6);
@@ -342,13 +343,41 @@ class SlowNodeTest {
 
     nodes.forEach(node -> node.getHost().setCpuWaitShare(0.3));
     setUtilization(0.3);
-    scenario.runFor(6 * SECOND);
+    scenario.runFor(3 * SECOND);
     for (int index = 0; index < 8; index += 2) {
       nodes.get(index).getHost().setCpuWaitShare(0.6);
-      scenario.runFor(6 * SECOND);
+      scenario.runFor(4 * SECOND);
     }
 
     assertThat(scenario.getCount(SLOW_COUNTER)).as("the limit grows with each node").isEqualTo(3);
+  }
+
+  /** A documented limit: until the median rises, the first queue looks like a faulty link. */
+  @Test
+  void onlyTheNodeWhoseLinkSaturatesFirstShedsItsWorkAndItReturns() {
+    startCluster(6, 0);
+    SimulatedNode first = nodes.get(1);
+    setSlow(first, Cause.LINK, true);
+    load.runUntil(() -> countLeaderships(first) == 0, 4 * SECOND);
+    nodes.forEach(node -> setSlow(node, Cause.LINK, true));
+
+    load.runUntil(() -> countLeaderships(first) > 0, 10 * SECOND);
+
+    assertThat(scenario.getCount(SLOW_COUNTER)).isOne();
+  }
+
+  /** A documented limit: the delays of a congestion vary too much to show a fault. */
+  @Test
+  void slowNodeKeepsItsWorkForAtMost30SecondsAfterACongestion() {
+    startCluster(3, 0);
+    nodes.forEach(node -> setSlow(node, Cause.LINK, true));
+    load.runFor(10 * SECOND);
+    SimulatedNode slow = nodes.get(1);
+    scenario.listOtherNodes(slow).forEach(node -> setSlow(node, Cause.LINK, false));
+    load.runFor(10 * SECOND);
+    assertNothingMoved();
+
+    load.runUntil(() -> countLeaderships(slow) == 0, 24 * SECOND);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 
 /** A {@link BackupOperator} whose requests a test can hold back. */
 final class SteppedOperator {
@@ -50,9 +51,13 @@ final class SteppedOperator {
 
   /** Starts an empty cluster of another size beside that of {@code source}. */
   static Scenario startEmptyCluster(Scenario source) {
+    return startEmptyCluster(source, UnaryOperator.identity());
+  }
+
+  static Scenario startEmptyCluster(Scenario source, UnaryOperator<ClusterSettings> change) {
     return new Scenario(
         source.cluster.startOtherCluster(
-            "new" + source.getNanos(), ClusterSettings.createDefault(5, 7)));
+            "new" + source.getNanos(), change.apply(ClusterSettings.createDefault(5, 7))));
   }
 
   static Scenario restoreIntoNewCluster(Scenario source, BackupCreation.Result backup) {

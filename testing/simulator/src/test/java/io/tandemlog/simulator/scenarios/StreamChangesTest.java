@@ -41,6 +41,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StreamChangesTest extends TwoPartitionFixture {
   private static final Map<String, String> METADATA = Map.of("type", "text/plain", "owner", "é");
 
+  @Override
+  ClusterSettings createSettings() {
+    return Scenario.shortenCheckpointInterval(super.createSettings());
+  }
+
   @Test
   void closeEndsFollowsAfterTheLastRecordAndRefusesAppends() {
     FollowEvents live = followStream(otherClient, receiver, Position.earliest());
@@ -424,8 +429,7 @@ class StreamChangesTest extends TwoPartitionFixture {
     var commit =
         startCommit(
             client, appendToAll("second", receiver, thirdStream).expectCursor(receiver, "c", 1));
-    // A stream can expire once a checkpoint has stored it, which is 30 s after its change at most.
-    scenario.runFor(34 * SECOND);
+    scenario.runFor(4 * SECOND);
     assertThat(getState(idle).isUnused()).isTrue();
     scenario.network.heal();
 

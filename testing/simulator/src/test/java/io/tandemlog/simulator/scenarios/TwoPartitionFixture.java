@@ -8,13 +8,14 @@ import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.concurrent.CompletableFuture;
 
 /** A sender and a receiver on separate nodes, with a third leader and a gateway beside them. */
 class TwoPartitionFixture {
-  final Scenario scenario = Scenario.startUnreplicated(4, 4);
+  final Scenario scenario = Scenario.startUnreplicated(createSettings());
   final SimulatedCluster cluster = scenario.cluster;
   final SimulatedNode coordinator = cluster.getNode(0);
   final SimulatedNode participant = cluster.getNode(1);
@@ -34,6 +35,11 @@ class TwoPartitionFixture {
             .toArray(String[]::new);
     scenario.commit(otherClient, appendToAll("", streams));
     scenario.runFor(SECOND);
+  }
+
+  /** Runs before the fields of a subclass are set. */
+  ClusterSettings createSettings() {
+    return ClusterSettings.createDefault(4, 4);
   }
 
   long getAbortCount() {
