@@ -14,9 +14,15 @@ public final class SenderRun {
   /** Bounds the backlog, and so the time to drain it, if the cluster is slower than the rate. */
   private static final int MAX_UNFINISHED_COUNT = 4000;
 
+  /** Bounds the wait for the first success, and for the last result. */
+  private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private final List<String> servers;
   private final int offeredPerSecond;
-  private final long startNanos = System.nanoTime();
+
+  /** The time of the first success, so that a scenario's setup takes none of the measured time. */
+  private final AtomicLong startNanos = new AtomicLong(System.nanoTime() + TIMEOUT_NANOS);
+
   private final long warmupNanos;
   private final long durationNanos;
   private final AtomicLong measuredCount = new AtomicLong();
@@ -34,8 +40,8 @@ public final class SenderRun {
     durationNanos = duration.toNanos();
   }
 
-  public long getSuccessesPerSecond() {
-    return Math.round(measuredCount.get() * 1e9 / durationNanos);
+  public double getSuccessesPerSecond() {
+    return measuredCount.get() * 1e9 / durationNanos;
   }
 
   public @Nullable String getViolation() {
@@ -52,7 +58,9 @@ public final class SenderRun {
 
   /** Counts a success, and returns true, unless it is outside the measured period. */
   boolean countSuccess() {
-    boolean isMeasured = getElapsedNanos() >= warmupNanos && isRunning();
+    long nowNanos = System.nanoTime();
+    long elapsedNanos = nowNanos - startNanos.accumulateAndGet(nowNanos, Math::min);
+    boolean isMeasured = elapsedNanos >= warmupNanos && elapsedNanos < warmupNanos + durationNanos;
     if (isMeasured) {
       measuredCount.incrementAndGet();
     }
@@ -74,19 +82,21 @@ public final class SenderRun {
       throws InterruptedException {
     long submittedCount = 0;
     long offeredCount = 0;
+    long offerStartNanos = System.nanoTime();
     while (isRunning()) {
+      double dueCount = (System.nanoTime() - offerStartNanos) / 1e9 * offeredPerSecond;
       // An operation that finds the backlog full is dropped, so the warmup leaves no debt.
-      for (; offeredCount < getElapsedNanos() / 1e9 * offeredPerSecond; offeredCount++) {
+      for (; offeredCount < dueCount; offeredCount++) {
         if (submittedCount - finishedCount.getAsLong() < MAX_UNFINISHED_COUNT) {
           submitter.submitOperation(submittedCount++);
         }
       }
       Thread.sleep(1);
     }
-    long drainEndNanos = getElapsedNanos() + TimeUnit.MINUTES.toNanos(2);
+    long drainEndNanos = System.nanoTime() + TIMEOUT_NANOS;
     while (finishedCount.getAsLong() < submittedCount
         && violation.get() == null
-        && getElapsedNanos() < drainEndNanos) {
+        && System.nanoTime() < drainEndNanos) {
       Thread.sleep(1);
     }
     checkEqual("the count of finished operations", finishedCount.getAsLong(), submittedCount);
@@ -94,6 +104,6 @@ public final class SenderRun {
   }
 
   private long getElapsedNanos() {
-    return System.nanoTime() - startNanos;
+    return System.nanoTime() - startNanos.get();
   }
 }

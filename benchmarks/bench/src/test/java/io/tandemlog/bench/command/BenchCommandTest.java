@@ -64,7 +64,7 @@ class BenchCommandTest {
         CommandResult.runCommand(command.split(" ", -1)).assertExitCode(0).parseJson();
 
     assertThat(report.get("violation").isNull()).isTrue();
-    assertThat(report.get("committed_per_s").asLong()).isPositive();
+    assertThat(report.get("committed_per_s").asDouble()).isPositive();
   }
 
   @Test
