@@ -315,6 +315,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>testing/faults/*/*.java</include>
+              <include>clients/scenarios/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>1.36.1</version>

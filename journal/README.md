@@ -217,6 +217,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [`append` copies its data, and checks its text](decisions/append-copies-its-data.md) | Current |
 | [Compression](decisions/compression.md) | Current |
 | [Python client: the same guarantees on one slow thread](decisions/python-client.md) | Current |
+| [One set of scenarios for three clients](decisions/shared-client-scenarios.md) | Current |
 | [Python: forks, other threads, and functions that require a coroutine](decisions/python-misuse.md) | Current |
 | [The TypeScript client speaks the binary protocol](decisions/typescript-client.md) | Current |
 | [HTTP: a bridge, not a second gateway](decisions/http.md) | Current |

@@ -26,13 +26,13 @@ def run_tandem(*arguments: object, **environment: str) -> str:
 
 def find_base_port(node_count: int) -> int:
     """Returns free ports below the ephemeral range, so that a restarted node finds its own free."""
-    for base_port in random.sample(range(18_000, 19_000 - node_count), 100):
+    for base_port in random.sample(range(14_000, 15_000 - node_count), 100):
         with contextlib.ExitStack() as sockets, contextlib.suppress(OSError):
             for port in range(base_port, base_port + node_count):
                 for distance in (0, _HTTP_PORT_DISTANCE):
                     sockets.enter_context(socket.socket()).bind(("127.0.0.1", port + distance))
             return base_port
-    raise OSError(f"found no {node_count} consecutive free ports from 18000 to 19000")
+    raise OSError(f"found no {node_count} consecutive free ports from 14000 to 15000")
 
 
 class LocalCluster:

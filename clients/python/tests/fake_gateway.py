@@ -101,6 +101,7 @@ class FakeCluster:
         self.client_id_salt = b""
         self.commit_window_bytes = 8 << 20
         self.clock_offset_micros = 0
+        self.hello_count = 0
         self.credit_frame_count = 0
         self.sent_record_count = 0
         self._servers: list[asyncio.Server] = []
@@ -249,6 +250,7 @@ class FakeGateway(asyncio.Protocol):
     def _on_hello(self, reader: Reader) -> None:
         reader.index = 16
         cluster = self.cluster
+        cluster.hello_count += 1
         if reader.read_string() != cluster.credential:
             self.send_frame(wire.CONNECTION_ERROR, encode_error(ErrorCode.UNAUTHENTICATED))
             return

@@ -120,16 +120,6 @@ async def test_closes_when_its_token_is_revoked(cluster, client):
     await assert_error(anext(follow), ErrorCode.UNAUTHENTICATED)
 
 
-@pytest.mark.parametrize("is_delete", [False, True])
-async def test_writes_carry_the_timestamp_that_preceded_an_answer(cluster, client, is_delete):
-    cluster.gateway.send_frame(wire.TIMESTAMP, wire.INT64.pack(9000))
-    await client.stat("a")
-    call = asyncio.create_task(client.delete("a") if is_delete else client.trim("a", 1))
-    await cluster.requests.get()
-    call.cancel()
-    assert cluster.last_request_body.endswith(wire.INT64.pack(9000))
-
-
 async def test_reports_an_unanswered_trim_as_unknown(create_client):
     client = await create_client(request_timeout=0.2)
     await assert_error(client.trim("a", 1), ErrorCode.TIMEOUT, False)
@@ -147,16 +137,6 @@ def test_sends_a_plaintext_credential_only_to_loopback():
 async def test_rejects_invalid_servers(servers):
     with pytest.raises(ValueError, match="HOST:PORT"):
         Client(servers)
-
-
-async def test_keeps_members_that_its_gateway_does_not_reach(cluster, client):
-    await cluster.add_node()
-    first, second = cluster.addresses
-    for members, is_complete in [([first, second], b"\x01"), ([first], b"\x00")]:
-        body = encode_addresses([first]) + encode_addresses(members) + is_complete
-        cluster.gateway.send_frame(wire.ADDRESSES, body)
-    cluster.gateway.send_frame(wire.GOAWAY, b"\x00" + encode_addresses([first]))
-    await wait_until(lambda: client.gateway_address == second, timeout=10)
 
 
 async def test_gets_past_a_silent_address_of_a_name(cluster, monkeypatch):

@@ -34,25 +34,6 @@ async def test_reports_each_event_once_across_reconnects(cluster, client):
     assert [event.error.code async for event in events] == [ErrorCode.STREAM_DELETED]
 
 
-async def test_keeps_the_resolved_offset_of_a_tail_follow(cluster, client):
-    cluster.append_records("a", 5)
-    follow = client.follow("a", Position.tail())
-    await follow.wait_opened()
-    assert not cluster.gateway.find_follow("a").is_resumed
-    cluster.gateway.transport.abort()
-    cluster.append_records("a", 2)
-    assert await take_offsets(follow, 2) == [5, 6]
-    assert cluster.gateway.find_follow("a").is_resumed
-
-
-async def test_reopens_after_a_retryable_end(cluster, client):
-    follow = client.follow("a")
-    await follow.wait_opened()
-    cluster.gateway.end_follow(cluster.gateway.find_follow("a"), ErrorCode.UNAVAILABLE)
-    cluster.append_records("a", 2)
-    assert await take_offsets(follow, 2) == [0, 1]
-
-
 async def test_reopens_at_once_when_its_position_must_be_checked(cluster, client, caplog):
     follow = client.follow("a")
     await follow.wait_opened()
@@ -212,12 +193,6 @@ async def test_reads_exactly_the_snapshot_through_a_reconnect(cluster, create_cl
     expected = [(stream, offset) for stream in "abcdefgh" for offset in range(10, 100)]
     assert [(record.stream, record.offset) for record in records] == expected
     await wait_until(lambda: not cluster.gateway.follows)
-
-
-async def test_a_read_fetches_no_more_than_its_limit(cluster, client):
-    cluster.append_records("a", 1000)
-    assert len([record async for record in client.read("a", limit_per_stream=300)]) == 300
-    assert cluster.sent_record_count == 300
 
 
 async def test_fails_a_read_of_a_trimmed_offset_or_from_a_lost_cluster(cluster, create_client):

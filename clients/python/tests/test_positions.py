@@ -50,16 +50,6 @@ async def test_read_opens_its_follows_in_the_history_of_its_snapshot(cluster, cl
     assert cluster.gateway.find_follow("b").history == History(77, cluster.branch, end_offset=2)
 
 
-async def test_follow_past_the_tail_names_no_record_and_no_ordinal(cluster, client):
-    cluster.records_per_timestamp = 3
-    with client.follow("a", 1) as follow:
-        await follow.wait_opened()
-        assert (await reopen_follow(cluster, "a")).history == History(77, cluster.branch)
-        cluster.append_records("a", 5)
-        records = [await anext(follow) for _ in range(4)]
-    assert [record.next_position.history.ordinal for record in records] == [0, 0, 1, 2]
-
-
 @pytest.mark.parametrize(("start", "taken_count"), [(0, 1), (0, 2), (2, 0)])
 async def test_reopened_follow_names_its_last_record(cluster, client, start, taken_count):
     cluster.append_records("a", 2)

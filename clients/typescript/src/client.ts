@@ -189,7 +189,9 @@ export class Client {
     const gateway = client.#gateway;
     const timer = setTimeout(
       () =>
-        gateway.close(createTimeoutError("connect", client.#timeoutMs, gateway.lastError, true)),
+        gateway.close(
+          createTimeoutError(`connect to ${addresses}`, client.#timeoutMs, gateway.lastError, true),
+        ),
       client.#timeoutMs,
     );
     await new Promise<void>((resolve, reject) => {

@@ -16,7 +16,7 @@ let cluster: LocalCluster;
 let page: ChromiumPage;
 before(async () => {
   page = await ChromiumPage.startServer();
-  cluster = await LocalCluster.start(3, 18_000, ["--", "--http-allowed-origins", page.origin]);
+  cluster = await LocalCluster.start(3, 14_000, ["--", "--http-allowed-origins", page.origin]);
 });
 after(() => Promise.all([page.close(), cluster.stop()]));
 

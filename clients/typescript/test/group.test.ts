@@ -18,7 +18,7 @@ import { createRange, takeRecords, takeTexts } from "./records.js";
 let cluster: LocalCluster;
 let client: Client;
 before(async () => {
-  cluster = await LocalCluster.start(1, 18_300);
+  cluster = await LocalCluster.start(1, 14_300);
   client = await connect(cluster.addresses);
 });
 after(() => client.close().then(() => cluster.stop()));

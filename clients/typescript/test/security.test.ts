@@ -14,7 +14,7 @@ test("a token works within its scope and its quota until it is revoked", async (
   const directory = mkdtempSync(join(tmpdir(), "tandem-"));
   const secretFile = join(directory, "secret");
   writeFileSync(secretFile, randomBytes(32).toString("hex"), { mode: 0o600 });
-  const cluster = await LocalCluster.start(1, 18_600, ["--tls", "--secret-file", secretFile]);
+  const cluster = await LocalCluster.start(1, 14_600, ["--tls", "--secret-file", secretFile]);
   context.after(() => cluster.stop().then(() => rmSync(directory, { recursive: true })));
   const caFile = join(cluster.directory, "tls/ca.pem");
   const options = [

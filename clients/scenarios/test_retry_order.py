@@ -1,13 +1,14 @@
-"""The scenario of the Java client's ClientRetryOrderTest: a coordinator with random faults."""
+"""A sender's order against a coordinator with seeded faults."""
 
 import asyncio
 import random
 from collections import defaultdict
 
 import pytest
+from remote_client import Transaction
 
 from fake_gateway import ReceivedCommit, encode_error
-from tandemlog import ErrorCode, TandemError, Transaction
+from tandemlog import ErrorCode, TandemError
 from tandemlog._commits import ABORTED, REFUSED, RESEND
 
 
@@ -18,7 +19,7 @@ class FaultyCoordinator:
         self.logs: dict[str, list[str]] = defaultdict(list)
         self._random = random.Random(seed)
         # The offset of each decided sequence, or None if it aborted.
-        self._decisions: dict[int, int | None] = {}
+        self.decisions: dict[int, int | None] = {}
         self._watermark = 0
 
     def on_commit(self, commit: ReceivedCommit) -> None:
@@ -37,14 +38,14 @@ class FaultyCoordinator:
 
     def _decide(self, commit: ReceivedCommit) -> None:
         self._watermark = max(self._watermark, commit.watermark)
-        if commit.sequence not in self._decisions:
-            is_chained = not commit.previous or self._decisions.get(commit.previous) is not None
+        if commit.sequence not in self.decisions:
+            is_chained = not commit.previous or self.decisions.get(commit.previous) is not None
             if is_chained and commit.sequence >= self._watermark and self._random.random() > 0.05:
-                self._decisions[commit.sequence] = len(self.logs[commit.sender])
+                self.decisions[commit.sequence] = len(self.logs[commit.sender])
                 self.logs[commit.sender].append(commit.text)
             else:
-                self._decisions[commit.sequence] = None
-        offset = self._decisions[commit.sequence]
+                self.decisions[commit.sequence] = None
+        offset = self.decisions[commit.sequence]
         if self._random.random() < 0.1:
             self._run_later(commit.answer, RESEND)
         elif offset is None:
@@ -79,7 +80,7 @@ async def test_commits_at_most_once_and_in_submission_order(cluster, client, see
                 assert str(index) not in log
 
     await asyncio.gather(*(run_sender(f"sender-{index}") for index in range(10)))
-    assert client.statistics.aborts > 0
+    assert None in coordinator.decisions.values()
 
 
 @pytest.mark.parametrize("seed", range(8))

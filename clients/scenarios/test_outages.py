@@ -1,0 +1,98 @@
+"""Commits beside an unavailable partition or a full quota."""
+
+import asyncio
+
+from remote_client import Transaction
+
+from assertions import assert_error
+from fake_gateway import encode_error, wait_until
+from tandemlog import ErrorCode
+from tandemlog._commits import ABORTED, REFUSED, RESEND
+from test_commits import assert_nothing_sent, commit_texts, create_transaction, describe_commits
+
+PARTITION = 7
+
+OUTAGE = encode_error(ErrorCode.UNAVAILABLE, PARTITION, "outage")
+QUOTA = encode_error(ErrorCode.QUOTA_EXCEEDED)
+
+
+async def test_fail_fast_ends_only_the_refused_commit(cluster, create_client):
+    client = await create_client(fail_fast=True)
+    futures = commit_texts(client, "ab")
+    first, second = await cluster.take_commits(2)
+    first.answer(REFUSED, OUTAGE)
+    second.answer(ABORTED, encode_error(ErrorCode.ABORTED))
+    error = await assert_error(futures[0], ErrorCode.UNAVAILABLE)
+    assert error.is_retryable
+    assert describe_commits(await cluster.take_commits(1)) == [("b", 3, 0)]
+
+
+async def test_fail_fast_waits_for_an_election(cluster, create_client):
+    client = await create_client(fail_fast=True)
+    commit_texts(client, "a")
+    (commit,) = await cluster.take_commits(1)
+    commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, PARTITION))
+    assert describe_commits(await cluster.take_commits(1)) == [("a", 2, 0)]
+
+
+async def test_fail_fast_keeps_a_transaction_in_doubt_ahead_of_its_sender(cluster, create_client):
+    client = await create_client(fail_fast=True)
+    in_doubt = create_transaction("a")
+    future = client.commit(in_doubt)
+    (await cluster.take_commits(1))[0].answer(RESEND)
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, OUTAGE)
+    await assert_error(future, ErrorCode.UNAVAILABLE, is_outcome_known=False)
+    later = client.commit(create_transaction("b"))
+    await assert_error(later, ErrorCode.UNAVAILABLE)
+    texts = []
+    cluster.on_commit = lambda commit: (texts.append(commit.text), commit.answer_offset(5))
+    await wait_until(lambda: texts)
+    await client.stat("a")
+    assert texts[0] == "a"
+    assert list((await client.commit(in_doubt)).offsets) == [5]
+
+
+async def test_quota_refusal_is_retried_and_then_drops_a_keyed_transaction(cluster, create_client):
+    client = await create_client()
+    refusal = encode_error(ErrorCode.QUOTA_EXCEEDED)
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, refusal)
+    transaction = Transaction(idempotency_key="k").append("a", "x")
+    future = client.commit(transaction, timeout=0.5)
+    error = await assert_error(future, ErrorCode.QUOTA_EXCEEDED, is_outcome_known=False)
+    assert error.is_retryable
+    cluster.on_commit = cluster.commits.put_nowait
+    await assert_nothing_sent(cluster, client)
+
+
+async def test_fail_fast_ends_a_commit_over_quota(cluster, create_client):
+    client = await create_client(fail_fast=True)
+    (future,) = commit_texts(client, "a")
+    (await cluster.take_commits(1))[0].answer(REFUSED, encode_error(ErrorCode.QUOTA_EXCEEDED))
+    await assert_error(future, ErrorCode.QUOTA_EXCEEDED)
+
+
+async def test_quota_stops_the_sender_until_its_dropped_commits_return_in_order(cluster, client):
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, QUOTA)
+    first, second, third = map(create_transaction, "xyz")
+    futures = [client.commit(first, timeout=0.5), client.commit(second)]
+    await asyncio.wait(futures)
+    assert all(future.exception().is_retryable for future in futures)
+    texts = []
+    cluster.on_commit = lambda commit: (texts.append(commit.text), commit.answer_offset())
+    error = await assert_error(client.commit(third), ErrorCode.ABORTED)
+    assert error.condition == "stopped_sender"
+    await assert_error(client.commit(second), ErrorCode.ABORTED)
+    await client.commit(create_transaction("u", ordered=False))
+    await client.commit(create_transaction("o", "b"))
+    await asyncio.gather(*map(client.commit, [first, second, third]))
+    assert "".join(texts) == "uoxyz"
+
+
+async def test_discard_resumes_a_stopped_sender(cluster, client):
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, QUOTA)
+    await asyncio.wait(
+        [client.commit(create_transaction("x"), timeout=0.5), *commit_texts(client, "y")]
+    )
+    cluster.on_commit = lambda commit: commit.answer_offset(9)
+    await client.discard_failed("a")
+    assert (await client.commit(create_transaction("z"))).offsets == [9]
