@@ -58,6 +58,7 @@ import io.tandemlog.server.control.status.LinkReport;
 import io.tandemlog.server.control.status.NodeExclusion;
 import io.tandemlog.server.control.status.NodeReport;
 import io.tandemlog.server.control.status.RejoinCheck;
+import io.tandemlog.server.control.status.RelayCheck;
 import io.tandemlog.server.control.status.StatusCollector;
 import io.tandemlog.server.control.status.ZoneWarnings;
 import io.tandemlog.server.kernel.ClusterView;
@@ -119,6 +120,7 @@ public final class ControlPlane {
   private final LocalReplicas replicas;
   private final StatusCollector collector;
   private final RejoinCheck rejoinCheck;
+  private final RelayCheck relayCheck;
   private final MemberCommands commands;
   private final Map<Integer, String> addresses = new TreeMap<>();
   private final AddressSampler addressSampler;
@@ -226,6 +228,7 @@ public final class ControlPlane {
     replicas = new LocalReplicas(services, probes, requester, this::updatePeers);
     collector = new StatusCollector(context, metadata, probes, this::collectReport);
     rejoinCheck = new RejoinCheck(context, collector, probes::isUp);
+    relayCheck = new RelayCheck(context, collector, this::createLinkReport);
     TokenCommands tokens =
         new TokenCommands(context, services.authenticator(), metadata, controller, collector);
     commands =
@@ -334,13 +337,14 @@ public final class ControlPlane {
   }
 
   /**
-   * Returns whether a rollout may go on: every voter that this node must supply counts now, and the
-   * node has led again since its start.
+   * Returns whether a rollout may go on: every voter that this node must supply counts now, the
+   * node depends on no single relay, and it has led again since its start.
    */
   public boolean hasRejoined() {
     return !isExcluded()
         && !requester.isVoterMissing()
         && rejoinCheck.isPassing(metadata.getLatestMetadata())
+        && relayCheck.isPassing()
         && requester.hasRejoined();
   }
 
@@ -462,6 +466,7 @@ public final class ControlPlane {
     }
     updateOwnState();
     rejoinCheck.onTick(isExcluded(), requester.isVoterMissing(), peerIds);
+    relayCheck.onTick(metadata.getMetadata().nodes().keySet(), peerIds);
     if (hasBecomeSlow) {
       replicas.startTransfers();
     }
@@ -606,6 +611,14 @@ public final class ControlPlane {
             });
   }
 
+  private LinkReport createLinkReport() {
+    return LinkReport.create(
+        metadata.getMetadata().nodes().keySet(),
+        probes::isUp,
+        sessions::isRelayed,
+        sessions.isRelayEnabled());
+  }
+
   private DelayReport createDelayReport() {
     return new DelayReport(
         slowNodeDetector.getOwnDelay().delayMicros(),
@@ -646,11 +659,7 @@ public final class ControlPlane {
                     clock.createReport(),
                     services.scrubStatus().get(),
                     services.erasureStatus().get(),
-                    LinkReport.create(
-                        metadata.getMetadata().nodes().keySet(),
-                        probes::isUp,
-                        sessions::isRelayed,
-                        sessions.isRelayEnabled()),
+                    createLinkReport(),
                     windows.getSettings(),
                     services.authenticator().getTokenVersions().isUnverified(),
                     createDelayReport(),

@@ -128,29 +128,16 @@ final class RolloutRun {
     scheduler.runFor(DETECTION_NANOS + random.nextLong(3 * SECOND));
   }
 
-  /** A relayed link is only a warning of {@code status}, and no node's fault. */
   private void cutLink(SimulatedNode node) {
-    if (signal == Signal.SAFE_TO_STOP) {
-      faults.cut(
-          List.of(node.getHost()),
-          List.of(pickItem(cluster.getNodes()).getHost()),
-          random.nextBoolean());
-    }
-  }
-
-  /**
-   * A new node would reach both sides of a partition, and be its only relay; see {@link #cutLink}.
-   */
-  private void addNode() {
-    if (signal != Signal.SAFE_TO_STOP) {
-      cluster.getNetwork().heal();
-    }
-    membershipChanges.addNode();
+    faults.cut(
+        List.of(node.getHost()),
+        List.of(pickItem(cluster.getNodes()).getHost()),
+        random.nextBoolean());
   }
 
   private void changeMembers() {
     switch (random.nextInt(12)) {
-      case 0 -> addNode();
+      case 0 -> membershipChanges.addNode();
       case 1 -> membershipChanges.drainNode(_ -> {});
       case 2 -> membershipChanges.removeNode(_ -> {});
       case 3 ->

@@ -92,12 +92,33 @@ class StatusAccuracyTest {
         .containsExactly("a link is down, and no relay would remain: nodes 2, 3");
     assertThat(fixture.getStatus().path("warnings").toString()).contains("nodes 2, 3");
     assertThat(getStopRisks(fixture, 1)).isEmpty();
+    assertOnlyProblemIsARelay(fixture, List.of(3));
+
+    fixture.cluster.getNetwork().heal();
+    fixture.waitUntilHealthy();
+    assertThat(listIdsThatHaveNotRejoined(fixture)).isEmpty();
+  }
+
+  /** In a large cluster, each end of a relayed session polls only a sample of the nodes. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 20})
+  void onlyTheNodeWithOneLinkFailsItsProbe(int nodeCount) {
+    ControlFixture fixture = startCluster(1, nodeCount, 6);
+    SimulatedCluster cluster = fixture.cluster;
+    for (SimulatedNode node : cluster.getNodes().subList(1, nodeCount - 1)) {
+      cluster.getNetwork().cutLink(cluster.getNode(0).getHost(), node.getHost());
+    }
+    fixture.runFor(15 * SECOND);
+
+    assertOnlyProblemIsARelay(fixture, List.of(1));
   }
 
   @Test
   void relayIsSafeToStopIfAnotherRemains() {
     ControlFixture fixture = startClusterWithCutLink(5);
 
+    fixture.waitUntilHealthy();
+    assertThat(listIdsThatHaveNotRejoined(fixture)).isEmpty();
     assertThat(getStopRisks(fixture, 0)).isEmpty();
     fixture.cluster.getNode(0).kill();
     fixture.commitRecords();
@@ -115,7 +136,7 @@ class StatusAccuracyTest {
     fixture.runFor(20 * SECOND);
 
     fixture.commitRecords();
-    fixture.waitUntilHealthy();
+    assertOnlyProblemIsARelay(fixture, List.of(1));
     assertThat(getStopRisks(fixture, 1)).anyMatch(risk -> risk.contains("no relay would remain"));
     assertThat(getStopRisks(fixture, 3)).isEmpty();
   }
@@ -123,6 +144,7 @@ class StatusAccuracyTest {
   @Test
   void nodeWithoutRelayDoesNotCountAsARelay() {
     ControlFixture fixture = startClusterWithCutLink(4);
+    fixture.waitUntilHealthy();
     assertThat(getStopRisks(fixture, 0)).isEmpty();
     SessionSettings sessions = fixture.cluster.getSettings().sessions();
     SimulatedNode node = fixture.cluster.getNode(3);
@@ -139,8 +161,8 @@ class StatusAccuracyTest {
     node.kill();
     node.start();
     fixture.runFor(10 * SECOND);
-    fixture.waitUntilHealthy();
 
+    assertOnlyProblemIsARelay(fixture, List.of(3));
     assertThat(getStopRisks(fixture, 0))
         .containsExactly("a link is down, and no relay would remain: nodes 2, 3");
     assertThat(getStopRisks(fixture, 3)).isEmpty();
@@ -312,8 +334,21 @@ class StatusAccuracyTest {
     SimulatedCluster cluster = fixture.cluster;
     cluster.getNetwork().cutLink(cluster.getNode(1).getHost(), cluster.getNode(2).getHost());
     fixture.runFor(10 * SECOND);
-    fixture.waitUntilHealthy();
     return fixture;
+  }
+
+  private static void assertOnlyProblemIsARelay(ControlFixture fixture, List<Integer> nodeIds) {
+    JsonNode status = fixture.getStatus();
+    assertThat(status.path("state").asString()).isEqualTo("degraded");
+    assertThat(status.path("problems")).singleElement().asString().contains("only one relay");
+    assertThat(listIdsThatHaveNotRejoined(fixture)).isEqualTo(nodeIds);
+  }
+
+  private static List<Integer> listIdsThatHaveNotRejoined(ControlFixture fixture) {
+    return fixture.cluster.getNodes().stream()
+        .filter(node -> !node.getNode().hasRejoined())
+        .map(SimulatedNode::readNodeId)
+        .toList();
   }
 
   private static List<String> getStopRisks(ControlFixture fixture, int nodeIndex) {

@@ -280,6 +280,10 @@ final class HealthCheck {
     for (int nodeId : links.findDisconnectedNodes()) {
       problems.addForNode(nodeId, Problem.ofUnavailable("no path between some nodes", step));
     }
+    for (int nodeId : links.findNodesDependingOnOneRelay()) {
+      problems.addForNode(
+          nodeId, Problem.ofDegraded("a link that is down and has only one relay", step));
+    }
     List<Integer> relayedIds = links.findRelayedNodes();
     if (!relayedIds.isEmpty()) {
       problems.addWarning(

@@ -20,15 +20,20 @@ final class LinkGraph {
   private final Map<Integer, Links> linksByNode = new TreeMap<>();
   private final BitSet relayEnabledIds = new BitSet();
 
-  /** The three sets partition the other nodes of the graph. */
-  private record Links(BitSet directIds, BitSet relayedIds, BitSet unreachableIds) {}
+  /**
+   * The three sets partition the other nodes of the graph.
+   *
+   * @param totalRelayedCount also counts the relayed sessions to nodes outside the graph
+   */
+  private record Links(
+      BitSet directIds, BitSet relayedIds, BitSet unreachableIds, int totalRelayedCount) {}
 
   LinkGraph(Map<Integer, NodeReport> reports) {
     BitSet nodeIds = new BitSet();
     reports.forEach((nodeId, report) -> nodeIds.set(nodeId, report.isAcceptingWrites()));
     for (int nodeId : nodeIds.stream().toArray()) {
       LinkReport report = requireNonNull(reports.get(nodeId)).links();
-      Links links = new Links((BitSet) nodeIds.clone(), new BitSet(), new BitSet());
+      Links links = new Links((BitSet) nodeIds.clone(), new BitSet(), new BitSet(), report.relayedIds().size());
       report.relayedIds().intStream().filter(nodeIds::get).forEach(links.relayedIds::set);
       report.unreachableIds().intStream().filter(nodeIds::get).forEach(links.unreachableIds::set);
       links.directIds.clear(nodeId);
@@ -104,6 +109,54 @@ final class LinkGraph {
           }
         });
     return List.copyOf(nodeIds);
+  }
+
+  /** Returns the nodes for which {@link #dependsOnOneRelay} holds. */
+  List<Integer> findNodesDependingOnOneRelay() {
+    return linksByNode.keySet().stream().filter(this::dependsOnOneRelay).toList();
+  }
+
+  /**
+   * Returns whether the stop of one relay would end a session that is attributed to {@code nodeId}.
+   * Only one end of each session counts, so that a load balancer keeps the other one.
+   */
+  boolean dependsOnOneRelay(int nodeId) {
+    Links links = linksByNode.get(nodeId);
+    if (links == null) {
+      return false;
+    }
+    BitSet peerIds = new BitSet();
+    BitSet candidateIds = new BitSet();
+    for (int peerId : links.relayedIds.stream().toArray()) {
+      if (isAttributedTo(nodeId, peerId)) {
+        peerIds.set(peerId);
+        candidateIds.or(findPossibleOnlyRelays(links, getLinks(peerId)));
+      }
+    }
+    return candidateIds.stream()
+        .anyMatch(
+            relayId -> {
+              BitSet reachedIds = findReachableNodes(links, relayId);
+              return peerIds.stream().anyMatch(id -> id != relayId && !reachedIds.get(id));
+            });
+  }
+
+  /** A relayed session is attributed to the end that has more of them, or else the higher id. */
+  private boolean isAttributedTo(int nodeId, int peerId) {
+    int difference = getLinks(nodeId).totalRelayedCount - getLinks(peerId).totalRelayedCount;
+    return difference > 0 || (difference == 0 && nodeId > peerId);
+  }
+
+  /** Returns the relays that can be on every path between two nodes without a direct link. */
+  private BitSet findPossibleOnlyRelays(Links first, Links second) {
+    BitSet commonIds = (BitSet) relayEnabledIds.clone();
+    commonIds.and(first.directIds);
+    commonIds.and(second.directIds);
+    return switch (commonIds.cardinality()) {
+      case 0 -> relayEnabledIds;
+      case 1 -> commonIds;
+      default -> new BitSet();
+    };
   }
 
   /**
