@@ -205,21 +205,48 @@ class SplitRecoveryTest {
     assertAllStreamsHave("first", "second");
   }
 
-  /** Keeping the later commits is expected to fail; see the README's known issues. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void parentOnTrustedDisksReplacesItsReturningDescendants(int splitCount) {
+    returnDescendantsAfterTrustDisk(splitCount);
+    assertThat(runCommand("recover", "{}")).contains("\"ancestor\":0");
+    recoverCluster("[]", 0);
+    split.appendToEach("third");
+    waitUntilHealthy();
+
+    assertAllStreamsHave("first", "second", "third");
+    split.assertDataOn(cluster.getNode(2), "second", "third");
+    assertHasSavedText(cluster.getNode(2), "given up");
+  }
+
   @Test
-  void returningChildrenReplaceAParentOnTrustedDisks() {
+  void operatorKeepsTheReturningDescendantsOfAParentOnTrustedDisks() {
+    returnDescendantsAfterTrustDisk(1);
+    String arguments = "{\"accept_data_loss\":true,\"keep\":[\"3\"]}";
+    cluster.waitUntil(
+        "the recovery", () -> runCommand("recover", arguments).contains("\"done\":true"));
+    split.scenario.runFor(5 * SECOND);
+
+    assertAllStreamsHave("first", "given up");
+    cluster.getNodes().subList(0, 2).forEach(node -> assertHasSavedText(node, "second"));
+  }
+
+  /** Leaves "second" only in partition 0, and "given up" only in its descendants on node 3. */
+  private void returnDescendantsAfterTrustDisk(int splitCount) {
     startCluster(3, 1);
     List<SimulatedNode> restoredNodes = cluster.getNodes().subList(0, 2);
     List<SimulatedNode.Snapshot> snapshots =
         restoredNodes.stream().map(SimulatedNode::takeSnapshot).toList();
-    split.split(0);
+    IntStream.range(0, splitCount).forEach(split::split);
+    split.appendToEach("given up");
+    split.scenario.runFor(SECOND);
     cluster.getNodes().forEach(SimulatedNode::powerOff);
     for (int i = 0; i < restoredNodes.size(); i++) {
       restoredNodes.get(i).getDisk().getStorage().restore(snapshots.get(i).storage());
       restoredNodes.get(i).start();
     }
     split.scenario.runFor(10 * SECOND);
-    List.of(0, 1, 2).forEach(cluster::allowHistoryChange);
+    IntStream.rangeClosed(0, 2 * splitCount).forEach(cluster::allowHistoryChange);
     for (SimulatedNode node : restoredNodes) {
       runCommand("trust-disk", "{\"accept_data_loss\":true,\"node\":" + node.readNodeId() + "}");
     }
@@ -227,16 +254,11 @@ class SplitRecoveryTest {
     split.appendToEach("second");
     cluster.getNode(2).start();
     split.scenario.runFor(5 * SECOND);
-    recoverCluster("[]", 0);
-    split.scenario.runFor(5 * SECOND);
+  }
 
-    // If the streams keep "second", invert this test and remove the known issue.
-    assertAllStreamsHave("first");
-    assertThat(restoredNodes)
-        .allMatch(
-            node ->
-                node.getDisk().getStorage().getForkFiles().values().stream()
-                    .anyMatch(file -> new String(file, ISO_8859_1).contains("second")));
+  private static void assertHasSavedText(SimulatedNode node, String text) {
+    assertThat(node.getDisk().getStorage().getForkFiles().values())
+        .anyMatch(file -> new String(file, ISO_8859_1).contains(text));
   }
 
   @Test

@@ -35,6 +35,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -44,7 +45,7 @@ import java.util.stream.IntStream;
  * the partitions whose {@link TimelineStatus timelines} cannot be verified.
  *
  * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
- * repeats it: retire the lost nodes, discard the replicas that oppose a halted {@link Survivor},
+ * repeats it: retire the lost nodes, discard the {@link SupersededReplicas} and those that oppose a halted {@link Survivor},
  * and then restart the groups. A partition without a replica first gets one from a replica of an
  * ancestor that has missed its split. See {@code journal/decisions/recovery.md}.
  */
@@ -158,6 +159,7 @@ public final class GroupRecovery {
                 || metadata.isRetired(nodeId)
                 || (metadata.hasState(nodeId, NodeState.DISPLACED)
                     && status.getReport(nodeId) == null);
+    Set<Survivor> superseded = SupersededReplicas.findReplicas(status, isLost, request.keptIds());
     List<Survivor> survivors = new ArrayList<>();
     List<Integer> unrecoverableIds = new ArrayList<>();
     List<Integer> electingIds = new ArrayList<>();
@@ -191,8 +193,8 @@ public final class GroupRecovery {
       boolean isController = groupId == MessageTargets.CONTROLLER_GROUP;
       checkNodesAnswer(
           status, isController ? streamStartedNodes(metadata) : placement.streamHosts(), isLost);
-      if (best == null) {
-        choice = chooseAncestor(status, groupId, isLost, request.keptIds());
+      if (best == null || superseded.contains(best)) {
+        choice = chooseAncestor(status, groupId, isLost, request.keptIds(), superseded);
         best = choice.best();
       }
       if (best != null) {
@@ -248,7 +250,7 @@ public final class GroupRecovery {
     }
     Runnable nextStep =
         hasControllerReplica
-            ? planNextStep(status, lostIds, survivors, isLost)
+            ? planNextStep(status, lostIds, survivors, superseded, isLost)
             : planControllerReplica(metadata, lostIds, isLost);
     Action step =
         reply -> {
@@ -266,13 +268,13 @@ public final class GroupRecovery {
 
   /** Chooses among the replicas of the nearest ancestor that has one with entries. */
   private static Survivor.Choice chooseAncestor(
-      ClusterStatus status, int groupId, IntPredicate isLost, List<Integer> keptIds) {
+      ClusterStatus status, int groupId, IntPredicate isLost, List<Integer> keptIds, Set<Survivor> superseded) {
     for (int ancestorId : status.getMetadata().partitions().getSplits().listAncestors(groupId)) {
       Map<Integer, ReplicaReport> replicas = findSurvivingReplicas(status, ancestorId, isLost);
       // Only an empty replica of the group itself can be replaced.
       replicas.keySet().removeIf(nodeId -> status.hasEntries(groupId, nodeId));
       Survivor.Choice choice = Survivor.chooseSurvivor(replicas, keptIds);
-      if (choice.best() != null) {
+      if (choice.best() != null && !superseded.contains(choice.best())) {
         return choice;
       }
     }
@@ -305,10 +307,14 @@ public final class GroupRecovery {
   }
 
   private Runnable planNextStep(
-      ClusterStatus status, List<Integer> lostIds, List<Survivor> survivors, IntPredicate isLost) {
+      ClusterStatus status, List<Integer> lostIds, List<Survivor> survivors, Set<Survivor> superseded, IntPredicate isLost) {
     ClusterMetadata metadata = status.getMetadata();
 
     if (lostIds.stream().allMatch(metadata::isRetired)) {
+      if (!superseded.isEmpty() && !survivors.isEmpty()) {
+        // Once their ancestor is restarted, nothing shows that they are superseded.
+        return () -> superseded.forEach(replica -> requestDiscard(replica, EntryId.NONE));
+      }
       // A survivor that still accepts the lost nodes could elect a leader with them.
       List<Survivor> readySurvivors =
           survivors.stream()
@@ -351,13 +357,7 @@ public final class GroupRecovery {
     // An opponent could win an election of the old configuration, in which halted replicas vote.
     List<Survivor> opponents =
         survivor.listOpponents(findSurvivingReplicas(status, survivor.getGroupId(), isLost));
-    for (Survivor opponent : opponents) {
-      context.sendMessage(
-          opponent.nodeId(),
-          DiscardReplica.TYPE,
-          new DiscardReplica(
-              survivor.getGroupId(), opponent.replica().term(), survivor.getLastKeptEntry()));
-    }
+    opponents.forEach(opponent -> requestDiscard(opponent, survivor.getLastKeptEntry()));
     if (!opponents.isEmpty()) {
       return;
     }
@@ -370,6 +370,13 @@ public final class GroupRecovery {
         RestartGroup.TYPE,
         new RestartGroup(
             survivor.getGroupId(), lostMemberIds, survivor.replica().term(), minEpoch));
+  }
+
+  private void requestDiscard(Survivor discarded, EntryId lastKeptEntry) {
+    context.sendMessage(
+        discarded.nodeId(),
+        DiscardReplica.TYPE,
+        new DiscardReplica(discarded.getGroupId(), discarded.replica().term(), lastKeptEntry));
   }
 
   /** A member's replica that is not open is missing from its node's report. */
