@@ -55,6 +55,8 @@ import io.tandemlog.storage.SharedLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.partition.state.PublishedWrites;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -267,8 +269,16 @@ public final class PartitionHost
   }
 
   @Override
-  public boolean lacksRecord(int groupId, KeyValueReader store, LastRecord record) {
-    return LastRecords.lacksRecord(store, groupId, record);
+  public List<LastRecord> listPublishedWrites(byte[] operations) {
+    return PartitionUpgrade.isLegacyEntry(operations)
+        ? List.of()
+        : PublishedWrites.listWrites(operations);
+  }
+
+  @Override
+  public Predicate<LastRecord> createLossTest(int groupId, KeyValueReader store) {
+    RetentionPolicy policy = context.cluster().getRetentionPolicy();
+    return record -> LastRecords.lacksChange(store, groupId, record, policy);
   }
 
   @Override

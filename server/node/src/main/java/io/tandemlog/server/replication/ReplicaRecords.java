@@ -3,6 +3,11 @@ package io.tandemlog.server.replication;
 import io.tandemlog.server.kernel.schema.LastRecord;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.server.replication.api.StateMachine;
+import io.tandemlog.server.replication.log.EntryLocations;
+import io.tandemlog.server.replication.log.EntryReader;
+import io.tandemlog.server.replication.state.GroupState;
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -13,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * removed. Called on that loop. A callback is dropped if its replica is replaced or removed.
  */
 public final class ReplicaRecords {
+  /** A fork extends to the end of the log, so its last writes show it. */
+  private static final int MAX_UNAPPLIED_WRITE_COUNT = 512;
+
   private final HostServices host;
 
   ReplicaRecords(HostServices host) {
@@ -33,18 +41,53 @@ public final class ReplicaRecords {
     return member.integrity.isHalted() || (member.replica.isLoaded() && isApplied) ? member : null;
   }
 
-  /** Reads a page of the applied state. A null {@code startKey} selects the first. */
+  /** Reads a page of the replica's last changes. A null {@code startKey} selects the first. */
   public void readPage(
       int groupId, byte @Nullable [] startKey, Consumer<StateMachine.LastRecordPage> onRead) {
     GroupMember member = findMember(groupId);
-    StateMachine.Factory factory = host.factories.apply(groupId);
     if (member != null) {
       host.checkpointer.checkpointGroup(
-          member.group,
-          () ->
-              readStore(
-                  member, () -> factory.readLastRecords(groupId, host.store, startKey), onRead));
+          member.group, () -> readStore(member, createPageReader(member, startKey), onRead));
     }
+  }
+
+  /**
+   * Returns a blocking reader of a page of the replica's checkpoint. The first page also has the
+   * writes that only its unapplied entries publish, as the last entry of an idle follower does.
+   */
+  Supplier<StateMachine.LastRecordPage> createPageReader(
+      GroupMember member, byte @Nullable [] startKey) {
+    GroupState state = member.group.state;
+    StateMachine.Factory factory = host.factories.apply(state.groupId);
+    long endIndex = state.entries.locations.getEndIndex();
+    EntryLocations unapplied =
+        state.entries.locations.copyRange(
+            startKey == null ? state.appliedIndex + 1 : endIndex, endIndex);
+    return () -> {
+      StateMachine.LastRecordPage page =
+          factory.readLastRecords(state.groupId, host.store, startKey);
+      List<LastRecord> records = readLastWrites(factory, state.groupId, unapplied);
+      records.addAll(page.records());
+      return new StateMachine.LastRecordPage(records, page.nextKey());
+    };
+  }
+
+  /** Blocks. */
+  private List<LastRecord> readLastWrites(
+      StateMachine.Factory factory, int groupId, EntryLocations locations) {
+    List<LastRecord> writes = new ArrayList<>();
+    for (long index = locations.getEndIndex() - 1;
+        index >= locations.getFirstIndex() && writes.size() < MAX_UNAPPLIED_WRITE_COUNT;
+        index--) {
+      EntryReader.readOperations(
+              host.log, groupId, locations.copyRange(index, index + 1), /* maxHeapBytes= */ 0)
+          .stream()
+          .filter(operations -> !operations.isInternal())
+          .flatMap(operations -> factory.listPublishedWrites(operations.bytes).reversed().stream())
+          .limit(MAX_UNAPPLIED_WRITE_COUNT - writes.size())
+          .forEach(writes::add);
+    }
+    return writes;
   }
 
   /**
@@ -60,15 +103,8 @@ public final class ReplicaRecords {
         || member.group.state.appliedIndex < Math.max(1, minIndex)) {
       return;
     }
-    StateMachine.Factory factory = host.factories.apply(groupId);
-    Runnable comparison =
-        () ->
-            readStore(
-                member,
-                () ->
-                    records.stream()
-                        .anyMatch(record -> factory.lacksRecord(groupId, host.store, record)),
-                onCompared);
+    Predicate<LastRecord> lossTest = host.factories.apply(groupId).createLossTest(groupId, host.store);
+    Runnable comparison = () -> readStore(member, () -> records.stream().anyMatch(lossTest), onCompared);
     if (member.group.state.checkpointIndex < minIndex) {
       host.checkpointer.checkpointGroup(member.group, comparison);
     } else {

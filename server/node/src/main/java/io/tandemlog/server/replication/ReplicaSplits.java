@@ -117,8 +117,8 @@ public final class ReplicaSplits {
   }
 
   /**
-   * Removes the replica of a retired partition, if any. It first saves the committed entries that
-   * {@code descendantLog} lacks. If the terms show none, it waits until {@code recordCheck} returns
+   * Removes the replica of a retired partition, if any. It first saves its entries if
+   * {@code descendantLog} lacks a committed one. If the terms show none, it waits until {@code recordCheck} returns
    * true. The caller repeats the call.
    */
   public void removeParentAfterComparison(
@@ -136,8 +136,8 @@ public final class ReplicaSplits {
     } else if (parent.integrity.isHalted()
         || (parent.replica.isLoaded() && state.appliedIndex > sharedIndex)) {
       // Until then, the difference may consist of the elections of a sealed group.
-      parent.archiveEntries(
-          sharedIndex, ForkArchiver.Outcome.REBUILD, () -> removeParent(parentId));
+      // The logs can have forked before sharedIndex, within a term that both sides have used.
+      parent.archiveEntries(0, ForkArchiver.Outcome.REBUILD, () -> removeParent(parentId));
     }
   }
 

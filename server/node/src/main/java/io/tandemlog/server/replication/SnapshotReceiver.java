@@ -18,6 +18,11 @@ import io.tandemlog.storage.SpaceLedger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import io.tandemlog.server.kernel.schema.LastRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports one snapshot into the log and the group's {@link StagedTables}. The old replica runs on
@@ -264,7 +269,7 @@ final class SnapshotReceiver {
       if (oldLastEntry.index() == 0 || member.integrity.isHalted()) {
         flushTables();
       } else {
-        host.checkpointer.checkpointGroup(group, this::compareWithOldReplica);
+        host.checkpointer.checkpointGroup(group, () -> compareWithOldReplica(null));
       }
       return;
     }
@@ -274,17 +279,24 @@ final class SnapshotReceiver {
     advanceImport();
   }
 
-  private void compareWithOldReplica() {
+  /** A null {@code startKey} selects the first page. */
+  private void compareWithOldReplica(byte @Nullable [] startKey) {
     if (isClosed) {
       return;
     }
+    Supplier<StateMachine.LastRecordPage> reader =
+        new ReplicaRecords(host).createPageReader(member, startKey);
+    Predicate<LastRecord> lossTest =
+        host.factories.apply(groupId).createLossTest(StagedTables.getStagedId(groupId), host.store);
     host.loop.runInStoreOrder(
-        () -> importer.compareNextPart(host.store, StagedTables.getStagedId(groupId)),
-        comparison -> {
-          switch (comparison) {
-            case UNFINISHED -> compareWithOldReplica();
-            case CONTINUED -> flushTables();
-            case FORKED -> onForkFound();
+        () -> Optional.of(reader.get()).filter(page -> page.records().stream().noneMatch(lossTest)),
+        matchingPage -> {
+          if (matchingPage.isEmpty()) {
+            onForkFound();
+          } else if (matchingPage.get().nextKey() == null) {
+            flushTables();
+          } else {
+            compareWithOldReplica(matchingPage.get().nextKey());
           }
         });
   }

@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs administrative commands and a small checked workload on a simulated cluster. */
 final class ControlFixture {
-  private static final int STREAM_COUNT = 16;
+  static final int STREAM_COUNT = 16;
 
   final SimulatedCluster cluster;
   private int committedCount;

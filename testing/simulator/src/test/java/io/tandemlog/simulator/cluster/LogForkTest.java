@@ -208,11 +208,16 @@ class LogForkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void forkWithinOneTermIsSavedBeforeTheParentsRemoval(boolean isReplaced) {
-    forkWithinOneTerm(isReplaced);
-    splitAllPartitions();
-    intact.start();
-    fixture.waitUntilHealthy();
-    fixture.runFor(5 * SECOND);
+    forkWithinOneTerm(
+        () -> {
+          fixture.commitRecords();
+          fixture.forgetLastCommit();
+        },
+        /* laterCommitCount= */ 3);
+    if (isReplaced) {
+      cluster.addNode().start();
+    }
+    returnIntactNodeAfterSplits();
 
     assertIntactNodeHasSavedItsEntries();
     fixture.assertAllRecordsRemain();
@@ -239,28 +244,93 @@ class LogForkTest {
     fixture.assertAllRecordsRemain();
   }
 
-  /** Both sides hold the same elections after the snapshot, and then commit other records. */
-  private void forkWithinOneTerm(boolean isReplaced) {
+  /** The names "stream-new-N" have no record. */
+  @ParameterizedTest
+  @CsvSource({"stream-, false", "stream-, true", "stream-new-, true"})
+  void forkOfCursorsIsSavedBeforeTheParentsRemoval(String prefix, boolean isApplied) {
+    forkWithinOneTerm(
+        () -> {
+          setCursors(prefix, "lost");
+          if (isApplied) {
+            // Only a later entry shows a follower that the entry with the changes is committed.
+            fixture.runFor(12 * SECOND);
+          }
+        },
+        /* laterCommitCount= */ 6);
+    returnIntactNodeAfterSplits();
+
+    assertIntactNodeHasSavedItsEntries();
+  }
+
+  /** Saving the replicas is expected to fail; see the README's known issues. */
+  @Test
+  void laterChangeOfAnotherCursorHidesAForkOfCursors() {
+    forkWithinOneTerm(() -> setCursors("stream-", "lost"), /* laterCommitCount= */ 3);
+    setCursors("stream-", "other");
+    returnIntactNodeAfterSplits();
+
+    // If the node saves its replicas, invert this test and remove the known issue.
+    assertThat(intact.getDisk().getStorage().getForkFiles()).isEmpty();
+  }
+
+  @Test
+  void forkOfCursorsIsSavedBeforeASnapshotReplacesIt() {
+    commitAndRevert(() -> setCursors("stream-", "lost"));
+    reverted.start();
+    lagging.start();
+    fixture.commitRecords();
+    returnIntactNodeAfterManyTerms();
+
+    assertIntactNodeHasSavedItsEntries();
+  }
+
+  @Test
+  void expiryOfStreamsWithCursorsIsNoFork() {
+    fixture.commitRecords();
+    setCursors("stream-", "expired");
+    setCursors("stream-new-", "expired");
+    fixture.runFor(SECOND);
+    intact.kill();
+    fixture.runCommand(lagging, "retention", "{\"prefix\":\"stream-\",\"max_idle_s\":10}");
+    fixture.runFor(2 * REBUILD_DELAY.toNanos());
+    TandemClient client = cluster.addClient().client();
+    assertThat(cluster.waitFor(client.stat("stream-new-0")).cursors()).isEmpty();
+    returnIntactNodeAfterSplits();
+
+    assertThat(intact.getReplicaStatuses()).noneMatch(status -> status.groupId() < 4);
+    assertThat(intact.getDisk().getStorage().getForkFiles()).isEmpty();
+  }
+
+  /** Both sides hold the same elections after the snapshot, and then commit other changes. */
+  private void forkWithinOneTerm(Runnable lostCommit, int laterCommitCount) {
     fixture.commitRecords();
     fixture.runFor(3 * SECOND);
     cluster.getNodes().forEach(SimulatedNode::kill);
     SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
     List.of(reverted, intact).forEach(SimulatedNode::start);
-    fixture.commitRecords();
-    fixture.runFor(SECOND);
-    // Only a later entry shows a restarted replica that those records were published.
-    fixture.commitRecords();
-    fixture.forgetLastCommit();
+    lostCommit.run();
     fixture.runFor(3 * SECOND);
     intact.kill();
     reverted.revertToSnapshot(snapshot);
-    fixture.forgetLastCommit();
     List.of(reverted, lagging).forEach(SimulatedNode::start);
-    IntStream.range(0, 6).forEach(_ -> fixture.commitRecords());
-    if (isReplaced) {
-      cluster.addNode().start();
-    }
+    IntStream.range(0, laterCommitCount).forEach(_ -> fixture.commitRecords());
+  }
+
+  private void setCursors(String prefix, String cursorName) {
+    Transaction.Builder transaction = Transaction.builder();
+    IntStream.range(0, ControlFixture.STREAM_COUNT)
+        .forEach(index -> transaction.setCursor(prefix + index, cursorName, 1));
+    TandemClient client = cluster.addClient().client();
+    cluster.waitFor(client.commit(transaction.build()));
+    client.close();
+  }
+
+  private void returnIntactNodeAfterSplits() {
     fixture.runFor(2 * REBUILD_DELAY.toNanos());
+    splitAllPartitions();
+    intact.start();
+    fixture.waitUntilHealthy();
+    fixture.runFor(5 * SECOND);
   }
 
   @Test
@@ -393,11 +463,15 @@ class LogForkTest {
 
   /** Leaves all nodes down, and the last commit only on {@link #intact}. */
   private void commitAndRevert() {
+    commitAndRevert(fixture::commitRecords);
+  }
+
+  private void commitAndRevert(Runnable lastCommit) {
     fixture.commitRecords();
     lagging.kill();
     fixture.runFor(2 * SECOND);
     SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
-    fixture.commitRecords();
+    lastCommit.run();
     fixture.runFor(3 * SECOND);
     intact.kill();
     reverted.revertToSnapshot(snapshot);

@@ -1,5 +1,12 @@
 package io.tandemlog.server.partition.snapshot;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.protocol.Names;
+import io.tandemlog.server.partition.index.PayloadLocation;
+import it.unimi.dsi.fastutil.HashCommon;
 import com.google.protobuf.ByteString;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.LastRecord;
@@ -16,9 +23,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares two replicas by the last record of each stream. That finds a fork after the entries
- * whose hashes would show it are gone. The methods block. See {@code
- * journal/decisions/majority-without-evidence.md}.
+ * Compares two replicas by the last record and the last other changes of each stream. That finds a
+ * fork after the entries whose hashes would show it are gone. The methods block. See {@code
+ * journal/bugs/recovery/split-hides-fork.md}.
  */
 public final class LastRecords {
   private static final int PAGE_STREAM_COUNT = 512;
@@ -35,10 +42,19 @@ public final class LastRecords {
         StoreKeys.getTableStart(groupId, PartitionKeys.STREAM_TABLE + 1),
         (key, value) -> {
           StreamValue stream = StreamValueCodec.decode(value);
-          if (stream.getNextOffset() > stream.getFirstOffset()) {
-            StreamName name = new StreamName(PartitionKeys.getSuffix(key));
-            records.add(readRecord(store, groupId, name, stream.getNextOffset() - 1));
-          }
+          StreamName name = new StreamName(PartitionKeys.getSuffix(key));
+          LastRecord.Builder record =
+              stream.getNextOffset() > stream.getFirstOffset()
+                  ? readRecord(store, groupId, name, stream.getNextOffset() - 1)
+                  : LastRecord.newBuilder();
+          records.add(
+              record
+                  .setStream(ByteString.copyFrom(name.getBytes()))
+                  .setFirstOffset(stream.getFirstOffset())
+                  .setIsDeleted(stream.getIsDeleted())
+                  .setActivityTimestamp(stream.getLastActivityTimestamp())
+                  .setCursorDigest(computeCursorDigest(stream))
+                  .build());
           keys.add(key);
           return keys.size() < PAGE_STREAM_COUNT;
         });
@@ -46,29 +62,75 @@ public final class LastRecords {
         records, keys.size() < PAGE_STREAM_COUNT ? null : StoreKeys.getSuccessor(keys.getLast()));
   }
 
-  /** Returns whether the tables of {@code groupId} neither have nor have trimmed the record. */
-  public static boolean lacksRecord(KeyValueReader store, int groupId, LastRecord expected) {
+  /** Returns whether the tables of {@code groupId} cannot have evolved from {@code expected}. */
+  public static boolean lacksChange(
+      KeyValueReader store, int groupId, LastRecord expected, RetentionPolicy policy) {
     StreamName name = new StreamName(expected.getStream().toByteArray());
     byte[] value = store.get(PartitionKeys.getStreamKey(groupId, name));
     StreamValue stream =
         value == null ? StreamValue.getDefaultInstance() : StreamValueCodec.decode(value);
     long offset = expected.getOffset();
-    return offset >= stream.getFirstOffset()
-        && (offset >= stream.getNextOffset()
-            || !isSameRecord(expected, readRecord(store, groupId, name, offset)));
+    boolean lacksRecord =
+        expected.hasOffset()
+            && offset >= stream.getFirstOffset()
+            && (offset >= stream.getNextOffset()
+                || !isSameRecord(expected, readRecord(store, groupId, name, offset).build()));
+    boolean lacksRemoval =
+        stream.getFirstOffset() < expected.getFirstOffset()
+            || (expected.getIsDeleted() && !stream.getIsDeleted());
+    return (lacksRecord
+            || lacksRemoval
+            || (lacksActivity(stream, expected) && !mayHaveExpired(stream, expected, policy)))
+        && !isUnpublished(store, groupId, expected);
   }
 
-  private static LastRecord readRecord(
+  /** A later change of the stream's cursors or metadata hides the lack of an earlier one. */
+  private static boolean lacksActivity(StreamValue stream, LastRecord expected) {
+    long timestamp = stream.getLastActivityTimestamp();
+    return timestamp < expected.getActivityTimestamp()
+        || (timestamp == expected.getActivityTimestamp()
+            && timestamp > 0
+            && expected.hasCursorDigest()
+            && expected.getCursorDigest() != computeCursorDigest(stream));
+  }
+
+  /** The expiry of a stream that has never had a record leaves no trace. */
+  private static boolean mayHaveExpired(
+      StreamValue stream, LastRecord expected, RetentionPolicy policy) {
+    RetentionRule rule = policy.findMatchingRule(expected.getStream().toStringUtf8());
+    return stream.getLastActivityTimestamp() == 0
+        && (expected.hasOffset()
+            ? stream.getStartOffset() > expected.getOffset()
+            : stream.getStartOffset() > 0 || (rule != null && rule.maxIdleMicros() > 0));
+  }
+
+  private static boolean isUnpublished(KeyValueReader store, int groupId, LastRecord expected) {
+    return expected.hasTransactionOrdinal()
+        && PayloadLocation.load(store, groupId).stream()
+            .anyMatch(payload -> payload.ordinal() == expected.getTransactionOrdinal());
+  }
+
+  /** The digest does not depend on the order of the cursors. */
+  private static long computeCursorDigest(StreamValue stream) {
+    return StreamValueCodec.decodeCursors(stream).entrySet().stream()
+        .filter(cursor -> cursor.getValue() != 0)
+        .mapToLong(
+            cursor ->
+                HashCommon.murmurHash3(
+                    Names.hashName(cursor.getKey().getBytes(UTF_8)) ^ cursor.getValue()))
+        .sum();
+  }
+
+  private static LastRecord.Builder readRecord(
       KeyValueReader store, int groupId, StreamName name, long offset) {
-    LastRecord.Builder record =
-        LastRecord.newBuilder().setStream(ByteString.copyFrom(name.getBytes())).setOffset(offset);
+    LastRecord.Builder record = LastRecord.newBuilder().setOffset(offset);
     IndexChunk chunk = readChunk(store, groupId, name, offset);
     if (chunk != null) {
       record
           .setTimestamp(chunk.getTimestamp(offset))
           .setChecksum(chunk.getLocation(offset).checksum());
     }
-    return record.build();
+    return record;
   }
 
   /** Two leaders that inherit the same ceiling can propose the same timestamp. */

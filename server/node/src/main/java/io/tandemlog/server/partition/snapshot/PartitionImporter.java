@@ -23,8 +23,6 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
   private final int partitionId;
   private final List<PayloadLocation> payloads = new ArrayList<>();
 
-  private byte @Nullable [] comparisonKey;
-
   public PartitionImporter(int partitionId) {
     this.partitionId = partitionId;
   }
@@ -58,19 +56,6 @@ public final class PartitionImporter implements StateMachine.SnapshotImporter {
                   return stored.getEndOffset() < records.getEndOffset();
                 }),
         _ -> {});
-  }
-
-  @Override
-  public StateMachine.Comparison compareNextPart(KeyValueReader store, int stagedGroupId) {
-    StateMachine.LastRecordPage page = LastRecords.readPage(store, partitionId, comparisonKey);
-    comparisonKey = page.nextKey();
-    if (page.records().stream()
-        .anyMatch(record -> LastRecords.lacksRecord(store, stagedGroupId, record))) {
-      return StateMachine.Comparison.FORKED;
-    }
-    return comparisonKey == null
-        ? StateMachine.Comparison.CONTINUED
-        : StateMachine.Comparison.UNFINISHED;
   }
 
   /** The positions of {@code received} are indexes into {@code data}. */

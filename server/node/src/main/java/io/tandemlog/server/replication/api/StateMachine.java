@@ -97,9 +97,17 @@ public interface StateMachine {
       return new LastRecordPage(List.of(), null);
     }
 
-    /** Returns whether the group's checkpoint neither has nor has trimmed {@code record}. */
-    default boolean lacksRecord(int groupId, KeyValueReader store, LastRecord record) {
-      return false;
+    /** Returns the changes in an unapplied entry that hold even if it is never committed. */
+    default List<LastRecord> listPublishedWrites(byte[] operations) {
+      return List.of();
+    }
+
+    /**
+     * Returns a blocking test of whether the checkpoint of {@code groupId} lacks another replica's
+     * change. Called on the loop.
+     */
+    default Predicate<LastRecord> createLossTest(int groupId, KeyValueReader store) {
+      return _ -> false;
     }
   }
 
@@ -123,20 +131,5 @@ public interface StateMachine {
      * records that the old replica has intact. Blocks.
      */
     default void restoreRecords(ByteBuf data, KeyValueReader store, SharedLog log) {}
-
-    /**
-     * Compares the next part of the old replica's checkpoint with the complete snapshot, whose keys
-     * have the group id {@code stagedGroupId}. Blocks.
-     */
-    default Comparison compareNextPart(KeyValueReader store, int stagedGroupId) {
-      return Comparison.CONTINUED;
-    }
-  }
-
-  /** Whether a snapshot continues the history of the replica that it replaces. */
-  enum Comparison {
-    UNFINISHED,
-    CONTINUED,
-    FORKED
   }
 }
