@@ -7,9 +7,9 @@ import io.tandemlog.server.replication.log.EntryLocations;
 import io.tandemlog.server.replication.log.EntryReader;
 import io.tandemlog.server.replication.state.GroupState;
 import java.util.ArrayList;
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +103,10 @@ public final class ReplicaRecords {
         || member.group.state.appliedIndex < Math.max(1, minIndex)) {
       return;
     }
-    Predicate<LastRecord> lossTest = host.factories.apply(groupId).createLossTest(groupId, host.store);
-    Runnable comparison = () -> readStore(member, () -> records.stream().anyMatch(lossTest), onCompared);
+    Predicate<LastRecord> lossTest =
+        host.factories.apply(groupId).createLossTest(groupId, host.store);
+    Runnable comparison =
+        () -> readStore(member, () -> records.stream().anyMatch(lossTest), onCompared);
     if (member.group.state.checkpointIndex < minIndex) {
       host.checkpointer.checkpointGroup(member.group, comparison);
     } else {

@@ -117,9 +117,9 @@ public final class ReplicaSplits {
   }
 
   /**
-   * Removes the replica of a retired partition, if any. It first saves its entries if
-   * {@code descendantLog} lacks a committed one. If the terms show none, it waits until {@code recordCheck} returns
-   * true. The caller repeats the call.
+   * Removes the replica of a retired partition, if any. It first saves its entries if {@code
+   * descendantLog} lacks a committed one. If the terms show none, it waits until {@code
+   * recordCheck} returns true. The caller repeats the call.
    */
   public void removeParentAfterComparison(
       int parentId, RaftLog descendantLog, BooleanSupplier recordCheck) {

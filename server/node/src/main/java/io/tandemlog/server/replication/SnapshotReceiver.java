@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.schema.LastRecord;
 import io.tandemlog.server.replication.api.SnapshotPart;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.RaftCodec;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import io.tandemlog.server.kernel.schema.LastRecord;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -45,9 +45,10 @@ import java.util.stream.IntStream;
  * the partitions whose {@link TimelineStatus timelines} cannot be verified.
  *
  * <p>It has no state. Each call takes the next step that a status round calls for, and the caller
- * repeats it: retire the lost nodes, discard the {@link SupersededReplicas} and those that oppose a halted {@link Survivor},
- * and then restart the groups. A partition without a replica first gets one from a replica of an
- * ancestor that has missed its split. See {@code journal/decisions/recovery.md}.
+ * repeats it: retire the lost nodes, discard the {@link SupersededReplicas} and those that oppose a
+ * halted {@link Survivor}, and then restart the groups. A partition without a replica first gets
+ * one from a replica of an ancestor that has missed its split. See {@code
+ * journal/decisions/recovery.md}.
  */
 public final class GroupRecovery {
   private final ControlContext context;
@@ -268,7 +269,11 @@ public final class GroupRecovery {
 
   /** Chooses among the replicas of the nearest ancestor that has one with entries. */
   private static Survivor.Choice chooseAncestor(
-      ClusterStatus status, int groupId, IntPredicate isLost, List<Integer> keptIds, Set<Survivor> superseded) {
+      ClusterStatus status,
+      int groupId,
+      IntPredicate isLost,
+      List<Integer> keptIds,
+      Set<Survivor> superseded) {
     for (int ancestorId : status.getMetadata().partitions().getSplits().listAncestors(groupId)) {
       Map<Integer, ReplicaReport> replicas = findSurvivingReplicas(status, ancestorId, isLost);
       // Only an empty replica of the group itself can be replaced.
@@ -307,7 +312,11 @@ public final class GroupRecovery {
   }
 
   private Runnable planNextStep(
-      ClusterStatus status, List<Integer> lostIds, List<Survivor> survivors, Set<Survivor> superseded, IntPredicate isLost) {
+      ClusterStatus status,
+      List<Integer> lostIds,
+      List<Survivor> survivors,
+      Set<Survivor> superseded,
+      IntPredicate isLost) {
     ClusterMetadata metadata = status.getMetadata();
 
     if (lostIds.stream().allMatch(metadata::isRetired)) {

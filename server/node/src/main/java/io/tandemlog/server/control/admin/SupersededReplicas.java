@@ -21,7 +21,9 @@ import java.util.function.IntPredicate;
 final class SupersededReplicas {
   private SupersededReplicas() {}
 
-  /** Omits the descendants of a parent if one of them can serve, or is on a node of {@code keptIds}. */
+  /**
+   * Omits the descendants of a parent if one of them can serve, or is on a node of {@code keptIds}.
+   */
   static Set<Survivor> findReplicas(
       ClusterStatus status, IntPredicate isLost, List<Integer> keptIds) {
     PartitionMap partitions = status.getMetadata().partitions();

@@ -33,7 +33,9 @@ final class LinkGraph {
     reports.forEach((nodeId, report) -> nodeIds.set(nodeId, report.isAcceptingWrites()));
     for (int nodeId : nodeIds.stream().toArray()) {
       LinkReport report = requireNonNull(reports.get(nodeId)).links();
-      Links links = new Links((BitSet) nodeIds.clone(), new BitSet(), new BitSet(), report.relayedIds().size());
+      Links links =
+          new Links(
+              (BitSet) nodeIds.clone(), new BitSet(), new BitSet(), report.relayedIds().size());
       report.relayedIds().intStream().filter(nodeIds::get).forEach(links.relayedIds::set);
       report.unreachableIds().intStream().filter(nodeIds::get).forEach(links.unreachableIds::set);
       links.directIds.clear(nodeId);

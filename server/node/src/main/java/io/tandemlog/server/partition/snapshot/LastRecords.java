@@ -2,12 +2,10 @@ package io.tandemlog.server.partition.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import io.tandemlog.protocol.Names;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.protocol.Names;
-import io.tandemlog.server.partition.index.PayloadLocation;
-import it.unimi.dsi.fastutil.HashCommon;
-import com.google.protobuf.ByteString;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.LastRecord;
 import io.tandemlog.server.kernel.schema.StreamValue;
@@ -15,9 +13,11 @@ import io.tandemlog.server.messages.StoredRecord;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
+import io.tandemlog.server.partition.index.PayloadLocation;
 import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.server.replication.api.StateMachine.LastRecordPage;
 import io.tandemlog.storage.KeyValueReader;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

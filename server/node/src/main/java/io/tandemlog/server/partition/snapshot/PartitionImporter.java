@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Stores the index entries for the records and payloads of a {@link PartitionExporter}. */
 public final class PartitionImporter implements StateMachine.SnapshotImporter {

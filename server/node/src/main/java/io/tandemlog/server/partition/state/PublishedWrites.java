@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Reads the {@code PUBLISH} rows of an entry that is not applied. Such a row holds even if its entry
- * is never committed, because the next leader gives the same offset and timestamp.
+ * Reads the {@code PUBLISH} rows of an entry that is not applied. Such a row holds even if its
+ * entry is never committed, because the next leader gives the same offset and timestamp.
  */
 public final class PublishedWrites {
   private PublishedWrites() {}
