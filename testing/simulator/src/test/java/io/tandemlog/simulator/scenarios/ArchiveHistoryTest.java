@@ -10,6 +10,8 @@ import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.SortedSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing is deleted on the word of an older or copied state, and its records are found again. */
 class ArchiveHistoryTest extends ArchiveFixture {
@@ -258,6 +260,27 @@ class ArchiveHistoryTest extends ArchiveFixture {
       copy.cluster.waitFor(copyClient.trim(stream, 1));
       assertThat(copy.readTexts(stream)).isEqualTo(listTexts(stream, 1));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void copyWithoutArchiveUrlWarnsThatItNeedsTheOriginal(int nodeCountWithoutUrl) {
+    archiveRounds(1);
+    stopCluster();
+    Scenario copy = new Scenario(cluster.createCopy("copy"));
+    copy.cluster
+        .getNodes()
+        .subList(0, nodeCountWithoutUrl)
+        .forEach(node -> node.getHost().setArchive(null));
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    copy.runFor(SWEEPS_NANOS);
+    assertThat(readStatus(copy)).contains("of the original cluster", "lacks the setting");
+
+    TandemClient copyClient = copy.connectClient();
+    STREAMS.forEach(stream -> copy.cluster.waitFor(copyClient.delete(stream)));
+    copy.runFor(SWEEPS_NANOS);
+
+    assertThat(readStatus(copy)).doesNotContain("of the original cluster");
   }
 
   @Test

@@ -249,6 +249,7 @@ public final class ArchiveService {
     Optional<String> failure =
         Optional.ofNullable(identityKeeper)
             .flatMap(IdentityKeeper::findFailure)
+            .or(this::findMissingSetting)
             .or(() -> findRecentMessage(lastFailure))
             .or(() -> findRecentMessage(lastReadFailure))
             .or(
@@ -264,6 +265,14 @@ public final class ArchiveService {
                 .limit(MAX_REPORTED_PROBLEM_COUNT))
         .flatMap(Function.identity())
         .toList();
+  }
+
+  /** A node without the setting makes no request that could fail. */
+  private Optional<String> findMissingSetting() {
+    return context.loop().getArchive() == null
+            && context.cluster().getRetentionPolicy().hasArchiveRule()
+        ? Optional.of(ArchivedRecordBatch.MISSING_SETTING_MESSAGE)
+        : Optional.empty();
   }
 
   /** A failure expires, because a loop that has lost its leaderships makes no further request. */

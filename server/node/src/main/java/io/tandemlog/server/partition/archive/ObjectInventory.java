@@ -53,6 +53,12 @@ final class ObjectInventory {
     return !referencedObjects.isEmpty();
   }
 
+  /** Returns whether the scanned pages refer to an object of the cluster's original. */
+  boolean hasForeignReferences() {
+    return referencedObjects.keySet().stream()
+        .anyMatch(object -> object.getIncarnationId() != cluster.incarnationId());
+  }
+
   /** Must follow the last page of the index. Blocks. */
   ObjectInventory compareWith(ObjectStore store) {
     Set<String> directories = new TreeSet<>();

@@ -30,6 +30,7 @@ public final class ReplicaArchive {
 
   private final ArchiveService service;
   private final LoopContext context;
+  private final ForeignObjectCheck foreignObjectCheck;
   private @Nullable SweepHistory sweepHistory;
   private @Nullable LostSplitSweeps lostSplitSweeps;
 
@@ -47,6 +48,7 @@ public final class ReplicaArchive {
     context = service.context;
     partitionId = state.getPartitionId();
     indexer = new UploadIndexer(service, state.getArchive(), partitionId);
+    foreignObjectCheck = new ForeignObjectCheck(service, partitionId);
     damagedRecords = new DamagedRecords(service, partitionId);
   }
 
@@ -62,6 +64,8 @@ public final class ReplicaArchive {
       sweeper = new ArchiveSweeper(service, this, sweepHistory, hashStart);
       requireNonNull(lostSplitSweeps).onLeaderStart();
       archiver = new Archiver(service, this, new ObjectUploader(service, replica, entries));
+    } else {
+      foreignObjectCheck.onLeaderStart();
     }
     reporter = new UsageReporter(service, this, archiver);
   }
@@ -75,6 +79,7 @@ public final class ReplicaArchive {
       sweeper.close();
       requireNonNull(lostSplitSweeps).onLeaderStop();
     }
+    foreignObjectCheck.onLeaderStop();
     reporter = null;
     archiver = null;
     sweeper = null;
@@ -137,6 +142,7 @@ public final class ReplicaArchive {
   Stream<String> streamProblems() {
     return Stream.of(
             Optional.ofNullable(archiver).flatMap(leader -> leader.search.findProblem()),
+            foreignObjectCheck.findProblem(),
             damagedRecords.findProblem(),
             Optional.ofNullable(sweeper == null ? null : sweepHistory)
                 .flatMap(SweepHistory::findProblem),

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * each against its index entry.
  */
 public final class ArchivedRecordBatch {
+  public static final String MISSING_SETTING_MESSAGE = "this node lacks the setting archive-url";
+
   /** Reading this many unneeded bytes costs less than another request. */
   public static final int MAX_GAP_BYTES = 64 << 10;
 
@@ -72,7 +74,7 @@ public final class ArchivedRecordBatch {
   /** {@code archive} is null on a node without the setting {@code archive-url}. */
   public static ObjectStore requireStore(@Nullable ObjectStore archive) {
     if (archive == null) {
-      throw new ObjectStoreException("this node lacks the setting archive-url");
+      throw new ObjectStoreException(MISSING_SETTING_MESSAGE);
     }
     return archive;
   }
