@@ -5,7 +5,7 @@ is down, and the cluster is recovered from that node alone. --control revokes it
 
 --unconfirmed leaves out `disk set-cluster`, and --reboot deletes the continuity files. --snapshot
 keeps each file's creation time, as a snapshot of the volume does. --overwrite copies the backup
-over the existing files.
+over the existing files. --live-copy takes the backup from running nodes, which crash later.
 """
 
 import shutil
@@ -36,10 +36,16 @@ def commit_record(cluster, node, token=None):
 
 
 def restore_backup(cluster):
-    stop_nodes(cluster, *NODES)
+    is_live_copy = "--live-copy" in sys.argv
+    for node in NODES:
+        cluster.send_signal(node, signal.SIGSTOP if is_live_copy else signal.SIGKILL)
     for node in NODES:
         shutil.copytree(cluster.root / f"data-{node}", cluster.root / f"backup-{node}")
-    cluster.start_nodes(*NODES)
+    if is_live_copy:
+        for node in NODES:
+            cluster.send_signal(node, signal.SIGCONT)
+    else:
+        cluster.start_nodes(*NODES)
     assert cluster.wait_until_healthy()
     require_command(cluster, "token", "revoke", "leaked")
     stop_nodes(cluster, *NODES)

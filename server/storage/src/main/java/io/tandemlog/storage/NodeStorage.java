@@ -50,7 +50,10 @@ public interface NodeStorage extends ForkArchive, AutoCloseable {
    */
   boolean isFileCopy();
 
-  /** Makes the present files the originals, and again at the close. A failure is only logged. */
+  /**
+   * Makes the present files the originals, and again every few seconds and at the close. A failure
+   * is only logged.
+   */
   void acceptFileCopy();
 
   /**

@@ -9,19 +9,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A file that contains its own creation time. A tool that copies files cannot set that time, so the
- * two differ in a copy. A node creates the file anew when it starts and stops, so they also differ
- * once an earlier copy has overwritten it. A snapshot of the volume keeps both.
+ * two differ in a copy. {@link CreationTimeRenewer} creates the file anew, so they also differ once
+ * an earlier copy has overwritten it. A snapshot of the volume keeps both.
  */
 final class CreationTimeFile {
   /** Release 0.3.0 tolerates every name that extends the label's. */
   static final String NAME = LabelFile.NAME + ".created";
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(CreationTimeFile.class);
 
   private CreationTimeFile() {}
 
@@ -37,19 +33,15 @@ final class CreationTimeFile {
     }
   }
 
-  /** Creates the file anew. A failure is only logged. */
-  static void renewFile(Path directory) {
+  /** Creates the file anew. */
+  static void renewFile(Path directory) throws IOException {
     Path temporaryPath = directory.resolve(NAME + ".new");
-    try {
-      Files.deleteIfExists(temporaryPath);
-      FileTime creationTime = readCreationTime(Files.createFile(temporaryPath));
-      Files.write(temporaryPath, encodeTime(creationTime));
-      // A file system without creation times reports the modification time instead.
-      FileTrees.syncPath(Files.setLastModifiedTime(temporaryPath, creationTime));
-      FileTrees.renameDurably(temporaryPath, NAME);
-    } catch (IOException e) {
-      LOGGER.warn("Cannot write {}: {}", directory.resolve(NAME), e.toString());
-    }
+    Files.deleteIfExists(temporaryPath);
+    FileTime creationTime = readCreationTime(Files.createFile(temporaryPath));
+    Files.write(temporaryPath, encodeTime(creationTime));
+    // A file system without creation times reports the modification time instead.
+    FileTrees.syncPath(Files.setLastModifiedTime(temporaryPath, creationTime));
+    FileTrees.renameDurably(temporaryPath, NAME);
   }
 
   private static FileTime readCreationTime(Path path) throws IOException {

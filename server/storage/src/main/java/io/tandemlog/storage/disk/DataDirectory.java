@@ -52,6 +52,7 @@ public final class DataDirectory implements NodeStorage {
   private final StorageSettings settings;
   private final Consumer<Throwable> failureHandler;
   private final DirectoryLock lock;
+  private final CreationTimeRenewer creationTimeRenewer;
   private final OperationMonitor monitor = new OperationMonitor();
 
   /**
@@ -68,7 +69,6 @@ public final class DataDirectory implements NodeStorage {
   private volatile long storeBytes;
   private volatile List<String> retainedCopies = List.of();
   private boolean isClosed;
-  private boolean areFilesAccepted;
 
   /** The format of the open contents. */
   private int formatVersion;
@@ -87,6 +87,7 @@ public final class DataDirectory implements NodeStorage {
     this.settings = settings;
     this.failureHandler = failureHandler;
     this.lock = lock;
+    creationTimeRenewer = new CreationTimeRenewer(path.resolve(CURRENT));
     var _ =
         threadStarter.scheduleWithFixedDelay(
             this::sampleWriteProgress, 0, PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -202,9 +203,8 @@ public final class DataDirectory implements NodeStorage {
   }
 
   @Override
-  public synchronized void acceptFileCopy() {
-    CreationTimeFile.renewFile(path.resolve(CURRENT));
-    areFilesAccepted = true;
+  public void acceptFileCopy() {
+    creationTimeRenewer.renewFile();
   }
 
   @Override
@@ -295,12 +295,9 @@ public final class DataDirectory implements NodeStorage {
   public synchronized void close() {
     isClosed = true;
     threadStarter.shutdown();
-    try (lock) {
+    try (lock;
+        creationTimeRenewer) {
       closeContents();
-      if (areFilesAccepted) {
-        areFilesAccepted = false;
-        CreationTimeFile.renewFile(path.resolve(CURRENT));
-      }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot unlock data directory " + path + ": " + e, e);
     }

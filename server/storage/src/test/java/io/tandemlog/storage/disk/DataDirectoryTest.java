@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -91,6 +92,26 @@ class DataDirectoryTest extends StorageContract {
     Files.write(file, runningContent);
 
     assertThat(CreationTimeFile.isCopy(path.resolve("tandem"))).isTrue();
+  }
+
+  @Test
+  void copyFromTheSameRunIsDetectedWithoutAClose() throws IOException {
+    var _ = storage.getLog();
+    storage.acceptFileCopy();
+    Path file = path.resolve("tandem").resolve(CreationTimeFile.NAME);
+    byte[] copiedContent = Files.readAllBytes(file);
+    while (Arrays.equals(Files.readAllBytes(file), copiedContent)) {
+      LockSupport.parkNanos(10_000_000);
+    }
+    // The link keeps the file as a crash would leave it.
+    Path crashedDirectory = Files.createDirectory(path.resolve("crashed"));
+    Path crashedFile = Files.createLink(crashedDirectory.resolve(CreationTimeFile.NAME), file);
+    storage.close();
+    assertThat(CreationTimeFile.isCopy(crashedDirectory)).isFalse();
+
+    Files.write(crashedFile, copiedContent);
+
+    assertThat(CreationTimeFile.isCopy(crashedDirectory)).isTrue();
   }
 
   /** Waits until the file system's clock is past the creation of {@code file}. */

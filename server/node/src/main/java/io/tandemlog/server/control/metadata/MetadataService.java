@@ -137,8 +137,15 @@ public final class MetadataService {
     }
     isSaving = true;
     ClusterMetadata unsaved = latest;
+    boolean haveTokensChanged = !unsaved.tokens().equals(published.tokens());
     context.writeToDisk(
-        () -> StoredMetadata.writeMetadata(storage, unsaved),
+        () -> {
+          if (haveTokensChanged) {
+            // Every copy of the files from before a revocation then counts as restored.
+            storage.acceptFileCopy();
+          }
+          return StoredMetadata.writeMetadata(storage, unsaved);
+        },
         saved -> {
           isSaving = false;
           published = saved;
