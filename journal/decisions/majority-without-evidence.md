@@ -73,7 +73,7 @@ Both are in the store just before the switch. The snapshot must have the last re
 then installs the snapshot. That costs one lookup and two index reads per stream, in pages on the store worker, and nothing for an empty replica. The partition does not stop: the
 other side has served for long by then. The comparison also reports the snapshot of an [inconsistent leader](halted-replicas.md).
 
-It misses lost changes of cursors alone, and records that the holder had not published yet. A holder that has been replaced gets no snapshot, and [sends its last records to the leader](../bugs/recovery/split-hides-fork.md) instead.
+It [also compares](../bugs/recovery/split-hides-fork.md) the other changes of each stream. A holder that has been replaced gets no snapshot, and [sends its last records to the leader](../bugs/recovery/split-hides-fork.md) instead.
 
 A line in the node's log was the only report of saved entries. `status` now warns while `tandem.forked/` exists.
 

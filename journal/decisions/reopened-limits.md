@@ -17,7 +17,7 @@ checked each against the code. Nothing was built for a row that says "checked ar
 | KN5 | Lost nodes return, and reach no member. | Checked argument | They are a majority of their own metadata, and get no message. Only a lease or fencing stops them. | `lost_nodes_keep_serving.py --members-stopped --old-join-list --strict` |
 | KN6 | A copy replaces its stopped original. | Checked argument | A node that was moved with `cp` is the same files. The copy has no proof, so it loses no record by itself. | None |
 | KN13 | After a recovery, the last offsets of an intact partition change. | **Fixed** | [Only overlapping records need a second round](../bugs/recovery/offset-changes-after-recovery.md). | None |
-| KN14 | A recovered parent loses to its returning children. | **Fixed** for `recover` | [It now waits for every member](../bugs/recovery/recovery-ignores-silent-split.md). `trust-disk` cannot. | `SplitRecoveryTest.returningChildrenReplaceAParentOnTrustedDisks` |
+| KN14 | A recovered parent loses to its returning children. | **Fixed** | [`recover` waits for every member](../bugs/recovery/recovery-ignores-silent-split.md), and after `trust-disk` it keeps the trusted side. | None |
 | KN16, W5 | A later HTTP commit overtakes a timed-out one. | Checked argument | The first request can be lost before it reaches any node, so only the second can carry the order. | `linked_http_requests_keep_order.py --strict` |
 | KN17, W5 | Unrelated clients' commits are inverted. | Checked argument | The order needs a bound on clocks, or a quorum that all commits share. Each gives up another promise. | `unrelated_clients_keep_order.py --strict` |
 | KN19 | A cloned client's transaction overtakes a refused one after a leader change. | **Fixed** | A transaction [names its predecessor's submit time](../bugs/commits/reused-transaction-id.md#successors-of-a-transaction-that-the-leader-has-not-seen), and its gateway adds the digest. | None |

@@ -11,7 +11,9 @@ That is true only for a snapshot of the volume followed by a reboot. The manual'
 |---|---|
 | **The continuity file has a later log position** | Chosen. It is certain, and covers every kind of restore without a reboot. |
 | **A file's creation time differs from the time that it contains** | Chosen. It covers `cp`, `tar` and `rsync` to a new directory, also after a reboot. |
-| **That file is created anew at each start and each stop** | Chosen later. `cp` over the existing files, and `rsync`, which skips an unchanged file, had left it consistent. It costs two syncs each time. It misses a copy of a running node that is restored after the same run has crashed. |
+| **That file is created anew at each start and each stop** | Chosen later. `cp` over the existing files, and `rsync`, which skips an unchanged file, had left it consistent. It costs two syncs each time. It missed a copy of a running node that was restored after the same run had crashed. |
+| **It is also created anew every 5 s, and before a change of the tokens is stored** | Chosen last. Only a copy from the last 5 s before a crash is missed, and it has every confirmed revocation. It costs two syncs each time, on a thread of its own. Their effect on commits was not measured. |
+| It is created anew before each acknowledgement | It would triple the syncs of a commit. |
 | A start counter on another persistent file system | It would cover a snapshot of the data volume. But the sample unit and the chart have no such writable path, so it needs a new setting, and the operator who forgets the command would not set that either. |
 | The inode number | A file system can reuse it after a delete, and some change it at each mount. |
 | The change time | A recursive `chown` changes it, which Kubernetes can run at each mount. |

@@ -41,7 +41,21 @@ That majority made healthy nodes fail after a pause, for as long as one of their
 
 The flag remains only for the leaderships that return after a start, which concern latency and not safety.
 
-Neither the probe nor `healthy` considers a node that is the only relay of a broken link. That is no node's fault, and failing both ends would take two of three pods out of the Service. `status` warns of it, and `safe-to-stop` refuses. The simulated operator met this once, when a new node joined both sides of a partition. It remains a known issue, with the case `operator/safe_to_stop_relay.py --healthy`.
+## A link with only one relay
+
+At first neither the probe nor `healthy` considered the only relay of a broken link, because that is no node's fault. Both then [approved a stop that ended all commits](../bugs/commands/safe-to-stop-only-relay.md#the-other-two-signals). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Fail the relay | A disruption budget allows the eviction of the one pod that is not ready, which is the harmful step. |
+| Fail both ends | It takes two of three pods out of the Service. |
+| Fail the end with the higher id | If node 1 keeps only one link, every other node fails. |
+| Fail for every relayed session | One broken link among 48 nodes would block all rollouts, although it has 46 relays. |
+| Decide from the node's own links | It cannot tell whether a second neighbor reaches the peer, or has `no-relay`. |
+| Each end polls all nodes | One node with one link would make 999 nodes poll 1,000 each. |
+| **Fail the end with more relayed sessions, after a poll of a sample** | Stopping that end is safe. A relay outside the sample does not count, so an error is on the safe side. |
+
+`LinkGraph` has the rule for all three signals. A node polls only while it has a relayed session, once a second or once in 10 ms for each member. Its probe fails from a change of those sessions until the next poll has ended, which is far below the chart's three failed probes.
 
 ## Who counts as a member
 
@@ -74,6 +88,6 @@ Two things showed only with the real programs. Server-side apply cannot remove t
 
 Most of its first 9 failures in 500 seeds were mistakes of the test: its transactions spanned partitions, so one that the faults had stopped kept the other streams in doubt.
 
-It has no damaged, old or full disks and no wrong clocks. It cuts single links only for `safe-to-stop`, and reboots no other node while a replaced disk is rebuilt.
+It has no damaged, old or full disks and no wrong clocks. It reboots no other node while a replaced disk is rebuilt.
 
 Seeds 1 to 1,000 passed before the last fix, and seeds 1,001 to 2,500 ran after it, with the code of "Do not approve the stop of an earlier disk at the given address" before its rebase. None lost a record. Two failed, and neither was a fault of a signal: [an election that outran a slow voter](../bugs/membership/election-outruns-slow-voter.md), and [a new leader with a backlog](../bugs/membership/new-leader-with-apply-backlog.md).

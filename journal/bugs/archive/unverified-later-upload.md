@@ -12,7 +12,7 @@ After any failure, `ExtentWriter.isObsolete` passed a row whose records a later 
 
 ## Tests
 
-`ArchiveVerificationTest.rewriteOfAnObjectThatTheFollowersLackTakesNoRecordFromThem` and `outside/rewrite_drops_unconfirmed_records.py`. A review found that the case is weaker than it was. Its wrong node uploads nothing, so it no longer reaches the rewrite. Only the simulator's test does, with a leader in a copy of the archive at format level 1.
+`ArchiveVerificationTest.rewriteOfAnObjectThatTheFollowersLackTakesNoRecordFromThem` and `outside/rewrite_drops_unconfirmed_records.py`. A review found that the case had become weaker, because its wrong node uploads nothing. With `--old-node`, that node runs release 0.3.0, and the case requires its upload and its rewrite.
 
 ## Cost
 

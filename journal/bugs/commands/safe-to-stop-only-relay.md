@@ -28,3 +28,11 @@ Two bytes in the status report of a healthy node.
 
 A check of each group's majority is too weak: the leaders of two partitions need a path too, and any node can lead. Refusing to stop
 the current relay is too strict, because the session moves to another one (`relayIsSafeToStopIfAnotherRemains`).
+
+## The other two signals
+
+The simulated operator then found that `healthy` and `/rejoined` approved the same stop, because only `StopCheck` asked `LinkGraph`. The cluster is now `degraded`, and one end of the link fails its probe. [The decision](../../decisions/stop-signals.md#a-link-with-only-one-relay) has the options.
+
+Four tests of relays in `StatusAccuracyTest` and `safe_to_stop_relay.py --healthy` show it. Three of those tests had waited for `healthy` beside an only relay, and now require the opposite. The simulated operator now cuts links for every signal.
+
+A rollout on three nodes waits for as long as a link is down, and one of the three pods leaves the Service.

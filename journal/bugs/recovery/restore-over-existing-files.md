@@ -10,3 +10,6 @@
 
 **Tests.** `DataDirectoryTest.fileThatAnEarlierCopyHasOverwrittenIsDetected`, and three cases with `--overwrite`.
 The cases had modelled a snapshot of the volume by just such an overwrite, so they would have passed without any gain for real snapshots. `--snapshot` now keeps that file consistent, and still fails.
+
+**After a crash** the same restore was still missed if the copy was from the run that had crashed, as a mounted snapshot of a running node is. `CreationTimeRenewer` now creates the file anew every 5 s, and a node does so before it stores a change of the tokens.
+The tests are `DataDirectoryTest.copyFromTheSameRunIsDetectedWithoutAClose` and `restore_revives_token.py --live-copy`.

@@ -18,8 +18,25 @@ A moved replica is compared only if its leader no longer has the hash, so an ord
 | Let the children inherit the hashes | They have only those since the last checkpoint, and the holder can have stopped at any entry. |
 | Start a new term whenever a follower falls silent | It misses the entries before that timeout, and adds an election to every failure. |
 
-**What remains.** The records show no lost change of a cursor alone, and no record that the holder had not published. At format level 1 only local descendants can be asked.
+**A fork without a published record** was missed too, as the review of the changed tests (a model) found. There were three causes.
 
-**Tests.** Five tests in `LogForkTest`, and `recovery/split_hides_fork.py`. In 200 seeds, 21 comparisons raised no false alarm.
+| Cause | Fix |
+|---|---|
+| An idle follower does not know that its last entry is committed, and that entry has the `PUBLISH` rows. | The comparison includes the last 512 such rows of unapplied entries. They hold even if the entry is replaced. A row is skipped while the other side still has its transaction unpublished. |
+| Only records were compared. | A stream's first offset, its delete and the timestamp of its last other change can only rise, except at an expiry. At equal timestamps a digest of the cursors decides. |
+| If the terms differed too, only the entries after the last shared term were saved. | A shared term proves no shared entry, so a parent saves all. |
 
-**Cost.** Five messages in version 11. A replica that has missed its split stays for a few more ticks, and each of its streams costs one lookup.
+The review had blamed the first cause for the failure of `forkWithinOneTerm…`, and so did we. It was the third: the file existed, with one entry and no record. The test has its first workload again.
+
+**What remains.** A later change of a stream's cursors or metadata on the other side hides a lost one, because the state is then one that the holder's history could have reached. `LogForkTest.laterChangeOfAnotherCursorHidesAForkOfCursors` shows it.
+
+| Way to close it | Why it was not built |
+|---|---|
+| A timestamp for each cursor | It doubles each stored cursor, and a later change or removal of the same cursor still hides the lost one. |
+| The group keeps the hashes that follow an absent member's last acknowledgement, and sparser ones after those | It is exact, but needs new replicated state in entries, checkpoints, snapshots and children. It would only add a report to [a loss that stays](../../decisions/majority-without-evidence.md). |
+
+A holder that crashed before it logged a publication shows nothing either. A forked replica that its own group rebuilds still saves only the entries after the last shared term, because saving all would copy the whole log after every `trust-disk`. At format level 1 only local descendants can be asked.
+
+**Tests.** Nine tests in `LogForkTest`, and `recovery/split_hides_fork.py`. In 200 seeds, 21 comparisons raised no false alarm.
+
+**Cost.** Five messages in version 11. A replica that has missed its split stays for a few more ticks, and each of its streams costs one lookup. The comparison reads its unapplied entries once.

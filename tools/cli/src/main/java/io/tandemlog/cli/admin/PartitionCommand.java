@@ -97,7 +97,7 @@ public final class PartitionCommand {
         paramLabel = "NODE",
         split = ",",
         description =
-            "In a group with inconsistent replicas, keep the state of these nodes instead of the larger side's. Required if both sides are equal.")
+            "In a group with inconsistent replicas, keep the state of these nodes instead of the larger side's. Required if both sides are equal. After trust-disk on disks from before a split, keep these nodes' replicas from after it.")
     private List<String> keptNodes = List.of();
 
     @Option(
