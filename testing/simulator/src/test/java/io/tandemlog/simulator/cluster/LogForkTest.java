@@ -1,5 +1,6 @@
 package io.tandemlog.simulator.cluster;
 
+import static io.tandemlog.simulator.runtime.Scheduler.MILLISECOND;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -208,12 +209,7 @@ class LogForkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void forkWithinOneTermIsSavedBeforeTheParentsRemoval(boolean isReplaced) {
-    forkWithinOneTerm(
-        () -> {
-          fixture.commitRecords();
-          fixture.forgetLastCommit();
-        },
-        /* laterCommitCount= */ 3);
+    forkWithinOneTerm(this::commitLostRecords, 3 * SECOND, /* laterCommitCount= */ 3);
     if (isReplaced) {
       cluster.addNode().start();
     }
@@ -246,16 +242,21 @@ class LogForkTest {
 
   /** The names "stream-new-N" have no record. */
   @ParameterizedTest
-  @CsvSource({"stream-, false", "stream-, true", "stream-new-, true"})
-  void forkOfCursorsIsSavedBeforeTheParentsRemoval(String prefix, boolean isApplied) {
+  @ValueSource(strings = {"stream-", "stream-new-"})
+  void forkOfCursorsIsSavedBeforeTheParentsRemoval(String prefix) {
+    forkWithinOneTerm(() -> setCursors(prefix, "lost"), 3 * SECOND, /* laterCommitCount= */ 6);
+    returnIntactNodeAfterSplits();
+
+    assertIntactNodeHasSavedItsEntries();
+  }
+
+  /** No later entry shows the holder that the entry with the publications is committed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkOfUnappliedPublicationsIsSavedBeforeTheParentsRemoval(boolean hasRecords) {
     forkWithinOneTerm(
-        () -> {
-          setCursors(prefix, "lost");
-          if (isApplied) {
-            // Only a later entry shows a follower that the entry with the changes is committed.
-            fixture.runFor(12 * SECOND);
-          }
-        },
+        hasRecords ? this::commitLostRecords : () -> setCursors("stream-", "lost"),
+        50 * MILLISECOND,
         /* laterCommitCount= */ 6);
     returnIntactNodeAfterSplits();
 
@@ -265,7 +266,7 @@ class LogForkTest {
   /** Saving the replicas is expected to fail; see the README's known issues. */
   @Test
   void laterChangeOfAnotherCursorHidesAForkOfCursors() {
-    forkWithinOneTerm(() -> setCursors("stream-", "lost"), /* laterCommitCount= */ 3);
+    forkWithinOneTerm(() -> setCursors("stream-", "lost"), 3 * SECOND, /* laterCommitCount= */ 6);
     setCursors("stream-", "other");
     returnIntactNodeAfterSplits();
 
@@ -302,18 +303,23 @@ class LogForkTest {
   }
 
   /** Both sides hold the same elections after the snapshot, and then commit other changes. */
-  private void forkWithinOneTerm(Runnable lostCommit, int laterCommitCount) {
+  private void forkWithinOneTerm(Runnable lostCommit, long killDelayNanos, int laterCommitCount) {
     fixture.commitRecords();
     fixture.runFor(3 * SECOND);
     cluster.getNodes().forEach(SimulatedNode::kill);
     SimulatedNode.Snapshot snapshot = reverted.takeSnapshot();
     List.of(reverted, intact).forEach(SimulatedNode::start);
     lostCommit.run();
-    fixture.runFor(3 * SECOND);
+    fixture.runFor(killDelayNanos);
     intact.kill();
     reverted.revertToSnapshot(snapshot);
     List.of(reverted, lagging).forEach(SimulatedNode::start);
     IntStream.range(0, laterCommitCount).forEach(_ -> fixture.commitRecords());
+  }
+
+  private void commitLostRecords() {
+    fixture.commitRecords();
+    fixture.forgetLastCommit();
   }
 
   private void setCursors(String prefix, String cursorName) {
