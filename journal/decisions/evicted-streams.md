@@ -22,6 +22,7 @@ The heap's cache holds 700,000 streams on such a node, because each is an object
 - **A node whose streams all fit in the heap pays nothing.** The cache is used from the first eviction of a written stream, or after a start with stored streams, and grows in shards of at most 1 MiB.
 - **Four fields have no tags.** The others use the store's own encoding, which is empty for most streams. With tags, 13% fewer streams would fit.
 - The limit is three eighths of the heap's size, and 0 below a heap of 512 MiB. A node of 2 GB then holds about 9 million streams with names of 13 bytes.
+- **Each loop has its own cache, with an equal share of the limit.** The first version was one cache with a lock for each shard, so a loop could wait a millisecond for another's growth of a shard, or longer if that thread lost its processor (KN60, KN77). A partition never changes its loop, so the sharing gained only the capacity that a loop with fewer streams leaves. With 9 equal partitions on 2 loops, the fuller loop now reaches its limit at 10% fewer streams. `ArchitectureTest.stateMachinesNeverBlock` has no exception any more. The rate was not measured again.
 
 ## Limits
 

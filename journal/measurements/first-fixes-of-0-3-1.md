@@ -38,6 +38,6 @@ Four testers, all models, read the changed tests of their areas, and judged five
 | The Java test of a fatal input | It counted replies in total. | It checks each inbox again. |
 | `RangeReadTest` | It checked no cursor on a later page. | It does again. |
 | `rewrite_drops_unconfirmed_records.py` | A node with a wrong location now uploads nothing, so the case no longer reaches the rewrite. | Only a simulator test does. |
-| `MemoryLimitTest` | A read has no cursors any more, so the class no longer checks a read's charge. | Unchanged |
+| `MemoryLimitTest` | A read has no cursors any more, so the class no longer checks a read's charge. | `statesOfAReadAreCharged` checks it again, for names and for a prefix. |
 
 Nobody has reviewed the first three repairs, or the change of `restore_conflict_erased.py`.

@@ -1,11 +1,25 @@
-# Two paths still load all of a stream's cursors
+# Two paths loaded all of a stream's cursors
 
-Both bugs are open. The tester of the memory fixes found them, each in 2 of 2 runs.
+The tester of the memory fixes found both, each in 2 of 2 runs.
 
 ## A wide transaction after checks of absent cursors (FM1)
 
-A node of 200 MB exits, as it does in release 0.3.0. It did not at 400 MB or 1 GB, in one run each. By reading, `CursorMap.addStored` loads a whole map once it has over 1,024 tombstones, and the write is not charged for that. Dropping the tombstones that the store lacks should fix it. The case is `limits/tombstone_load_exit.py`.
+A node of 200 MB exited, as it does in release 0.3.0.
+
+**Cause.** A partial `CursorMap` was loaded whole once it had over 1,024 tombstones. Short tombstones take 100 KB, and the whole map up to 620 KB, so one transaction multiplied the charged cache by six.
+
+**Fix.** The threshold is now in bytes: a map is loaded whole only when its tombstones take more heap than its omitted cursors can. That load only releases memory.
+
+**A wrong plan.** The first note proposed to drop the tombstones whose names the store lacks. That would bring back a removed cursor, because a running checkpoint can still write a name that the load has not seen. It was not built.
+
+**Tests.** `StreamCacheTest.replacementOfTombstonesNeverRaisesTheHeap` and `limits/tombstone_load_exit.py`.
 
 ## A delete by prefix (FM3)
 
-It timed out on 1,100 streams with 1,023 cursors each, on a saturated machine. By reading, each delete loads and returns all cursors, and a response that does not fit is refused only after that work. `DeleteListed` needs no cursors in its result. The case is `limits/delete_prefix_with_cursors.py`.
+It timed out on 1,100 streams with 1,023 cursors each, with 945 streams left.
+
+**Cause.** Each delete loaded and sent all cursors twice, for the gateway's check and for the result. A result that did not fit a buffer was refused only after that work, and was then repeated. Reads, lists of lags, starts of follows and `explain` had the same fault: the leader loaded all cursors, and for the first two it sent them to a gateway that dropped them.
+
+**Fix.** Each wait of `StreamBarriers` states whether it needs the cursors. The new requests `STAT_OFFSETS` and `SELECTED_STAT_AT` return none, or only the named ones, and the result of a listed delete has none. At format level 1 a gateway still sends the former requests.
+
+**Tests.** `PartitionMemoryTest.requestsThatReturnNoCursorsTransferNone` and `limits/delete_prefix_with_cursors.py`. `readsOfOneStreamShareTheLoadOfItsCursors` now queues its loads with single requests, because the first phase of a snapshot loads no cursors any more.

@@ -249,7 +249,7 @@ public interface TandemClient extends AutoCloseable {
 
   /**
    * Deletes a stream that a listing has shown. It fails with {@code STREAM_NOT_FOUND} if that has
-   * expired since, even if its name is used again.
+   * expired since, even if its name is used again. The result has no cursors.
    */
   CompletableFuture<StreamState> deleteListed(StreamSummary stream);
 

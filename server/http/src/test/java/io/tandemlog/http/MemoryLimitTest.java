@@ -81,6 +81,24 @@ class MemoryLimitTest {
   }
 
   @Test
+  void statesOfAReadAreCharged() throws Exception {
+    for (int part = 0; part < 2; part++) {
+      Transaction.Builder transaction = Transaction.builder();
+      for (int index = 0; index < 1000; index++) {
+        transaction.append("long/%d%0249d".formatted(part, index), "");
+      }
+      cluster.client.commit(transaction.build()).join();
+    }
+    String body =
+        HttpCluster.JSON.writeValueAsString(Map.of("streams", Collections.nCopies(13_000, "s")));
+
+    assertThat(cluster.send("/v1/read", body).statusCode()).isEqualTo(413);
+    assertThat(cluster.send("/v1/read?prefix=long/", null).statusCode()).isEqualTo(413);
+    assertThat(cluster.send("/v1/read?prefix=long/" + "0".repeat(248), null).body().lines())
+        .hasSize(100);
+  }
+
+  @Test
   void statOfSeveralPagesKeepsTheOrder() throws Exception {
     List<String> streams = new ArrayList<>(Collections.nCopies(10_000, "none"));
     streams.add("s");

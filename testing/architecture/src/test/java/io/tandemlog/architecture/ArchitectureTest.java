@@ -158,10 +158,9 @@ class ArchitectureTest {
   void stateMachinesNeverBlock() {
     DescribedPredicate<JavaClass> stateMachines = SERVER_STATE_MACHINES.or(CLIENT_STATE_MACHINES);
     forbidAccess(stateMachines, BLOCKING_ACCESS).check(CLASSES);
-    // The loops share this cache. See docs/reference/known-issues.md.
     assertThat(CLASSES.that(stateMachines).stream().filter(ArchitectureTest::usesMonitor))
         .map(JavaClass::getName)
-        .containsExactly("io.tandemlog.server.partition.state.EvictedStreams$Shard");
+        .isEmpty();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tandemlog.server.messages;
 
 import io.netty.buffer.ByteBuf;
+import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.Decoder;
@@ -8,7 +9,9 @@ import io.tandemlog.server.kernel.MalformedMessageException;
 import io.tandemlog.server.kernel.MessageId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,6 +32,15 @@ public final class StreamMessages {
   public static final RequestType<StreamName, StatResult> STAT =
       RequestType.of(
           MessageId.STAT,
+          StreamName::read,
+          StreamName::writeName,
+          StatResult::read,
+          StatResult::write);
+
+  /** Like {@link #STAT}, without the cursors and the metadata. It needs format level 2. */
+  public static final RequestType<StreamName, StatResult> STAT_OFFSETS =
+      RequestType.of(
+          MessageId.STAT_OFFSETS,
           StreamName::read,
           StreamName::writeName,
           StatResult::read,
@@ -82,8 +94,8 @@ public final class StreamMessages {
             MessageId.STAT_AT,
             StatAt::read,
             StatAt::write,
-            input -> input.isReadable() ? Optional.of(PastState.read(input)) : Optional.empty(),
-            (result, output) -> result.ifPresent(state -> state.write(output)));
+            PastState::readOptional,
+            PastState::writeOptional);
 
     private static StatAt read(ByteBuf input) {
       return new StatAt(
@@ -101,6 +113,41 @@ public final class StreamMessages {
   }
 
   /**
+   * Like {@code stat}, but its result has no metadata, and only the cursors {@code cursorNames}. It
+   * needs format level 2.
+   */
+  public record SelectedStatAt(StatAt stat, List<String> cursorNames) {
+    public static final RequestType<SelectedStatAt, Optional<PastState>> TYPE =
+        RequestType.of(
+            MessageId.SELECTED_STAT_AT,
+            SelectedStatAt::read,
+            SelectedStatAt::write,
+            PastState::readOptional,
+            PastState::writeOptional);
+
+    /** Returns {@code state} without its metadata, and with only the cursors {@code names}. */
+    public static StreamState selectCursors(StreamState state, List<String> names) {
+      if (state.cursors().isEmpty() && state.metadata().isEmpty()) {
+        return state;
+      }
+      Map<String, Long> cursors = new TreeMap<>();
+      for (String name : names) {
+        cursors.compute(name, (_, _) -> state.cursors().get(name));
+      }
+      return state.withValues(cursors, StreamMetadata.EMPTY);
+    }
+
+    private static SelectedStatAt read(ByteBuf input) {
+      return new SelectedStatAt(StatAt.read(input), readList(input, Wire::readString));
+    }
+
+    private void write(ByteBuf output) {
+      stat.write(output);
+      writeList(output, cursorNames, (name, buffer) -> Wire.writeString(buffer, name));
+    }
+  }
+
+  /**
    * A stream's state at a snapshot's timestamp.
    *
    * @param unconfirmedTerm the leader's term, or 0 if a committed ceiling covers the timestamp
@@ -108,6 +155,14 @@ public final class StreamMessages {
   @SuppressWarnings("ArrayRecordComponent")
   public record PastState(
       long unconfirmedTerm, StreamState state, HistoryBranch branch, long[] timeOffsets) {
+    private static Optional<PastState> readOptional(ByteBuf input) {
+      return input.isReadable() ? Optional.of(read(input)) : Optional.empty();
+    }
+
+    private static void writeOptional(Optional<PastState> result, ByteBuf output) {
+      result.ifPresent(state -> state.write(output));
+    }
+
     private static PastState read(ByteBuf input) {
       return new PastState(
           Wire.readVarint(input),
@@ -167,7 +222,7 @@ public final class StreamMessages {
 
   /**
    * Like {@code delete}, but fails with {@code STREAM_NOT_FOUND} if the stream has expired at or
-   * above {@code listedOffset}. It needs format level 2.
+   * above {@code listedOffset}. Its result has no cursors. It needs format level 2.
    */
   public record DeleteListed(Delete delete, long listedOffset) {
     public static final RequestType<DeleteListed, StreamState> TYPE =
@@ -177,6 +232,11 @@ public final class StreamMessages {
             DeleteListed::write,
             StreamState::read,
             StreamState::write);
+
+    /** Returns true only for the form that stands for a plain {@link Delete}. */
+    public boolean returnsCursors() {
+      return listedOffset == Long.MAX_VALUE;
+    }
 
     private static DeleteListed read(ByteBuf input) {
       return new DeleteListed(Delete.read(input), Wire.readVarint(input));

@@ -32,7 +32,6 @@ import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.RecordRepair;
 import io.tandemlog.server.partition.read.RecentTrims;
 import io.tandemlog.server.partition.retention.RetentionCoordinator;
-import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.partition.state.PartitionState;
 import io.tandemlog.server.partition.state.StateCodec;
 import io.tandemlog.server.partition.upgrade.HashRuleDecider;
@@ -48,7 +47,6 @@ public final class DataPlane implements PartitionMetrics {
   private final Gateway gateway;
   private final FollowMemory followMemory;
   private final RecentTrims recentTrims;
-  private final EvictedStreams evictedStreams;
   private @Nullable PartitionHost partitions;
   private @Nullable UpstreamRequests upstream;
   private @Nullable ActivityReporter activityReporter;
@@ -61,9 +59,7 @@ public final class DataPlane implements PartitionMetrics {
       DataSettings settings,
       MemoryPool memory,
       FollowMemory followMemory,
-      RecentTrims recentTrims,
-      EvictedStreams evictedStreams) {
-    this.evictedStreams = evictedStreams;
+      RecentTrims recentTrims) {
     this.recentTrims = recentTrims;
     this.followMemory = followMemory;
     this.loopCount = loopCount;
@@ -96,7 +92,6 @@ public final class DataPlane implements PartitionMetrics {
             new RecordRepair(context, upstream),
             archive,
             recentTrims,
-            evictedStreams,
             followMemory.getLeaderBudget());
     partitions.start();
     BackupService backups = new BackupService(context, partitions, backupCalls);

@@ -37,7 +37,6 @@ import io.tandemlog.server.kernel.security.TokenAuthenticator;
 import io.tandemlog.server.partition.maintenance.Cleaner;
 import io.tandemlog.server.partition.maintenance.Scrubber;
 import io.tandemlog.server.partition.read.RecentTrims;
-import io.tandemlog.server.partition.state.EvictedStreams;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.ReplicationNode;
 import io.tandemlog.server.replication.api.ReplicaStatus;
@@ -118,8 +117,6 @@ public final class Node {
     memory = new MemoryPool(settings.memoryPoolBytes());
     followMemory = new FollowMemory(memory, settings.data().followBytes());
     RecentTrims recentTrims = new RecentTrims();
-    EvictedStreams evictedStreams =
-        new EvictedStreams(settings.data().memory().evictedStreamBytes());
     dataPlanes =
         loops.stream()
             .map(
@@ -131,8 +128,7 @@ public final class Node {
                         settings.data(),
                         memory,
                         followMemory,
-                        recentTrims,
-                        evictedStreams))
+                        recentTrims))
             .toList();
     hosts = new ReplicationHost[loops.size()];
     authenticator = new TokenAuthenticator(settings.authenticator());

@@ -105,9 +105,8 @@ public final class PartitionHost
       RecordRepair repair,
       ArchiveService archive,
       RecentTrims recentTrims,
-      EvictedStreams evictedStreams,
       Budget subscriptionBudget) {
-    this.evictedStreams = evictedStreams;
+    evictedStreams = new EvictedStreams(settings.memory().evictedStreamBytes() / loopCount);
     this.subscriptionBudget = subscriptionBudget;
     this.repair = repair;
     this.archive = archive;

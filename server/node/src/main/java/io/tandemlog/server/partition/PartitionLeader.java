@@ -20,6 +20,7 @@ import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.DeleteListed;
 import io.tandemlog.server.messages.StreamMessages.ExplainResult;
+import io.tandemlog.server.messages.StreamMessages.SelectedStatAt;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.Trim;
 import io.tandemlog.server.messages.StreamName;
@@ -160,6 +161,12 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         StartFollow.TYPE, body -> List.of(body.name()), leader -> leader.followStarter::onStart);
     router.registerStreamRequest(StreamMessages.STAT, List::of, leader -> leader.requests::onStat);
     router.registerStreamRequest(
+        StreamMessages.STAT_OFFSETS, List::of, leader -> leader.requests::onStatOffsets);
+    router.registerStreamRequest(
+        SelectedStatAt.TYPE,
+        body -> List.of(body.stat().name()),
+        leader -> leader.requests::onSelectedStatAt);
+    router.registerStreamRequest(
         StreamMessages.START_SNAPSHOT, names -> names, leader -> leader.requests::onStartSnapshot);
     router.registerStreamRequest(
         StatAt.TYPE, body -> List.of(body.name()), leader -> leader.requests::onStatAt);
@@ -279,6 +286,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
   private void onExplain(RequestResponder<ExplainResult> responder, StreamName name) {
     barriers.whenLoaded(
         name,
+        /* needsCursors= */ false,
         stream ->
             responder.sendResult(
                 Lane.DELIVERY, Explanation.describeStream(stream, context.cluster(), commits)));

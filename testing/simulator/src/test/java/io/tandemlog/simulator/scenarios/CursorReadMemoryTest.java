@@ -54,7 +54,8 @@ class CursorReadMemoryTest {
     PendingWrite write = PendingWrites.addWrite(new PendingWrite.Parser(streams), 1, 1);
     List<StreamState> states = new ArrayList<>();
 
-    barriers.awaitPending(NAME, () -> {}, stream -> states.add(stream.getState()));
+    barriers.awaitPending(
+        NAME, /* needsCursors= */ true, () -> {}, stream -> states.add(stream.getState()));
     scheduler.runFor(SECOND);
     assertThat(states).isEmpty();
     assertThat(write.stream.getLoadedCursors().size()).as("while the read waits").isZero();

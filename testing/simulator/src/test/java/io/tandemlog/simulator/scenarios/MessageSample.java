@@ -38,6 +38,8 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StartFollow.TYPE,
           FetchRequest.TYPE,
           StreamMessages.STAT,
+          StreamMessages.STAT_OFFSETS,
+          StreamMessages.SelectedStatAt.TYPE,
           StreamMessages.START_SNAPSHOT,
           StreamMessages.StatAt.TYPE,
           StreamMessages.ConfirmSnapshot.TYPE,

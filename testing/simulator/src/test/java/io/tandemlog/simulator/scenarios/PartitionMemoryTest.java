@@ -205,6 +205,25 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void requestsThatReturnNoCursorsTransferNone() {
+    writeStreamsWithCursors();
+    List<String> streams = createNames("stream-", STREAM_COUNT);
+    TandemClient remote = scenario.connectClient(follower);
+    // One transfer of all cursors takes 4 s.
+    scenario.network.limitBandwidth(leader.getHost(), STREAM_COUNT * STREAM_BYTES / 4);
+    long startNanos = scenario.getNanos();
+
+    assertThat(scenario.cluster.waitFor(remote.readAll(streams, Position.earliest())))
+        .hasSameSizeAs(streams);
+    assertThat(scenario.cluster.waitFor(remote.listLags("stream-", formatCursorName(0), 1000)))
+        .hasSameSizeAs(streams);
+    assertThat(scenario.cluster.waitFor(remote.deletePrefix("stream-"))).isEqualTo(STREAM_COUNT);
+
+    assertThat(scenario.getNanos() - startNanos).isLessThan(2 * SECOND);
+    assertThat(scenario.cluster.waitFor(client.stat("stream-0")).cursors()).hasSize(CURSOR_COUNT);
+  }
+
+  @Test
   void followsAndAppendsLoadNoMetadataAndCheckpointsKeepIt() {
     List<String> streams = writeStreamsWithMetadata();
     List<FollowEvents> follows =
@@ -292,11 +311,11 @@ class PartitionMemoryTest {
     scenario.runFor(60 * SECOND);
     leader.getProcess().setWorkDelayNanos(20 * MILLISECOND);
 
-    var all = client.stat(createNames("stream-", STREAM_COUNT));
+    var all = createNames("stream-", STREAM_COUNT).stream().map(client::stat).toList();
     var repeated = client.stat("stream-0");
     scenario.runFor(200 * MILLISECOND);
 
-    assertThat(all).isNotDone();
+    assertThat(all.get(STREAM_COUNT / 2)).isNotDone();
     assertThat(repeated).as("a read that would keep the cursors in memory").isCompleted();
   }
 

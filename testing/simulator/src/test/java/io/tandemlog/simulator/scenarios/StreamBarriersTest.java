@@ -71,8 +71,9 @@ class StreamBarriersTest {
     }
     int[] answeredCount = {0};
     for (int i = 0; i < readCount / 2; i++) {
-      barriers.awaitPending(NAME, () -> {}, _ -> answeredCount[0]++);
-      barriers.awaitTimestamp(NAME, clock.getMicros(), () -> {}, _ -> answeredCount[0]++);
+      barriers.awaitPending(NAME, /* needsCursors= */ true, () -> {}, _ -> answeredCount[0]++);
+      barriers.awaitTimestamp(
+          NAME, clock.getMicros(), /* needsCursors= */ true, () -> {}, _ -> answeredCount[0]++);
     }
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
@@ -122,11 +123,16 @@ class StreamBarriersTest {
     long timestamp = clock.getMicros();
     boolean awaitsAll = random.nextBoolean();
     if (awaitsAll) {
-      barriers.awaitPending(NAME, () -> read.isRefused = true, _ -> read.isAnswered = true);
+      barriers.awaitPending(
+          NAME, /* needsCursors= */ true, () -> read.isRefused = true, _ -> read.isAnswered = true);
     } else {
       timestamp -= random.nextInt(10);
       barriers.awaitTimestamp(
-          NAME, timestamp, () -> read.isRefused = true, _ -> read.isAnswered = true);
+          NAME,
+          timestamp,
+          /* needsCursors= */ true,
+          () -> read.isRefused = true,
+          _ -> read.isAnswered = true);
     }
     for (PendingWrite write : pending) {
       if (awaitsAll || write.getTimestamp() <= timestamp) {

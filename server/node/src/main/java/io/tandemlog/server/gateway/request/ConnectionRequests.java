@@ -288,9 +288,12 @@ public final class ConnectionRequests {
       throws InvalidRequestException {
     InvalidRequestException.throwIfRefusingWrites(getServices().context().cluster());
     int partitionId = getServices().getPartition(name);
+    boolean isListed = listedOffset < Long.MAX_VALUE;
+    boolean usesListedMessages =
+        isListed && getServices().context().cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1;
     request.sendPartitionRequest(
         partitionId,
-        StreamMessages.STAT,
+        usesListedMessages ? StreamMessages.STAT_OFFSETS : StreamMessages.STAT,
         () -> name,
         stat -> {
           if (stat.state().isUnused() || stat.state().startOffset() >= listedOffset) {
@@ -298,9 +301,9 @@ public final class ConnectionRequests {
             return;
           }
           Supplier<Delete> delete = () -> new Delete(name, access.getTokenVersion(), seenTimestamp);
-          Consumer<StreamState> handler = result -> relayState(request, name, result);
-          if (listedOffset < Long.MAX_VALUE
-              && getServices().context().cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1) {
+          Consumer<StreamState> handler =
+              result -> relayState(request, name, isListed ? omitValues(result) : result);
+          if (usesListedMessages) {
             request.sendPartitionRequest(
                 partitionId,
                 DeleteListed.TYPE,
@@ -314,11 +317,12 @@ public final class ConnectionRequests {
 
   /** The right to trim or delete does not include reading the stream's cursors and metadata. */
   private void relayState(ClientRequest request, StreamName name, StreamState state) {
-    StreamState visible =
-        access.permits(Right.READ, name.getBytes())
-            ? state
-            : state.withValues(Map.of(), StreamMetadata.EMPTY);
+    StreamState visible = access.permits(Right.READ, name.getBytes()) ? state : omitValues(state);
     request.succeed(visible::write);
+  }
+
+  private static StreamState omitValues(StreamState state) {
+    return state.withValues(Map.of(), StreamMetadata.EMPTY);
   }
 
   private void failCommand(ClientRequest request, ErrorDetail error) {

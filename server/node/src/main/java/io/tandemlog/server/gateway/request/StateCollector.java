@@ -6,14 +6,20 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.Wire;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.messages.StreamMessages.PastState;
+import io.tandemlog.server.messages.StreamMessages.SelectedStatAt;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamName;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /** Collects the states of streams at one timestamp, and writes them as the result of a STAT. */
 final class StateCollector {
@@ -150,17 +156,27 @@ final class StateCollector {
       StreamName name = names.apply(index);
       int partitionId = services.getPartition(name);
       outstandingCount++;
-      request.sendPartitionRequest(
-          partitionId,
-          StatAt.TYPE,
-          () -> new StatAt(name, timestamp, timelineIds.applyAsLong(partitionId), query.times()),
+      Supplier<StatAt> stat =
+          () -> new StatAt(name, timestamp, timelineIds.applyAsLong(partitionId), query.times());
+      Consumer<Optional<PastState>> handler =
           result -> {
             outstandingCount--;
             isExpired |= result.isEmpty();
             if (result.isEmpty() || trySetPastState(index, partitionId, result.get())) {
               sendRequests();
             }
-          });
+          };
+      List<String> cursorNames = query.cursorNames();
+      if (cursorNames != null
+          && services.context().cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1) {
+        request.sendPartitionRequest(
+            partitionId,
+            SelectedStatAt.TYPE,
+            () -> new SelectedStatAt(stat.get(), cursorNames),
+            handler);
+      } else {
+        request.sendPartitionRequest(partitionId, StatAt.TYPE, stat, handler);
+      }
     }
 
     private boolean trySetPastState(int index, int partitionId, PastState past) {

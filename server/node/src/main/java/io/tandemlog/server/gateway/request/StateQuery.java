@@ -6,17 +6,15 @@ import io.netty.buffer.ByteBuf;
 import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.Names;
-import io.tandemlog.protocol.StreamMetadata;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.messages.StreamMessages.SelectedStatAt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,13 +58,6 @@ record StateQuery(boolean isRead, long[] times, @Nullable List<String> cursorNam
 
   /** Returns {@code state} without the cursors and the metadata that this query omits. */
   StreamState selectValues(StreamState state) {
-    if (cursorNames == null || (state.cursors().isEmpty() && state.metadata().isEmpty())) {
-      return state;
-    }
-    Map<String, Long> cursors = new TreeMap<>();
-    for (String name : cursorNames) {
-      cursors.compute(name, (_, _) -> state.cursors().get(name));
-    }
-    return state.withValues(cursors, StreamMetadata.EMPTY);
+    return cursorNames == null ? state : SelectedStatAt.selectCursors(state, cursorNames);
   }
 }

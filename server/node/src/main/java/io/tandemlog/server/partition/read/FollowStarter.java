@@ -54,8 +54,9 @@ public final class FollowStarter {
       startLinearizably(responder, request);
       return;
     }
-    barriers.whenOffsetsLoaded(
+    barriers.whenLoaded(
         request.name(),
+        /* needsCursors= */ false,
         stream -> {
           HistoryBranch branch = state.getBranch(stream);
           if (branch.equals(HistoryBranch.decode(token, branch))
@@ -89,6 +90,7 @@ public final class FollowStarter {
     requests.readLinearizably(
         responder,
         request.name(),
+        /* needsCursors= */ request.startKind() == StartKind.CURSOR,
         stream -> {
           if (request.startKind() == StartKind.TIME) {
             startAtTime(responder, request, stream);
@@ -108,8 +110,9 @@ public final class FollowStarter {
         state.getPartitionId(),
         List.of(search),
         () ->
-            barriers.whenOffsetsLoaded(
+            barriers.whenLoaded(
                 request.name(),
+                /* needsCursors= */ false,
                 current ->
                     resolveStart(
                         responder,

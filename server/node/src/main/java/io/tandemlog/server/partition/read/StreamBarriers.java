@@ -49,16 +49,13 @@ public final class StreamBarriers {
     maxBarrierCount = Math.min(MAX_BARRIER_COUNT, budgetBytes / BARRIER_BYTES);
   }
 
-  /** Runs {@code callback} with the loaded stream, unless leadership ends first. */
-  public void whenLoaded(StreamName name, Consumer<Stream> callback) {
+  /**
+   * Runs {@code callback} with the loaded stream, unless leadership ends first. Only with {@code
+   * needsCursors} may it read the cursors and the metadata.
+   */
+  public void whenLoaded(StreamName name, boolean needsCursors, Consumer<Stream> callback) {
     Stream stream = streams.pin(name);
-    streams.whenLoaded(stream, () -> runAndUnpin(stream, callback));
-  }
-
-  /** Like {@link #whenLoaded}, for a {@code callback} that reads no cursor. */
-  void whenOffsetsLoaded(StreamName name, Consumer<Stream> callback) {
-    Stream stream = streams.pin(name);
-    streams.whenOffsetsLoaded(stream, () -> runAndUnpin(stream, callback));
+    streams.loadForRead(stream, needsCursors, () -> runAndUnpin(stream, callback));
   }
 
   private void runAndUnpin(Stream stream, Consumer<Stream> callback) {
@@ -72,15 +69,18 @@ public final class StreamBarriers {
    * Runs {@code callback} once the writes that are pending now are published or aborted, or else
    * {@code refusalHandler}.
    */
-  public void awaitPending(StreamName name, Runnable refusalHandler, Consumer<Stream> callback) {
+  public void awaitPending(
+      StreamName name, boolean needsCursors, Runnable refusalHandler, Consumer<Stream> callback) {
     whenLoaded(
         name,
+        needsCursors,
         stream -> {
           int pendingCount = stream.getOverlay().getPendingCount();
           if (pendingCount == 0) {
             callback.accept(stream);
           } else {
-            Barrier barrier = createBarrier(clock.getMicros(), refusalHandler, callback);
+            Barrier barrier =
+                createBarrier(clock.getMicros(), needsCursors, refusalHandler, callback);
             holdOrRefuse(stream, barrier, queue -> queue.addProposalBarrier(barrier, pendingCount));
           }
         });
@@ -88,12 +88,17 @@ public final class StreamBarriers {
 
   /** Runs {@code callback} once no pending write can commit at or below {@code timestamp}. */
   public void awaitTimestamp(
-      StreamName name, long timestamp, Runnable refusalHandler, Consumer<Stream> callback) {
+      StreamName name,
+      long timestamp,
+      boolean needsCursors,
+      Runnable refusalHandler,
+      Consumer<Stream> callback) {
     whenLoaded(
         name,
+        needsCursors,
         stream -> {
           if (BarrierQueue.hasWriteAtOrBelow(stream, timestamp)) {
-            Barrier barrier = createBarrier(timestamp, refusalHandler, callback);
+            Barrier barrier = createBarrier(timestamp, needsCursors, refusalHandler, callback);
             holdOrRefuse(stream, barrier, queue -> queue.addTimestampBarrier(barrier));
           } else {
             callback.accept(stream);
@@ -119,7 +124,7 @@ public final class StreamBarriers {
       queuesByStream.remove(stream);
     }
     barrierCount -= passed.size();
-    passed.forEach(barrier -> whenLoaded(stream, barrier.callback));
+    passed.forEach(barrier -> barrier.callback.accept(stream));
   }
 
   public void close() {
@@ -127,9 +132,13 @@ public final class StreamBarriers {
   }
 
   private Barrier createBarrier(
-      long limitMicros, Runnable refusalHandler, Consumer<Stream> callback) {
+      long limitMicros, boolean needsCursors, Runnable refusalHandler, Consumer<Stream> callback) {
     long deadlineNanos = context.loop().getNanos() + TIMEOUT_NANOS;
-    return new Barrier(limitMicros, deadlineNanos, refusalHandler, callback);
+    return new Barrier(
+        limitMicros,
+        deadlineNanos,
+        refusalHandler,
+        stream -> whenLoaded(stream, needsCursors, callback));
   }
 
   private void holdOrRefuse(Stream stream, Barrier barrier, Consumer<BarrierQueue> inserter) {

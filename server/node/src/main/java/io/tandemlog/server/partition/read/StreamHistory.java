@@ -227,16 +227,15 @@ public final class StreamHistory {
   }
 
   /**
-   * Returns the state of {@code stream} as of {@code timestamp}, but with its current next offset,
-   * or null if this history does not reach back that far.
+   * Returns the {@code current} state of {@code stream} as of {@code timestamp}, but with its
+   * current next offset, or null if this history does not reach back that far.
    */
-  @Nullable StreamState undoChangesAfter(Stream stream, long timestamp) {
+  @Nullable StreamState undoChangesAfter(Stream stream, StreamState current, long timestamp) {
     byte[] name = stream.getBytes();
     if (!hasAllRemovalsAfter(name, name, timestamp)
         || !values.hasAllChangesAfter(name, name, timestamp)) {
       return null;
     }
-    StreamState current = stream.getState();
     var change = values.findNewestChange(stream);
     Map<String, Long> cursors =
         change == null ? current.cursors() : new TreeMap<>(current.cursors());

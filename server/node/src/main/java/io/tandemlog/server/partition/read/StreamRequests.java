@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.StreamMessages.ConfirmSnapshot;
 import io.tandemlog.server.messages.StreamMessages.Delete;
 import io.tandemlog.server.messages.StreamMessages.DeleteListed;
 import io.tandemlog.server.messages.StreamMessages.PastState;
+import io.tandemlog.server.messages.StreamMessages.SelectedStatAt;
 import io.tandemlog.server.messages.StreamMessages.SnapshotStart;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
 import io.tandemlog.server.messages.StreamMessages.StatResult;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Serves a leader's linearizable requests on single streams: stat, snapshot, trim and delete. */
 public final class StreamRequests {
@@ -59,12 +61,22 @@ public final class StreamRequests {
   }
 
   public void onStat(RequestResponder<StatResult> responder, StreamName name) {
+    serveStat(responder, name, /* needsCursors= */ true);
+  }
+
+  public void onStatOffsets(RequestResponder<StatResult> responder, StreamName name) {
+    serveStat(responder, name, /* needsCursors= */ false);
+  }
+
+  private void serveStat(
+      RequestResponder<StatResult> responder, StreamName name, boolean needsCursors) {
     readLinearizably(
         responder,
         name,
+        needsCursors,
         stream -> {
           history.recordRead();
-          StreamState current = stream.getState();
+          StreamState current = getState(stream, needsCursors);
           sendState(responder, current, new StatResult(commits.getDurableTimestamp(), current));
         });
   }
@@ -94,11 +106,33 @@ public final class StreamRequests {
           }
         };
     replica.confirmLeadership(
-        () -> names.forEach(name -> barriers.awaitPending(name, refusalHandler, callback)));
+        () ->
+            names.forEach(
+                name ->
+                    barriers.awaitPending(
+                        name, /* needsCursors= */ false, refusalHandler, callback)));
   }
 
   /** Serves the second phase of a snapshot. The first has confirmed leadership and waited once. */
   public void onStatAt(RequestResponder<Optional<PastState>> responder, StatAt request) {
+    serveStatAt(responder, request, /* needsCursors= */ true, UnaryOperator.identity());
+  }
+
+  public void onSelectedStatAt(
+      RequestResponder<Optional<PastState>> responder, SelectedStatAt request) {
+    List<String> names = request.cursorNames();
+    serveStatAt(
+        responder,
+        request.stat(),
+        /* needsCursors= */ !names.isEmpty(),
+        past -> SelectedStatAt.selectCursors(past, names));
+  }
+
+  private void serveStatAt(
+      RequestResponder<Optional<PastState>> responder,
+      StatAt request,
+      boolean needsCursors,
+      UnaryOperator<StreamState> valueSelector) {
     if (request.timelineId() != StatAt.ANY_TIMELINE
         && request.timelineId() != state.getTimelines().id()) {
       requestNewSnapshot(responder);
@@ -115,8 +149,17 @@ public final class StreamRequests {
             barriers.awaitTimestamp(
                 name,
                 timestamp,
+                needsCursors,
                 () -> refuseToWait(responder),
-                stream -> sendStateAt(responder, stream, request)));
+                stream -> {
+                  StreamState past =
+                      history.undoChangesAfter(stream, getState(stream, needsCursors), timestamp);
+                  if (past == null) {
+                    requestNewSnapshot(responder);
+                  } else {
+                    sendStateAt(responder, stream, request, valueSelector.apply(past));
+                  }
+                }));
   }
 
   /**
@@ -143,6 +186,7 @@ public final class StreamRequests {
     readLinearizably(
         responder,
         name,
+        /* needsCursors= */ true,
         stream -> {
           if (offset > stream.getNextOffset()) {
             responder.sendError(
@@ -157,7 +201,7 @@ public final class StreamRequests {
                 stream, offset, stamp -> logTrim(responder, request, stream, stamp));
           } else if (!refuseIfWriteForbidden(
               responder, request.tokenVersion(), request.seenTimestamp())) {
-            sendState(responder, stream);
+            sendCurrentState(responder, name, /* needsCursors= */ true);
           }
         });
   }
@@ -168,7 +212,7 @@ public final class StreamRequests {
       StreamName name = request.name();
       entries.reserveStreamState(name, stream.getCheckpointBytes());
       Rows.writeTrim(addRemovalRow(request.seenTimestamp()), name, request.offset(), stamp);
-      entries.commitRows(() -> barriers.whenLoaded(name, trimmed -> sendState(responder, trimmed)));
+      entries.commitRows(() -> sendCurrentState(responder, name, /* needsCursors= */ true));
     }
   }
 
@@ -182,6 +226,7 @@ public final class StreamRequests {
     commits.startDeletion(name);
     barriers.awaitPending(
         name,
+        request.returnsCursors(),
         () -> {
           commits.finishDeletion(name);
           refuseToWait(responder);
@@ -216,7 +261,7 @@ public final class StreamRequests {
     entries.commitRows(
         () -> {
           commits.finishDeletion(name);
-          barriers.whenLoaded(name, deleted -> sendState(responder, deleted));
+          sendCurrentState(responder, name, listed.returnsCursors());
         });
   }
 
@@ -239,9 +284,13 @@ public final class StreamRequests {
     return refusal != null;
   }
 
-  void readLinearizably(RequestResponder<?> responder, StreamName name, Consumer<Stream> reader) {
+  void readLinearizably(
+      RequestResponder<?> responder,
+      StreamName name,
+      boolean needsCursors,
+      Consumer<Stream> reader) {
     replica.confirmLeadership(
-        () -> barriers.awaitPending(name, () -> refuseToWait(responder), reader));
+        () -> barriers.awaitPending(name, needsCursors, () -> refuseToWait(responder), reader));
   }
 
   private static void refuseToWait(RequestResponder<?> responder) {
@@ -249,13 +298,11 @@ public final class StreamRequests {
   }
 
   private void sendStateAt(
-      RequestResponder<Optional<PastState>> responder, Stream stream, StatAt request) {
+      RequestResponder<Optional<PastState>> responder,
+      Stream stream,
+      StatAt request,
+      StreamState past) {
     long timestamp = request.timestamp();
-    StreamState past = history.undoChangesAfter(stream, timestamp);
-    if (past == null) {
-      requestNewSnapshot(responder);
-      return;
-    }
     var untilTail =
         new PastState(
             commits.getUnconfirmedTerm(timestamp), past, state.getBranch(stream), request.times());
@@ -276,9 +323,19 @@ public final class StreamRequests {
     responder.sendResult(Lane.DELIVERY, Optional.empty());
   }
 
-  private static void sendState(RequestResponder<StreamState> responder, Stream stream) {
-    StreamState state = stream.getState();
-    sendState(responder, state, state);
+  private void sendCurrentState(
+      RequestResponder<StreamState> responder, StreamName name, boolean needsCursors) {
+    barriers.whenLoaded(
+        name,
+        needsCursors,
+        stream -> {
+          StreamState current = getState(stream, needsCursors);
+          sendState(responder, current, current);
+        });
+  }
+
+  private static StreamState getState(Stream stream, boolean needsCursors) {
+    return needsCursors ? stream.getState() : stream.getStateWithoutCursors();
   }
 
   /** Replaces the next offset and the offsets of times by the results of {@code searches}. */

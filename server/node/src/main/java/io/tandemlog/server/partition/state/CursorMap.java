@@ -58,6 +58,9 @@ final class CursorMap extends TreeMap<String, Long> {
    */
   private Set<String> tombstones = Set.of();
 
+  /** The part of {@code heapBytes} that {@code tombstones} take. */
+  private int tombstoneBytes;
+
   private CursorMap() {}
 
   private CursorMap(CursorMap source) {
@@ -66,6 +69,7 @@ final class CursorMap extends TreeMap<String, Long> {
     omittedBytes = source.omittedBytes;
     omittedCount = source.omittedCount;
     tombstones = source.tombstones;
+    tombstoneBytes = source.tombstoneBytes;
   }
 
   /** Returns a partial map of cursors that are only in the store, in about {@code storedBytes}. */
@@ -152,9 +156,14 @@ final class CursorMap extends TreeMap<String, Long> {
     return extended;
   }
 
-  /** Returns whether the whole map would have fewer entries than this one has tombstones. */
+  /**
+   * Returns whether the tombstones take more heap than the omitted cursors can. A load of the whole
+   * map then only releases memory, so it needs no charge.
+   */
   boolean hasExcessTombstones() {
-    return tombstones.size() > Limits.MAX_CURSORS_PER_STREAM;
+    int maxOmittedCount =
+        Math.min(Limits.MAX_CURSORS_PER_STREAM, omittedBytes / ENCODED_CURSOR_BYTES);
+    return tombstoneBytes > maxOmittedCount * CURSOR_BYTES + Character.BYTES * omittedBytes;
   }
 
   /** Returns whether this partial map changes nothing in the stored cursors. */
@@ -211,7 +220,11 @@ final class CursorMap extends TreeMap<String, Long> {
   private void addTombstones(Collection<String> names) {
     if (!tombstones.containsAll(names)) {
       tombstones = new HashSet<>(tombstones);
-      names.forEach(name -> heapBytes += tombstones.add(name) ? estimateBytes(name) : 0);
+      for (String name : names) {
+        int addedBytes = tombstones.add(name) ? estimateBytes(name) : 0;
+        tombstoneBytes += addedBytes;
+        heapBytes += addedBytes;
+      }
     }
   }
 

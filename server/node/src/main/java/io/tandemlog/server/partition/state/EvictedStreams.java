@@ -9,9 +9,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's cache of the streams that its {@link StreamCache}s have evicted, encoded in direct
+ * One loop's cache of the streams that its {@link StreamCache}s have evicted, encoded in direct
  * memory. It grows with its contents up to a limit, and then drops the oldest entries of each
- * bucket. Thread-safe. See {@code journal/decisions/evicted-streams.md}.
+ * bucket. See {@code journal/decisions/evicted-streams.md}.
  *
  * <p>A bucket is {@code end_index:u16} and entries, oldest first. An entry is {@code length:u8
  * name:bytes owner_id:varint state}.
@@ -45,7 +45,10 @@ public final class EvictedStreams {
     return shards.length > 0;
   }
 
-  /** Returns a new id. The entries of an owner that has closed are dropped like any old ones. */
+  /**
+   * Returns a new id, on any thread. The entries of an owner that has closed are dropped like any
+   * old ones.
+   */
   long createOwnerId() {
     return nextOwnerId.getAndIncrement();
   }
@@ -87,18 +90,18 @@ public final class EvictedStreams {
 
     private ByteBuffer buckets = ByteBuffer.allocate(0);
 
-    synchronized int getAllocatedBytes() {
+    int getAllocatedBytes() {
       return buckets.capacity();
     }
 
-    synchronized void addEntry(int hash, ArrayWriter entry) {
+    void addEntry(int hash, ArrayWriter entry) {
       while (getBucketCount() < maxBucketCount && !hasRoom(hash, entry.getSize())) {
         growBuckets();
       }
       appendEntry(hash, entry.getArray(), 0, entry.getSize());
     }
 
-    synchronized byte @Nullable [] takeState(int hash, ArrayWriter key) {
+    byte @Nullable [] takeState(int hash, ArrayWriter key) {
       if (getBucketCount() == 0) {
         return null;
       }

@@ -133,6 +133,9 @@ public final class StreamCache {
 
   private boolean hadStoredStreams;
 
+  /** False while a worker restores this cache, so only the loop uses {@code evictedStreams}. */
+  private boolean hasEvictedStream;
+
   /**
    * The callback of an optional load may run while its stream is still not loaded.
    *
@@ -221,20 +224,17 @@ public final class StreamCache {
     return Math.max(MAX_LOAD_BATCH, capacityBytes.getAsLong() / 2 / LOAD_BYTES);
   }
 
-  /**
-   * Runs {@code callback} once the pinned stream is loaded, at once if it is already. Its cursors
-   * and its metadata may be omitted again when that returns.
-   */
-  public void whenLoaded(Stream stream, Runnable callback) {
-    loadForRead(stream, true, callback);
-  }
-
-  /** Like {@link #whenLoaded}, for a {@code callback} that reads no cursor and no metadata. */
+  /** Like {@link #loadForRead}, for a {@code callback} that reads no cursor and no metadata. */
   public void whenOffsetsLoaded(Stream stream, Runnable callback) {
     loadForRead(stream, false, callback);
   }
 
-  private void loadForRead(Stream stream, boolean needsCursors, Runnable callback) {
+  /**
+   * Runs {@code callback} once the pinned stream is loaded, at once if it is already. With {@code
+   * needsCursors} it has its cursors and its metadata, which may be omitted again when that
+   * returns.
+   */
+  public void loadForRead(Stream stream, boolean needsCursors, Runnable callback) {
     if (stream.isLoaded(needsCursors)) {
       callback.run();
     } else if (joinedReads.containsKey(stream)) {
@@ -343,9 +343,11 @@ public final class StreamCache {
         return;
       }
       chargeBytes(stream, -stream.getStateBytes());
-      if (usesEvictedStreams()
+      if (!hasAllStreams
+          && evictedStreams.isEnabled()
           && stream.isLoaded(/* needsCursors= */ true)
           && stream.getHeapBytes() <= MAX_EVICTED_HEAP_BYTES) {
+        hasEvictedStream = true;
         evictedStreams.putState(ownerId, stream, stream.encodeEvicted());
       }
     } else {
@@ -572,7 +574,7 @@ public final class StreamCache {
     if (stream == null) {
       stream = new Stream(name);
       stream.isLoaded = hasAllStreams;
-      byte[] state = usesEvictedStreams() ? evictedStreams.takeState(ownerId, name) : null;
+      byte[] state = hasEvictedStream ? evictedStreams.takeState(ownerId, name) : null;
       if (state != null) {
         stream.loadEvicted(state);
         chargeBytes(stream, stream.getStateBytes());
@@ -580,10 +582,6 @@ public final class StreamCache {
       streams.add(stream);
     }
     return stream;
-  }
-
-  private boolean usesEvictedStreams() {
-    return !hasAllStreams && evictedStreams.isEnabled();
   }
 
   private void enqueueLoad(ObjectArrayFIFOQueue<Load> queue, Load load) {

@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -110,6 +111,26 @@ class StreamCacheTest {
 
     assertThat(loaded.isPartial()).isFalse();
     assertThat(loaded).isEqualTo(Map.of("kept", 2L));
+  }
+
+  @Test
+  void replacementOfTombstonesNeverRaisesTheHeap() {
+    Map<String, Long> stored = new TreeMap<>();
+    IntStream.range(0, Limits.MAX_CURSORS_PER_STREAM)
+        .forEach(index -> stored.put("\u0416%0253d".formatted(index), 1L));
+    int storedBytes = StreamValueCodec.encodeCursors(stored).size();
+    CursorMap cursors = CursorMap.createPlaceholder(storedBytes);
+    for (int round = 0; cursors.isPartial(); round++) {
+      List<CursorChange> removals =
+          IntStream.range(500 * round, 500 * (round + 1))
+              .mapToObj(index -> new CursorChange("a" + index, CursorChange.REMOVE_FLAG, 0, 0))
+              .toList();
+      CursorMap loaded = cursors.addStored(stored, storedBytes, removals);
+
+      assertThat(loaded.getHeapBytes()).isLessThan(cursors.getHeapBytes() + (64 << 10));
+      assertThat(loaded.getHeapBytes()).isLessThan(1 << 20);
+      cursors = loaded;
+    }
   }
 
   @Test
