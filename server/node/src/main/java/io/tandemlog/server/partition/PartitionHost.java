@@ -84,6 +84,7 @@ public final class PartitionHost
   final TimelineVerifier timelineVerifier;
   final ArchiveService archive;
   private final EvictedStreams evictedStreams;
+  private final Budget waitingReadBudget;
   final ReplicaMemory memory;
   private final DataSettings settings;
   private final LeaderSettings leaderSettings;
@@ -133,6 +134,8 @@ public final class PartitionHost
             Budget.createRoot(Math.min(leaderSettings.deliveryBudgetBytes() / 4, MAX_UNDO_BYTES), 0)
                 .joinPool(context.memory()),
             recentTrims);
+    waitingReadBudget =
+        Budget.createRoot(leaderSettings.deliveryBudgetBytes(), 0).joinPool(context.memory());
     listingPages = new BudgetQueue(context.memory(), leaderSettings.deliveryBudgetBytes());
     memory = new ReplicaMemory(context, loopCount, settings.memory(), machines.values());
     timelineVerifier = new TimelineVerifier(context);
@@ -220,6 +223,7 @@ public final class PartitionHost
             context.store(),
             memory::getCacheShareBytes,
             subscriptionBudget,
+            waitingReadBudget,
             evictedStreams);
     PartitionState state = new PartitionState(groupId, streams, blocks);
     streams.inspectStore(store);

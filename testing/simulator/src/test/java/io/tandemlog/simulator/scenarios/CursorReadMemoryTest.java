@@ -39,7 +39,13 @@ class CursorReadMemoryTest {
   private final MemoryStore store = new MemoryStore();
   private final StreamCache streams =
       new StreamCache(
-          0, loop, store, () -> 16 << 10, Budget.createRoot(1 << 20, 0), new EvictedStreams(0));
+          0,
+          loop,
+          store,
+          () -> 16 << 10,
+          Budget.createRoot(1 << 20, 0),
+          Budget.createRoot(Budget.UNLIMITED, 0),
+          new EvictedStreams(0));
   private final StreamBarriers barriers =
       new StreamBarriers(
           new LoopContext(

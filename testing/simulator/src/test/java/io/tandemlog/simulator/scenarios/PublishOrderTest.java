@@ -29,6 +29,7 @@ class PublishOrderTest {
               new MemoryStore(),
               () -> 100,
               Budget.createRoot(1 << 20, 0),
+              Budget.createRoot(Budget.UNLIMITED, 0),
               new EvictedStreams(0)));
 
   @ParameterizedTest

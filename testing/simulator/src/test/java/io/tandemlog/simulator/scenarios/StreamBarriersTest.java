@@ -38,7 +38,13 @@ class StreamBarriersTest {
   private final MemoryStore store = new MemoryStore();
   private final StreamCache streams =
       new StreamCache(
-          0, loop, store, () -> 1 << 20, Budget.createRoot(1 << 20, 0), new EvictedStreams(0));
+          0,
+          loop,
+          store,
+          () -> 1 << 20,
+          Budget.createRoot(1 << 20, 0),
+          Budget.createRoot(Budget.UNLIMITED, 0),
+          new EvictedStreams(0));
   private final PendingWrite.Parser parser = new PendingWrite.Parser(streams);
   private final LeaderClock clock = new LeaderClock(null, 0);
   private final StreamBarriers barriers =

@@ -60,6 +60,11 @@ public final class ConnectionFollows {
   /** A follow counts until it is closed, and its name until it has ended. */
   private final Budget budget;
 
+  /** Has the bytes of the {@code openingCount} follows whose phase is {@code OPENING}. */
+  private final Budget openingBudget;
+
+  private int openingCount;
+
   private final ObjectOpenHashSet<Follow> follows = new ObjectOpenHashSet<>(2);
 
   /** The request that resolves a follow's start, or fetches for it. */
@@ -83,6 +88,7 @@ public final class ConnectionFollows {
     this.service = service;
     this.output = output;
     budget = service.memory.createConnectionBudget();
+    openingBudget = service.memory.openingBudget.createChild(/* minimumShareBytes= */ 0);
     catchUpQueue = new CatchUpQueue(this, service.catchUp.budgets);
     output.setCapacityListener(() -> service.catchUp.activate(catchUpQueue));
   }
@@ -134,6 +140,8 @@ public final class ConnectionFollows {
             follow.acceptsTrimmed(),
             history);
     openings.enqueue(new Opening(follow, start));
+    openingCount++;
+    openingBudget.chargeBytes(FollowMemory.OPENING_BYTES + cursorName.length);
     if (!isOpenJobSubmitted) {
       isOpenJobSubmitted = true;
       service.context.bulkWork().submit(this::runOpenStep);
@@ -369,6 +377,11 @@ public final class ConnectionFollows {
 
   void completeRequest(Follow follow) {
     requests.remove(follow.id);
+  }
+
+  /** Releases the mean charge of an opening, because a follow has no field for its own. */
+  void onOpeningEnded() {
+    openingBudget.releaseBytes(openingBudget.getUsedBytes() / openingCount--);
   }
 
   /** Counts a new follow against its token's limit and the node's memory, or returns the error. */

@@ -65,6 +65,7 @@ public final class ConnectionWatches {
       WatchState state = field == null ? null : WatchState.read(field);
       NameWatch watch = new NameWatch(this, watchId, admitWatch(prefix), needsStartOffsets, state);
       watches.put(watchId, watch);
+      budget.chargeBytes(NameWatch.WATCH_BYTES);
       watch.addPartitions();
     } catch (InvalidRequestException e) {
       ByteBuf frame = output.beginFrame(FrameType.WATCH_ENDED);
@@ -77,13 +78,13 @@ public final class ConnectionWatches {
   public void onClose(ByteBuf body) {
     NameWatch watch = watches.remove(Wire.readVarint(body));
     if (watch != null) {
-      watch.close();
+      closeWatch(watch);
       sendRequests();
     }
   }
 
   public void closeAll() {
-    watches.values().forEach(NameWatch::close);
+    watches.values().forEach(this::closeWatch);
     watches.clear();
   }
 
@@ -118,6 +119,11 @@ public final class ConnectionWatches {
     unsentPages.remove(part);
   }
 
+  private void closeWatch(NameWatch watch) {
+    watch.close();
+    budget.releaseBytes(NameWatch.WATCH_BYTES);
+  }
+
   /** Returns the prefixes to watch, which are those that a listing of {@code prefix} covers. */
   private List<byte[]> admitWatch(byte[] prefix) throws InvalidRequestException {
     checkLimit("the prefix's length in bytes", prefix.length, Limits.MAX_NAME_BYTES);
@@ -128,7 +134,8 @@ public final class ConnectionWatches {
       throwIfPresent(access.checkStream(Right.READ, prefix));
     }
     int partitionCount = context.cluster().getPartitions().getCount();
-    if (!budget.canAdmit(NameWatch.estimateBytes(partitionCount, prefixes.size()))) {
+    if (!budget.canAdmit(
+        NameWatch.WATCH_BYTES + NameWatch.estimateBytes(partitionCount, prefixes.size()))) {
       context.counters().increment("watch.refused");
       throw new InvalidRequestException(memory.refusal);
     }

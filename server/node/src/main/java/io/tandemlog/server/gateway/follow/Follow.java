@@ -58,6 +58,9 @@ final class Follow extends FollowId {
 
   @SuppressWarnings("EnumOrdinal") // A reference would make the object 8 bytes larger.
   void setPhase(Phase newPhase) {
+    if (getPhase() == Phase.OPENING) {
+      owner.onOpeningEnded();
+    }
     packedState = (byte) ((packedState & ~PHASE_MASK) | newPhase.ordinal());
   }
 

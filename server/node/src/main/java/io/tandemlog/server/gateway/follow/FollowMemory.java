@@ -18,6 +18,9 @@ public final class FollowMemory {
   /** The memory of a follow, its subscription and the leader's stream, without their names. */
   static final int FOLLOW_BYTES = 240;
 
+  /** The further memory of a follow until its leader has resolved the start, without a cursor. */
+  static final int OPENING_BYTES = 192;
+
   private static final int MIN_SHARE_BYTES = 64 << 10;
   private static final int SHARE_DIVISOR = 1024;
   private static final int RESERVE_DIVISOR = 8;
@@ -26,6 +29,10 @@ public final class FollowMemory {
   private static final double GATEWAY_FRACTION = 0.5;
 
   final ErrorDetail refusal;
+
+  /** Only the pool limits it, so that a connection can open all of its follows at once. */
+  final Budget openingBudget;
+
   private final Budget budget;
   private final Budget leaderBudget;
 
@@ -35,6 +42,7 @@ public final class FollowMemory {
             .joinPool(pool, GATEWAY_FRACTION);
     leaderBudget =
         Budget.createSharedRoot(limitBytes / 2 + limitBytes / RESERVE_DIVISOR, 0).joinPool(pool);
+    openingBudget = Budget.createSharedRoot(0, 0).joinPool(pool);
     refusal =
         ErrorDetail.of(
             ErrorCode.OVERLOADED,

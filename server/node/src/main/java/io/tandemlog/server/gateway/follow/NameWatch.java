@@ -26,6 +26,9 @@ final class NameWatch {
   /** The estimated heap memory of a {@link PartitionWatch}, and of its leader's registration. */
   private static final int PARTITION_WATCH_BYTES = 1024;
 
+  /** The same for a watch with its prefix and its tables. The pool counts half of a charge. */
+  static final int WATCH_BYTES = 2560;
+
   final ConnectionWatches owner;
   private final long id;
 

@@ -60,6 +60,12 @@ public final class ConnectionRequests {
   /** The estimated heap memory of an unanswered request. */
   private static final int REQUEST_BYTES = 512;
 
+  /** It holds a token with the most grants, and an argument for each of 10,000 nodes. */
+  private static final int MAX_ADMIN_BYTES = 256 << 10;
+
+  /** A string of one character has 4 bytes in a JSON array, and 48 once it is parsed. */
+  private static final int ADMIN_HEAP_FACTOR = 14;
+
   /** By default a node has several loops only if each gets at least this budget. */
   private static final int FULL_RESULT_BUDGET_BYTES = 12 << 20;
 
@@ -244,12 +250,12 @@ public final class ConnectionRequests {
       case FrameType.BACKUP -> BackupRelay.relayRequest(request, services, body, access);
       case FrameType.LIST_STREAMS -> new ListRequest(request, services, body, access).start();
       case FrameType.EXPLAIN -> {
-        StreamName name = services.readStreamName(body, access, Right.READ);
+        StreamName name = readStreamName(request, body, Right.READ);
         readTaggedFields(body, Set.of());
         services.explains().explain(request, name);
       }
       case FrameType.DELETE -> {
-        StreamName name = services.readStreamName(body, access, Right.MANAGE);
+        StreamName name = readStreamName(request, body, Right.MANAGE);
         long seenTimestamp = Wire.readLong(body);
         ByteBuf listedOffset =
             readTaggedFields(body, Set.of(FieldTag.DELETE_LISTED_OFFSET))
@@ -261,7 +267,7 @@ public final class ConnectionRequests {
             listedOffset == null ? Long.MAX_VALUE : Wire.readVarint(listedOffset));
       }
       case FrameType.TRIM -> {
-        StreamName name = services.readStreamName(body, access, Right.MANAGE);
+        StreamName name = readStreamName(request, body, Right.MANAGE);
         long offset = Wire.readVarint(body);
         long seenTimestamp = Wire.readLong(body);
         readTaggedFields(body, Set.of());
@@ -277,6 +283,13 @@ public final class ConnectionRequests {
       }
       default -> throw new MalformedFrameException("unknown frame type " + frameType);
     }
+  }
+
+  private StreamName readStreamName(ClientRequest request, ByteBuf body, Right right)
+      throws InvalidRequestException {
+    StreamName name = getServices().readStreamName(body, access, right);
+    request.chargeBytes(name.getBytes().length);
+    return name;
   }
 
   /**
@@ -331,6 +344,9 @@ public final class ConnectionRequests {
   }
 
   private void executeAdmin(ClientRequest request, ByteBuf body) throws InvalidRequestException {
+    InvalidRequestException.checkLimit(
+        "the command's size in bytes", body.readableBytes(), MAX_ADMIN_BYTES);
+    request.chargeBytes((long) ADMIN_HEAP_FACTOR * body.readableBytes());
     String command = Wire.readString(body);
     String argumentsJson = Wire.readString(body);
     readTaggedFields(body, Set.of());

@@ -20,6 +20,9 @@ public final class ExplainRequests {
   /** Gateways that have not reported by then are left out, and counted. */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The estimated heap memory of the leader's description, which waits for the reports. */
+  private static final int RESULT_BYTES = 2048;
+
   private final LoopContext context;
   private final Long2ObjectOpenHashMap<Collector> collectors = new Long2ObjectOpenHashMap<>();
 
@@ -44,9 +47,8 @@ public final class ExplainRequests {
   void explain(ClientRequest request, StreamName name) {
     int partitionId = name.getPartition(context.cluster().getPartitions());
     int leader = context.cluster().getLeader(partitionId);
-    ObjectNode json = JsonNodeFactory.instance.objectNode();
-    json.put("stream", name.toString()).put("partition", partitionId).put("leader", leader);
     if (leader == ClusterView.NO_NODE) {
+      ObjectNode json = describeRoute(name, partitionId, leader);
       json.put("problem", "partition " + partitionId + " has no reachable leader");
       request.succeedWithJson(json.toString());
       return;
@@ -56,9 +58,15 @@ public final class ExplainRequests {
         StreamMessages.EXPLAIN,
         () -> name,
         result -> {
-          json.setAll(result.json());
+          request.chargeBytes(RESULT_BYTES);
+          ObjectNode json = describeRoute(name, partitionId, leader).setAll(result.json());
           askGateways(new Collector(request, json), partitionId, name, result.subscribers());
         });
+  }
+
+  private static ObjectNode describeRoute(StreamName name, int partitionId, int leader) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    return json.put("stream", name.toString()).put("partition", partitionId).put("leader", leader);
   }
 
   private void askGateways(

@@ -50,6 +50,9 @@ public final class StreamCache {
    */
   private static final int LOAD_BYTES = 320;
 
+  /** The heap of a request that waits for a load, with its stream, but without that name. */
+  private static final int WAITING_READ_BYTES = 576;
+
   /**
    * A load omits longer metadata, and the cursors of a longer state, unless it needs them. A small
    * cache lowers the limit.
@@ -76,6 +79,9 @@ public final class StreamCache {
   private final Budget uncachedBudget;
 
   private final Budget subscriptionBudget;
+
+  /** Has the requests that wait for a load. */
+  private final Budget readBudget;
 
   /** Has no stream that is in {@link #streams}, so its entries cannot become outdated. */
   private final EvictedStreams evictedStreams;
@@ -156,9 +162,11 @@ public final class StreamCache {
       KeyValueStore store,
       LongSupplier capacityBytes,
       Budget subscriptionBudget,
+      Budget loopReadBudget,
       EvictedStreams evictedStreams) {
     uncachedBudget = subscriptionBudget.createChild(/* minimumShareBytes= */ 0);
     this.subscriptionBudget = subscriptionBudget;
+    readBudget = loopReadBudget.createChild(/* minimumShareBytes= */ 0);
     this.evictedStreams = evictedStreams;
     ownerId = evictedStreams.createOwnerId();
     this.partitionId = partitionId;
@@ -216,7 +224,8 @@ public final class StreamCache {
 
   /** Returns whether requests must be refused, because too many of them wait for a load. */
   public boolean isReadQueueFull() {
-    return readLoads.size() + joinedReadCount >= getMaxLoadCount();
+    int queuedCount = readLoads.size() + joinedReadCount;
+    return queuedCount >= getMaxLoadCount() || (queuedCount > 0 && readBudget.getFreeBytes() <= 0);
   }
 
   /** Returns the limit of pending loads, for reads and for queued entries each. */
@@ -237,7 +246,27 @@ public final class StreamCache {
   public void loadForRead(Stream stream, boolean needsCursors, Runnable callback) {
     if (stream.isLoaded(needsCursors)) {
       callback.run();
-    } else if (joinedReads.containsKey(stream)) {
+      return;
+    }
+    int waitingBytes = WAITING_READ_BYTES + stream.getBytes().length;
+    chargeRead(waitingBytes);
+    enqueueRead(
+        stream,
+        needsCursors,
+        () -> {
+          chargeRead(-waitingBytes);
+          callback.run();
+        });
+  }
+
+  private void chargeRead(int bytes) {
+    if (!isClosed) {
+      readBudget.chargeBytes(bytes);
+    }
+  }
+
+  private void enqueueRead(Stream stream, boolean needsCursors, Runnable callback) {
+    if (joinedReads.containsKey(stream)) {
       joinedReads.get(stream).add(callback);
       joinedReadCount++;
     } else if (needsCursors) {
@@ -543,6 +572,7 @@ public final class StreamCache {
   public void close() {
     isClosed = true;
     uncachedBudget.releaseBytes(uncachedBudget.getUsedBytes());
+    readBudget.releaseBytes(readBudget.getUsedBytes());
   }
 
   private long getLimitBytes() {

@@ -26,6 +26,7 @@ public final class StreamCaches {
             store,
             () -> capacityBytes,
             Budget.createRoot(1 << 20, 0),
+            Budget.createRoot(Budget.UNLIMITED, 0),
             new EvictedStreams(0));
     cache.inspectStore(store);
     return cache;
