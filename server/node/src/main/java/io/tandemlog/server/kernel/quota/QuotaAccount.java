@@ -87,7 +87,7 @@ public final class QuotaAccount {
 
   /** Reverses {@link #chargeTransaction} for a duplicate, unless it is part of a flood of them. */
   public void refundDuplicate(long byteCount, long recordCount, long storedBytes, long nowNanos) {
-    if (refundedBytes.tryTakeTokens(Math.max(byteCount, MIN_REFUNDED_BYTES), nowNanos)) {
+    if (refundedBytes.tryTakeTokens((double) Math.max(byteCount, MIN_REFUNDED_BYTES), nowNanos)) {
       chargeTransaction(-byteCount, -recordCount, -storedBytes, nowNanos);
     }
   }
