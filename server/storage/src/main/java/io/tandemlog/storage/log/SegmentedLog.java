@@ -526,7 +526,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   @Override
   public boolean isReserveLow() {
-    return files.getUnallocatedBytes() < settings.reserveBytes() / 2;
+    // The ring's records need their segments, even if no further record is appended.
+    long neededBytes = Math.max(0, getEndPosition() - files.getManifest().getAllocatedEnd());
+    return files.getUnallocatedBytes() - neededBytes < settings.reserveBytes() / 2;
   }
 
   public DiskUsage getDiskUsage() {
