@@ -39,7 +39,8 @@ public class RequestsAtLimits {
     /** Every sixth phase runs all kinds. The others run about a quarter, so that more succeed. */
     boolean isActive() {
       long phase = (System.nanoTime() - START_NANOS) / PHASE_DURATION.toNanos();
-      return phase % 6 == 5 || new SplittableRandom(Objects.hash(seed, name, phase)).nextInt(4) == 0;
+      return phase % 6 == 5
+          || new SplittableRandom(Objects.hash(seed, name, phase)).nextInt(4) == 0;
     }
   }
 
