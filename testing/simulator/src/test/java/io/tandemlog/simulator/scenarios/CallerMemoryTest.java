@@ -69,7 +69,7 @@ class CallerMemoryTest {
           "DELIVERY_CREDIT",
           "WATCH_CLOSE");
 
-  private enum Flood {
+  enum Flood {
     COMMIT(
         (body, id, name, nowMicros) ->
             RawClient.Commit.of(id, "", name, name.replace('-', '+'))
@@ -111,7 +111,7 @@ class CallerMemoryTest {
     void writeBody(ByteBuf body, long id, String name, long nowMicros);
   }
 
-  private enum Fault {
+  enum Fault {
     BLOCKED_STORE,
     SILENT_LEADER
   }
