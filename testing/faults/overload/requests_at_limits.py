@@ -21,6 +21,7 @@ from pathlib import Path
 from rig import HTTP_PORT_OFFSET, Cluster, log_step, run_scenario, wait_until
 
 NODES = range(3)
+PARTITION_COUNT = 9
 RECOVERY_TIMEOUT_SECONDS = 300
 
 parser = argparse.ArgumentParser()
@@ -43,6 +44,7 @@ class SmallDiskCluster(Cluster):
         super().__init__(java_options=f"-XX:MaxRAM={OPTIONS.megabytes}m {extra_options}")
         self.exits: list[str] = []
         self.peak_mebibytes = 0
+        self.emptied_node_ids: set[int] = set()
         self.process_lock = threading.Lock()
         for node in NODES:
             self.get_disk(node).mkdir()
@@ -86,18 +88,23 @@ def split_partition(cluster: SmallDiskCluster, generator: random.Random) -> bool
     if not ids:
         return False
     partition_id = str(ids[int(fraction * len(ids))])
-    return cluster.run_command("partition", "split", partition_id).returncode == 0
+    # The split goes on after the command's timeout.
+    return cluster.run_command("partition", "split", partition_id, "--timeout", "20s").returncode == 0
 
 
 def rebuild_node(cluster: SmallDiskCluster, generator: random.Random) -> bool:
     """Empties a node's disk, unless an earlier rebuild has not finished."""
     node = generator.choice(NODES)
 
-    def are_replicas_complete() -> bool:
-        return all(cluster.send_http(other, "GET", "/rejoined")[0] == 200 for other in NODES)
-
-    if not wait_until(are_replicas_complete, 30):
+    status = cluster.get_status()
+    if not status.get("partitions") or not all(
+        partition["available"]
+        and len(set(partition["replicas"]) - cluster.emptied_node_ids) == len(NODES)
+        for partition in status["partitions"]
+    ):
         return False
+    address = cluster.get_addresses([node])
+    cluster.emptied_node_ids |= {each["id"] for each in status["nodes"] if each["address"] == address}
     with cluster.process_lock:
         cluster.kill_nodes(node)
         for path in cluster.get_disk(node).iterdir():
@@ -140,7 +147,7 @@ def inject_faults(cluster: SmallDiskCluster) -> collections.Counter[str]:
 
 def check_requests_at_limits() -> tuple[bool, str]:
     cluster = SmallDiskCluster()
-    cluster.form_cluster("--partitions", "9")
+    cluster.form_cluster("--partitions", str(PARTITION_COUNT))
     rule = ["--prefix", "data/", "--max-bytes", f"{OPTIONS.disk_megabytes // 10}MiB"]
     assert cluster.run_command("retention", "set", *rule).returncode == 0
     threading.Thread(target=cluster.monitor_nodes, daemon=True).start()
@@ -153,11 +160,12 @@ def check_requests_at_limits() -> tuple[bool, str]:
         lambda: cluster.get_status().get("healthy") and cluster.count_probe_commits() == 100,
         RECOVERY_TIMEOUT_SECONDS,
     )
+    status = cluster.get_status()
     has_bug = cluster.exits or cluster.peak_mebibytes > OPTIONS.megabytes or not has_recovered
     return bool(has_bug), (
         f"{len(cluster.exits)} exits; peak of anonymous memory {cluster.peak_mebibytes} MiB; "
-        f"{time.monotonic() - end_time:.0f} s after the load: "
-        f"{cluster.get_status().get('summary')}; {dict(fault_counts)}"
+        f"{dict(fault_counts)}; {len(status.get('partitions', []))} partitions; "
+        f"{time.monotonic() - end_time:.0f} s after the load: {status.get('summary')}"
     )
 
 
