@@ -15,6 +15,9 @@ public final class EntryReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryReader.class);
   private static final int MAX_LENGTH_BYTES = 5;
 
+  private static final int MAX_CONTIGUOUS_BYTES = 2 << 20;
+  private static final int PIECE_BYTES = 256 << 10;
+
   private EntryReader() {}
 
   /**
@@ -25,7 +28,7 @@ public final class EntryReader {
     long firstIndex = locations.getFirstIndex();
     long endIndex = locations.getEndIndex();
     ByteBuf output =
-        Unpooled.buffer(
+        allocateBuffer(
             Math.toIntExact(locations.sumLengths() + MAX_LENGTH_BYTES * (endIndex - firstIndex)));
     for (long index = firstIndex; index < endIndex; index++) {
       int validBytes = output.writerIndex();
@@ -63,6 +66,15 @@ public final class EntryReader {
       heapBytes += result.getLast().getHeapBytes();
     }
     return result;
+  }
+
+  /** One array for the largest entry can exceed each generation of a small heap. */
+  private static ByteBuf allocateBuffer(int capacity) {
+    if (capacity <= MAX_CONTIGUOUS_BYTES) {
+      return Unpooled.buffer(capacity);
+    }
+    byte[][] pieces = new byte[Math.ceilDiv(capacity, PIECE_BYTES)][PIECE_BYTES];
+    return Unpooled.wrappedBuffer(pieces.length, pieces).clear();
   }
 
   public static int countEntries(ByteBuf entries) {
