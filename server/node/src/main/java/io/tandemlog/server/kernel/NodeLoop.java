@@ -78,9 +78,4 @@ public interface NodeLoop extends EventLoop {
   default @Nullable ObjectStore getArchive() {
     return null;
   }
-
-  /** Returns whether a client may send a frame of {@code bytes} now. */
-  default boolean hasDirectMemoryFor(long bytes) {
-    return true;
-  }
 }

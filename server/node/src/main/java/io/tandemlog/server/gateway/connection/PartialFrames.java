@@ -1,7 +1,7 @@
 package io.tandemlog.server.gateway.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.server.gateway.output.TransferProgress;
 import io.tandemlog.server.kernel.Budget;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -22,14 +22,14 @@ final class PartialFrames {
   /** The size of the largest socket read, which a waiting connection may hold. */
   private static final int MIN_UNRESERVED_LIMIT_BYTES = 1 << 20;
 
-  private final NodeLoop loop;
+  private final EventLoop loop;
   private final Budget reservedBudget;
   private final Budget unreservedBudget;
   private final ObjectLinkedOpenHashSet<Account> admitted = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenHashSet<Account> waiting = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenHashSet<Account> unreserved = new ObjectLinkedOpenHashSet<>();
 
-  PartialFrames(NodeLoop loop, long budgetBytes) {
+  PartialFrames(EventLoop loop, long budgetBytes) {
     this.loop = loop;
     reservedBudget = Budget.createRoot(budgetBytes, 0);
     unreservedBudget = Budget.createRoot(Math.max(budgetBytes, MIN_UNRESERVED_LIMIT_BYTES), 0);
@@ -41,7 +41,6 @@ final class PartialFrames {
 
   /** Closes the connections whose stalled frames keep others waiting. */
   void evictStalledConnections() {
-    admitWaitingFrames();
     for (Account account : List.copyOf(admitted)) {
       if (!waiting.isEmpty() && account.progress.isStalled(loop.getNanos())) {
         account.client.evict("input_stalled");
@@ -51,8 +50,7 @@ final class PartialFrames {
 
   private void admitWaitingFrames() {
     while (!waiting.isEmpty()
-        && (admitted.isEmpty() || waiting.first().frameBytes <= reservedBudget.getFreeBytes())
-        && loop.hasDirectMemoryFor(waiting.first().frameBytes)) {
+        && (admitted.isEmpty() || waiting.first().frameBytes <= reservedBudget.getFreeBytes())) {
       Account account = waiting.removeFirst();
       admitted.add(account);
       reservedBudget.chargeBytes(account.frameBytes);

@@ -53,11 +53,6 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
   }
 
   @Override
-  public boolean hasDirectMemoryFor(long bytes) {
-    return DirectMemory.hasRoomForFrame(bytes);
-  }
-
-  @Override
   public ByteBufAllocator getAllocator() {
     return ALLOCATOR;
   }
