@@ -89,7 +89,9 @@ def split_partition(cluster: SmallDiskCluster, generator: random.Random) -> bool
         return False
     partition_id = str(ids[int(fraction * len(ids))])
     # The split goes on after the command's timeout.
-    return cluster.run_command("partition", "split", partition_id, "--timeout", "20s").returncode == 0
+    return (
+        cluster.run_command("partition", "split", partition_id, "--timeout", "20s").returncode == 0
+    )
 
 
 def rebuild_node(cluster: SmallDiskCluster, generator: random.Random) -> bool:
@@ -104,7 +106,9 @@ def rebuild_node(cluster: SmallDiskCluster, generator: random.Random) -> bool:
     ):
         return False
     address = cluster.get_addresses([node])
-    cluster.emptied_node_ids |= {each["id"] for each in status["nodes"] if each["address"] == address}
+    cluster.emptied_node_ids |= {
+        each["id"] for each in status["nodes"] if each["address"] == address
+    }
     with cluster.process_lock:
         cluster.kill_nodes(node)
         for path in cluster.get_disk(node).iterdir():
