@@ -22,6 +22,15 @@ A limit by the transaction's width was rejected, because a participant does not 
 **Fix.** An abort for a conflict reserves all of the transaction's values, also in the partitions where it passed. A turn that is already running gets more time but no more attempts, so two transactions still cannot deadlock.
 A leader now tracks 2,048 values instead of 1,024, which is the most that one transaction can have.
 
+That alone was not enough on starved processes, where the close needed 17 attempts. A reservation lasted 500 ms, so it expired if an attempt took longer. It now also covers the recent latency (`Overlay.estimateLifetimeNanos`).
+These are simulated runs with 500 streams on three nodes, half of them closes and half broadcasts:
+
+| Extra time of a sync | Reservations of 500 ms | Reservations that follow the latency |
+|---|---|---|
+| 10 ms | 6 of 6 commit, in 35 to 641 ms | 10 of 10, in the same times |
+| 150 ms | 2 of 6 commit within 20 s | 10 of 10, in 0.5 to 1.1 s |
+| 300 ms | 4 of 6 commit within 20 s | 10 of 10, in 0.9 to 2.1 s |
+
 | Rejected by reasoning | Reason |
 |---|---|
 | Only wide transactions reserve everything | A participant does not know the width, and in a large cluster it has few of the streams. |
@@ -29,4 +38,4 @@ A leader now tracks 2,048 values instead of 1,024, which is the most that one tr
 
 **Cost.** After any conflict, writes that clash with the transaction on its other values also wait for its retry, which takes up to 100 ms. A plain append reserves nothing against other plain appends.
 
-**Tests.** `ConflictStarvationTest.wideTransactionGetsItsTurnAmongIntermittentWriters` fails in both cases without the fix. On real processes: `commit/wide_transaction_starves.py`.
+**Tests.** `ConflictStarvationTest.wideTransactionGetsItsTurnAmongIntermittentWriters` fails in each case without its part of the fix. On real processes: `commit/wide_transaction_starves.py`.

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction ends although a flow always has an open write that it clashes with. */
 class ConflictStarvationTest extends TwoPartitionFixture {
@@ -107,8 +106,11 @@ class ConflictStarvationTest extends TwoPartitionFixture {
 
   /** Each attempt clashes on a few other streams, and passes in some partitions. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void wideTransactionGetsItsTurnAmongIntermittentWriters(boolean isBroadcast) {
+  @CsvSource({"false, 0", "true, 0", "false, 400"})
+  void wideTransactionGetsItsTurnAmongIntermittentWriters(boolean isBroadcast, int syncMillis) {
+    cluster
+        .getNodes()
+        .forEach(node -> node.getDisk().setExtraSyncDelayNanos(syncMillis * MILLISECOND));
     Random random = new Random(1);
     Transaction.Builder builder = Transaction.builder().sender(thirdStream);
     for (int index = 0; index < 1000; index++) {
@@ -116,9 +118,10 @@ class ConflictStarvationTest extends TwoPartitionFixture {
       exchangeRepeatedly(stream, isBroadcast, 0, () -> random.nextLong(400 * MILLISECOND));
       var _ = isBroadcast ? builder.append(stream, "notice") : builder.close(stream);
     }
-    scenario.runFor(500 * MILLISECOND);
+    scenario.runFor((500 + 10 * syncMillis) * MILLISECOND);
 
-    cluster.waitFor(otherClient.commit(builder.build(), Duration.ofSeconds(1)));
+    cluster.waitFor(
+        otherClient.commit(builder.build(), Duration.ofMillis(1000 + 20L * syncMillis)));
   }
 
   @Test

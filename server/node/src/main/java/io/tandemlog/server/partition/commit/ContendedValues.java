@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,15 @@ final class ContendedValues {
   private record Value(StreamName stream, String cursorName) {}
 
   private record Access(Value value, ReservationQueue.Contender contender) {}
+
+  private final LongSupplier attemptNanos;
+
+  /**
+   * {@code attemptNanos} is how long a refused attempt may take until its client has the result.
+   */
+  ContendedValues(LongSupplier attemptNanos) {
+    this.attemptNanos = attemptNanos;
+  }
 
   /**
    * Returns whether {@code write} must be refused because of one value, and if so records a
@@ -100,7 +110,7 @@ final class ContendedValues {
     while (queues.size() > MAX_VALUE_COUNT
         || (!queues.isEmpty()
             && nowNanos - queues.firstEntry().getValue().getLastReservationNanos()
-                > EXPIRY_NANOS)) {
+                > EXPIRY_NANOS + attemptNanos.getAsLong())) {
       queues.pollFirstEntry();
     }
   }
@@ -110,7 +120,7 @@ final class ContendedValues {
   }
 
   private ReservationQueue renewQueue(Value value) {
-    ReservationQueue queue = queues.computeIfAbsent(value, _ -> new ReservationQueue());
+    ReservationQueue queue = queues.computeIfAbsent(value, _ -> new ReservationQueue(attemptNanos));
     queues.putLast(value, queue);
     return queue;
   }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * share. It is dropped with the leadership, and the next leader rebuilds it from the live rows.
  */
 final class Overlay {
+  /** PREPARE, PUBLISH, RESULT and MARK each take one round, and can wait for an earlier one. */
+  private static final int LIFETIME_ROUND_COUNT = 8;
+
   final LoopContext context;
 
   /** Closes when the term ends. */
@@ -38,7 +41,7 @@ final class Overlay {
   final BlockedStreams blockedStreams;
   final LatencyTimeout voteTimeout;
   final Timeouts timeouts = new Timeouts();
-  final ContendedValues contendedValues = new ContendedValues();
+  final ContendedValues contendedValues = new ContendedValues(this::estimateLifetimeNanos);
 
   final RecentAttempts recentAttempts;
   final CommittedPrepares committedPrepares;
@@ -94,6 +97,12 @@ final class Overlay {
 
   long getNanos() {
     return context.loop().getNanos();
+  }
+
+  /** Returns how long a transaction may take without a fault, at the recent latencies. */
+  long estimateLifetimeNanos() {
+    return LIFETIME_ROUND_COUNT * entries.getMeanLatencyNanos()
+        + voteTimeout.computeNanos(getNanos());
   }
 
   void countEvent(String name) {

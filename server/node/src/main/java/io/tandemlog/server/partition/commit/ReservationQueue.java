@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class ReservationQueue {
   private final Map<Cause, Long> suspensionEndNanos = new EnumMap<>(Cause.class);
 
   private final Map<Contender, Integer> raisedAttemptLimits = new HashMap<>();
+  private final LongSupplier attemptNanos;
   private long lastReservationNanos;
 
   /**
@@ -60,6 +62,11 @@ final class ReservationQueue {
   }
 
   private record Reservation(Cause cause, long expiryNanos, int attemptCount) {}
+
+  /** {@code attemptNanos} is added to the timeout of a conflict's reservation. */
+  ReservationQueue(LongSupplier attemptNanos) {
+    this.attemptNanos = attemptNanos;
+  }
 
   long getLastReservationNanos() {
     return lastReservationNanos;
@@ -89,7 +96,7 @@ final class ReservationQueue {
       long expiryNanos =
           reservation.attemptCount == 0
               ? reservation.expiryNanos
-              : nowNanos + reservation.cause.timeoutNanos;
+              : computeExpiryNanos(reservation.cause, nowNanos);
       currentRound.put(
           contender, new Reservation(reservation.cause, expiryNanos, reservation.attemptCount + 1));
     }
@@ -114,7 +121,7 @@ final class ReservationQueue {
       // A client that repeats a stale check must not hold the others for ever.
       return;
     } else if (previous != null || round.size() < MAX_RESERVATIONS_PER_ROUND) {
-      round.put(contender, new Reservation(cause, nowNanos + cause.timeoutNanos, 0));
+      round.put(contender, new Reservation(cause, computeExpiryNanos(cause, nowNanos), 0));
     }
     // A failure alone starts no round: nobody may be using the value any more.
     if (currentRound.isEmpty() && (cause == Cause.CONFLICT || previous != null)) {
@@ -131,7 +138,7 @@ final class ReservationQueue {
       lastReservationNanos = nowNanos;
       currentRound.put(
           contender,
-          new Reservation(turn.cause, nowNanos + turn.cause.timeoutNanos, turn.attemptCount));
+          new Reservation(turn.cause, computeExpiryNanos(turn.cause, nowNanos), turn.attemptCount));
     }
   }
 
@@ -153,6 +160,10 @@ final class ReservationQueue {
     return cause == Cause.FAILURE
         ? other.isSet && other.clientId != holder.clientId
         : (holder.isCheck && other.isSet) || (holder.isSet && other.isCheck);
+  }
+
+  private long computeExpiryNanos(Cause cause, long nowNanos) {
+    return nowNanos + cause.timeoutNanos + (cause == Cause.CONFLICT ? attemptNanos.getAsLong() : 0);
   }
 
   private boolean isSuspended(Cause cause, long nowNanos) {

@@ -14,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class SplitDrain {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** PREPARE, PUBLISH, RESULT and MARK each take one round, and can wait for an earlier one. */
-  private static final int ROUND_COUNT = 8;
-
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -64,16 +60,9 @@ final class SplitDrain {
     if (!admission.isDraining) {
       overlay.countEvent("split.drain_started");
       admission.isDraining = true;
-      deadlineNanos = overlay.getNanos() + computeTimeoutNanos();
+      deadlineNanos = overlay.getNanos() + TIMEOUT_NANOS + overlay.estimateLifetimeNanos();
       stepTimer.scheduleWithin(0);
     }
-  }
-
-  /** Only a transaction in doubt should end a drain, and not the usual latency of the others. */
-  private long computeTimeoutNanos() {
-    return TIMEOUT_NANOS
-        + ROUND_COUNT * overlay.entries.getMeanLatencyNanos()
-        + overlay.voteTimeout.computeNanos(overlay.getNanos());
   }
 
   private @Nullable String findObstacle() {
