@@ -35,6 +35,18 @@ async def test_fail_fast_waits_for_an_election(cluster, create_client):
     assert describe_commits(await cluster.take_commits(1)) == [("a", 2, 0)]
 
 
+async def test_fail_fast_ends_a_commit_that_the_nodes_keep_refusing(cluster, create_client):
+    def refuse_commit(commit):
+        refused_texts.append(commit.text)
+        commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
+
+    client = await create_client(fail_fast=True)
+    refused_texts, cluster.on_commit = [], refuse_commit
+    error = await assert_error(client.commit(create_transaction("a")), ErrorCode.UNAVAILABLE)
+    assert error.condition == "outage"
+    assert len(refused_texts) > 1
+
+
 async def test_fail_fast_keeps_a_transaction_in_doubt_ahead_of_its_sender(cluster, create_client):
     client = await create_client(fail_fast=True)
     in_doubt = create_transaction("a")
@@ -50,6 +62,22 @@ async def test_fail_fast_keeps_a_transaction_in_doubt_ahead_of_its_sender(cluste
     await client.stat("a")
     assert texts[0] == "a"
     assert list((await client.commit(in_doubt)).offsets) == [5]
+
+
+async def test_outage_leaves_half_of_the_buffer_to_other_senders(cluster, create_client):
+    client = await create_client(submission_buffer_bytes=100_000)
+    cluster.on_commit = lambda commit: (
+        commit.answer_offset() if commit.text == "other" else commit.answer(REFUSED, OUTAGE)
+    )
+    futures = commit_texts(client, [str(index) * 10_000 for index in range(10)])
+    async with asyncio.timeout(50):
+        while not futures[-1].done():
+            await asyncio.wait([client.commit(create_transaction("other", "b"))])
+            await asyncio.sleep(0.1)
+    await assert_error(futures[-1], ErrorCode.UNAVAILABLE)
+    await client.commit(create_transaction("other", "b"))
+    assert not futures[0].done()
+    await assert_error(client.commit(create_transaction("later")), ErrorCode.ABORTED)
 
 
 async def test_quota_refusal_is_retried_and_then_drops_a_keyed_transaction(cluster, create_client):

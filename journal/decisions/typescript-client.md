@@ -24,7 +24,7 @@ Node.js uses plain TCP or TLS. That needs no WebSocket library on Node.js 20, an
 ## Where it is simpler than the Java and Python clients
 
 - **A timeout never drops a transaction.** The others drop one that cannot have committed, which needs stopped senders and a call that resumes them. Here a timeout always has an unknown outcome, and the transaction keeps its position.
-  The cost: a long outage of one partition can fill the submission buffer, and then commits to the other partitions get `OVERLOADED`.
+  The cost: a long outage of one partition can fill the submission buffer, and then commits to the other partitions get `OVERLOADED`. [That was later fixed](../bugs/clients/typescript-outage-fills-buffer.md).
 - **A full consumer closes follows instead of withholding the connection's credit.** That credit returns on arrival, so a slow consumer delays no other and needs no stall detection. A follow that receives a record while its
   consumer's buffer is full is closed, and opens again at the same position. The cost is one wasted window of at most 1 MiB for each such pause.
 - **No compression.** Node.js 20 and browsers have no synchronous zstd.

@@ -271,22 +271,6 @@ async def test_leaves_a_cut_off_node_once_it_has_refused_every_commit(
     await asyncio.gather(*futures)
 
 
-async def test_fails_fast_once_the_nodes_keep_refusing_all_writes(cluster, create_client):
-    async def refuse_commits():
-        while True:
-            (commit,) = await cluster.take_commits(1)
-            commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
-
-    client = await create_client(fail_fast=True)
-    refusals = asyncio.create_task(refuse_commits())
-    (error,) = await asyncio.gather(
-        client.commit(Transaction().append("a", "x"), timeout=30), return_exceptions=True
-    )
-    refusals.cancel()
-    assert (error.condition, error.is_outcome_known) == ("outage", True)
-    assert client.statistics.refusals > 1
-
-
 async def test_timed_out_command_reports_its_refusal_after_a_disconnect(cluster, create_client):
     client = await create_client()
     result = asyncio.ensure_future(client.run_admin_command("status"))

@@ -387,6 +387,71 @@ async def test_large_inputs_wait_for_memory_and_delay_no_small_one(group, real_n
         await group.take_replies(11)
 
 
+async def test_replies_beyond_the_memory_are_computed_once_more(group, real_node):
+    async def answer_at_once(record, reply):
+        group.calls[record.stream] += 1
+        if len(group.calls) == 20:
+            gate.set()
+        await gate.wait()
+        reply.append(record.sender, bytes(50_000))
+
+    gate = asyncio.Event()
+    await group.send_input("input", *range(20))
+    async with (
+        connect(real_node.addresses[0], submission_buffer_bytes=200_000) as client,
+        group.join(client, handler=answer_at_once, max_attempts=1),
+    ):
+        await group.take_replies(20)
+    assert Counter(group.calls.values()) == {1: 3, 2: 17}
+
+
+async def test_hosts_of_one_event_loop_share_their_scheduler(group, real_node):
+    async with (
+        connect(real_node.addresses[0]) as client,
+        group.join(client) as first,
+        group.client.consume(f"{group.name}/jobs/", group="b", handler=group.echo_input) as second,
+    ):
+        assert first._context.attempts is second._context.attempts
+
+
+async def test_isolated_attempt_keeps_its_counts_while_its_removed_host_owns_it(group):
+    gate = group.add_gate("suspect")
+    await group.send_input("suspect", "a")
+    await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 9})
+    async with group.join() as member:
+        await wait_until(lambda: group.calls)
+        context = member._context
+        await group.client.commit(member._membership.create_removal(context.host_id))
+        round_count = context.round_count
+        await wait_until(lambda: context.round_count > round_count + 5)
+        cursors = await group.read_cursors("a")
+        await group.set_cursors("a", owner=7)
+        await group.client.commit(member._membership.create_removal(context.host_id))
+        async with asyncio.timeout(30):
+            while "hosts/isolated-attempts" in await group.read_cursors("a"):
+                await asyncio.sleep(0.01)
+        gate.set_result(None)
+    assert (cursors["hosts/suspect-attempts"], cursors["hosts/isolated-attempts"]) == (10, 1)
+
+
+async def test_handler_that_exits_leaves_its_counts(group, real_node):
+    async def exit_process(record, reply):
+        raise SystemExit(2)
+
+    async def run_host():
+        async with connect(real_node.addresses[0]) as client:
+            await group.join(client, handler=exit_process)
+
+    def run_process():
+        with pytest.raises(SystemExit):
+            asyncio.run(run_host())
+
+    await group.send_input("fatal", "a")
+    await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 9})
+    await asyncio.to_thread(run_process)
+    assert (await group.read_cursors("a"))["hosts/isolated-attempts"] == 1
+
+
 async def test_group_consumes_the_dead_letters_of_another(group):
     stream = f"consumer-groups/{group.name}/dead-letters"
     await group.client.commit(Transaction(sender=group.caller).append(stream, "letter"))

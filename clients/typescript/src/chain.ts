@@ -20,8 +20,12 @@ export type CommitOutcome = CommitResult | TandemError;
  */
 type CommitState = "unsent" | "inFlight" | "unresolved" | "aborted";
 
+let nextOrdinal = 0;
+
 /** One submission of a transaction, across all the sequences that it takes. */
 export class PendingCommit {
+  /** The order of submission. */
+  readonly ordinal = nextOrdinal++;
   state: CommitState = "unsent";
   sequence = 0;
   submitMicros = 0;

@@ -227,6 +227,8 @@ export class Client {
     return this.#runCall(options, (timeoutMs) => {
       if (!(transaction instanceof Transaction))
         throw new TypeError("transaction is not a Transaction; a Promise must be awaited first");
+      if (options instanceof Transaction)
+        throw new TypeError("options is a Transaction; a call commits only one");
       return this.#commits.commitTransaction(transaction.encodeContent(), timeoutMs);
     });
   }
@@ -363,7 +365,12 @@ export class Client {
     });
     checkRange("limit", limit, 1);
     return this.#runCall({ timeoutMs }, () =>
-      listLags(this.#createSender({ timeoutMs }), checkPrefix(prefix), cursor, limit),
+      listLags(
+        this.#createSender({ timeoutMs }),
+        checkPrefix(prefix),
+        checkName("cursor", cursor),
+        limit,
+      ),
     );
   }
 

@@ -3,18 +3,18 @@ import { getBackoffMs } from "./clock.js";
 import type { ConnectionListener, GatewayConnection } from "./connection.js";
 import { copyError, createTimeoutError, type ErrorCode, TandemError } from "./errors.js";
 import { GatewayOutage, isGatewayRefusal, OUTAGE_CONDITION } from "./gateway-outage.js";
+import { OutageShare } from "./outage-share.js";
 import { SendQueue } from "./send-queue.js";
 import { SequenceTable } from "./sequences.js";
 import { ChangeSignal } from "./signal.js";
 import { StoppedSenders } from "./stopped-senders.js";
-import type { EncodedTransaction } from "./transaction.js";
+import { COMMIT_OVERHEAD_BYTES, type EncodedTransaction, getBufferBytes } from "./transaction.js";
 import { FrameType, type Reader, Writer } from "./wire.js";
 
 const PREVIOUS_SUBMIT_TAG = 10;
 const [COMMITTED, DUPLICATE, KEY_MISMATCH, ABORTED, REFUSED, RESEND, EXPIRED] = [
   0, 1, 2, 3, 4, 5, 6,
 ];
-const COMMIT_OVERHEAD_BYTES = 512;
 /** A transmission that starts this close to the deadline could still be unanswered at it. */
 const QUOTA_DEADLINE_MARGIN_MS = 100;
 /** The final errors that precede the check of a key, which an earlier copy may have committed. */
@@ -25,7 +25,7 @@ const submissions = new WeakMap<EncodedTransaction, PendingCommit>();
 
 /**
  * Sends transactions until they have a final result. A timeout ends only the call, unless the
- * transaction waits for a quota.
+ * transaction waits for a quota. An outage drops those beyond half of the submission buffer.
  */
 export class CommitPipeline implements ConnectionListener {
   readonly stoppedSenders = new StoppedSenders();
@@ -39,6 +39,7 @@ export class CommitPipeline implements ConnectionListener {
   readonly #retransmittingChains = new Set<SenderChain>();
   readonly #bufferLimitBytes: number;
   readonly #failsFast: boolean;
+  readonly #outageShare: OutageShare;
   #bufferBytes = 0;
   readonly #writable = new ChangeSignal();
   #chargedBytes = 0;
@@ -52,6 +53,7 @@ export class CommitPipeline implements ConnectionListener {
     this.#gateway = gateway;
     this.#sequences = new SequenceTable(gateway);
     this.#bufferLimitBytes = bufferLimitBytes;
+    this.#outageShare = new OutageShare(bufferLimitBytes / 2);
   }
 
   commitTransaction(content: EncodedTransaction, timeoutMs: number): Promise<CommitResult> {
@@ -183,6 +185,7 @@ export class CommitPipeline implements ConnectionListener {
     if (this.#gateway.closeReason) throw copyError(this.#gateway.closeReason, !content.isKeyed);
     this.stoppedSenders.checkTurn(content, earlier?.gapPosition);
     if (isBufferLimited && this.#bufferBytes >= this.#bufferLimitBytes) {
+      this.#outageShare.hasOtherDemand = true;
       throw new TandemError(
         "OVERLOADED",
         `submissionBufferBytes (${this.#bufferLimitBytes}) are in use; call waitWritable`,
@@ -235,6 +238,7 @@ export class CommitPipeline implements ConnectionListener {
     }
     if (status !== REFUSED) this.#gatewayOutage.recordAdmission();
     this.#chargedBytes -= commit.chargedBytes;
+    this.#limitOutageShare();
     this.#enqueueChain(commit.chain);
     // Leaving earlier would turn the other refusals into unknown outcomes.
     if (this.#cutOffError && this.#chargedBytes === 0)
@@ -249,6 +253,7 @@ export class CommitPipeline implements ConnectionListener {
   ): void {
     const { sender, appendLocations } = commit.content;
     this.#gateway.raiseSeenTimestamp(timestamp);
+    this.#outageShare.recordAnswer(commit.chain);
     if (status === KEY_MISMATCH) {
       this.#finishCommit(
         commit,
@@ -274,6 +279,7 @@ export class CommitPipeline implements ConnectionListener {
 
   #onAborted(commit: PendingCommit, error: TandemError): void {
     const chain = commit.chain;
+    this.#outageShare.recordError(chain, error, performance.now());
     if (!error.isRetryable) {
       const isKeyUnchecked = commit.content.isKeyed && KEY_UNCHECKED_CODES.includes(error.code);
       this.#finishCommit(
@@ -314,14 +320,31 @@ export class CommitPipeline implements ConnectionListener {
     const droppedCommits: PendingCommit[] = [];
     for (let later: PendingCommit | undefined = commit; later; later = later.next)
       droppedCommits.push(later);
-    for (const dropped of this.#failsFast ? [] : [...droppedCommits].reverse())
+    this.#dropCommits(droppedCommits, () => cause);
+    return true;
+  }
+
+  #limitOutageShare(): void {
+    const chains = this.#chains.values();
+    const excess = this.#outageShare.listExcess(chains, this.#bufferBytes, performance.now());
+    this.#dropCommits(excess, ({ lastError }) => {
+      const suffix = lastError ? `; the last error was: ${lastError.message}` : "";
+      return new TandemError(
+        lastError?.code === "DISK_FULL" ? "DISK_FULL" : "UNAVAILABLE",
+        `half of the submission buffer waits for unavailable partitions${suffix}`,
+      );
+    });
+  }
+
+  /** `commits` are unsent, in their order, and have all their successors among them. */
+  #dropCommits(commits: PendingCommit[], getCause: (chain: SenderChain) => TandemError): void {
+    for (const dropped of this.#failsFast ? [] : [...commits].reverse())
       dropped.gapPosition = this.stoppedSenders.recordDrop(dropped.content);
-    for (const dropped of droppedCommits) {
+    for (const dropped of commits) {
       // Without a waiting call, its retry would only get this error.
       dropped.isReported = true;
-      this.#finishCommit(dropped, copyError(cause, !dropped.content.isKeyed));
+      this.#removeCommit(dropped, copyError(getCause(dropped.chain), !dropped.content.isKeyed));
     }
-    return true;
   }
 
   /**
@@ -346,6 +369,7 @@ export class CommitPipeline implements ConnectionListener {
     } else if (commit.isRetransmitted) {
       // A successor's refusal must not hide its cause.
       if (error.code !== "ABORTED") commit.chain.lastError = error;
+      this.#outageShare.recordError(commit.chain, error, performance.now());
       commit.chain.window = 1;
       this.#scheduleResend(commit);
       if (this.#shouldFailFast(error)) this.#failWaitingCalls(commit.chain, error);
@@ -387,10 +411,14 @@ export class CommitPipeline implements ConnectionListener {
   }
 
   #finishCommit(commit: PendingCommit, outcome: CommitOutcome): void {
+    commit.chain.window++;
+    commit.chain.failureCount = 0;
+    this.#removeCommit(commit, outcome);
+  }
+
+  #removeCommit(commit: PendingCommit, outcome: CommitOutcome): void {
     const chain = commit.chain;
     commit.outcome = outcome;
-    chain.window++;
-    chain.failureCount = 0;
     chain.removeCommit(commit);
     if (!chain.head) {
       clearTimeout(chain.backoffTimer);
@@ -484,10 +512,6 @@ function createDisconnectionError(): TandemError {
 function notifyWaiters(commit: PendingCommit, outcome: CommitOutcome): void {
   for (const waiter of commit.waiters) waiter(outcome);
   commit.waiters.clear();
-}
-
-function getBufferBytes(content: EncodedTransaction): number {
-  return content.body.length + content.taggedFields.length + COMMIT_OVERHEAD_BYTES;
 }
 
 /**

@@ -11,7 +11,9 @@ function getTypeName(value: unknown): string {
   if (typeof value !== "object") return typeof value;
   if (value instanceof Date) return "Date";
   if (Symbol.iterator in value) return "iterable";
-  return value instanceof Promise ? "Promise" : "object";
+  // An instance of an application's class has the tag "Object", unlike a Promise or an ArrayBuffer.
+  const tag = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  return tag === "Object" || tag === "Module" ? "object" : tag;
 }
 
 export function checkType<T>(name: string, value: T, ...typeNames: TypeName[]): T {

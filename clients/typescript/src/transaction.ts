@@ -3,6 +3,7 @@ import { checkLimit, checkName, checkRange, checkStreamName } from "./limits.js"
 import { checkOptions, checkType, type OptionTypes } from "./options.js";
 import { compareUtf8, encodeUtf8, Writer } from "./wire.js";
 
+export const COMMIT_OVERHEAD_BYTES = 512;
 const [EXPECT_FLAG, SET_FLAG, REMOVE_FLAG] = [1, 2, 4];
 const [CLOSE_TAG, METADATA_TAG, TRIM_TAG] = [1, 3, 5];
 const STREAM_CHANGES_TAG = 3;
@@ -297,4 +298,9 @@ function encodeStringPairs(
   }
   checkLimit(`${kind} size in bytes`, writer.length, maxBytes);
   return writer.getBytes();
+}
+
+/** Returns what `content` is charged against the submission buffer. */
+export function getBufferBytes(content: EncodedTransaction): number {
+  return content.body.length + content.taggedFields.length + COMMIT_OVERHEAD_BYTES;
 }

@@ -50,6 +50,13 @@ test("refuses an unknown option, and a value of another type", async (context) =
     [() => new Transaction().append("a", "x", key), /"idempotencyKey" is unknown/],
     [() => new Transaction().setMetadata("a", pairs), /metadata has the type iterable/],
     [() => new Transaction({ ordered: bypassTypes("false") }), /ordered has the type string/],
+    [() => client.listLags("a", bypassTypes({ cursor: "c" })), /cursor has the type object/],
+    [() => client.commit(new Transaction(), bypassTypes(new Transaction())), /commits only one/],
+    [() => client.append("a", "x", { headers: bypassTypes(new ArrayBuffer(4)) }), /ArrayBuffer/],
+    [
+      () => client.consume("a", { group: "g", handler() {}, logger: bypassTypes(console.warn) }),
+      /logger.warn has/,
+    ],
     [() => connect("127.0.0.1:1", bypassTypes({ token: "t" })), /option "token" is unknown/],
   ];
   for (const [call, message] of calls)

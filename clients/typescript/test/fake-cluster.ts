@@ -17,8 +17,6 @@ export class FakeCluster {
   readonly commitBodies: Uint8Array[] = [];
   commitMode: "commit" | "refuse" | "ignore" = "commit";
   refusalCode: ErrorCode = "UNAVAILABLE";
-  /** Whether a refusal concerns the whole gateway instead of a partition. */
-  isCutOff = false;
   handler: TransportHandler | undefined;
   clusterId = 77;
   answersPings = true;
@@ -91,9 +89,7 @@ export class FakeCluster {
       } else {
         const condition = this.refusalCode === "UNAVAILABLE" ? "outage" : "write_rate";
         result.writeByte(REFUSED).writeVarints(ERROR_CODES.indexOf(this.refusalCode));
-        result.writeString("refused").writeString("");
-        if (this.isCutOff) result.writeString("").writeInt64(-1n);
-        else result.writeString(condition).writeInt64(3);
+        result.writeString("refused").writeString("").writeString(condition).writeInt64(3);
       }
       if (this.commitMode !== "ignore") this.sendFrame(FrameType.COMMIT_RESULT, result);
     }

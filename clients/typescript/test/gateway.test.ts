@@ -2,10 +2,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import type { TandemError } from "../src/errors.js";
 import { parsePosition } from "../src/position.js";
 import { Transaction } from "../src/transaction.js";
 import { FrameType, Writer } from "../src/wire.js";
 import { FakeCluster, UNREACHABLE_ADDRESS, waitUntil } from "./fake-cluster.js";
+import { createRange } from "./records.js";
 
 test("moves to the leader of its placement key, and only with a key", async (context) => {
   const cluster = new FakeCluster("leader:1");
@@ -40,16 +42,6 @@ test("fails at once in an outage only with failFast, and its sender goes on", as
     await Promise.all([failFast || result, client.append("a", "1")]);
     if (failFast) assert.equal(cluster.commitCount, 2);
   }
-});
-
-test("fails fast once the nodes keep refusing all writes, but tries another first", async (context) => {
-  const cluster = new FakeCluster();
-  const client = await cluster.connectClient(context, { failFast: true, timeoutMs: 60_000 });
-  [cluster.commitMode, cluster.isCutOff] = ["refuse", true];
-  await assert.rejects(client.append("a", "0"), { condition: "outage", isOutcomeKnown: true });
-  assert.ok(cluster.commitCount > 1);
-  cluster.commitMode = "commit";
-  await client.append("a", "1");
 });
 
 test("keeps a transaction that was in flight when the outage began", async (context) => {
@@ -201,4 +193,34 @@ test("parses the times of the command line", () => {
   ])
     assert.throws(() => parseTime(text), /is not like/);
   assert.throws(() => parsePosition(new Date(Number.NaN)), RangeError);
+});
+
+test("drops the newest commits of an outage once another needs the buffer", async (context) => {
+  const cluster = new FakeCluster();
+  const settings = { submissionBufferBytes: 100_000, timeoutMs: 600_000 };
+  const client = await cluster.connectClient(context, settings);
+  const transactions = createRange(10).map(() => new Transaction().append("a", "x".repeat(10_000)));
+  let nowMs = performance.now();
+  context.mock.method(performance, "now", () => nowMs);
+  cluster.commitMode = "refuse";
+  const errors: TandemError[] = [];
+  const results = transactions.map((each) => client.commit(each).catch((e) => errors.push(e)));
+  for (let second = 0; second < 7; second++) {
+    nowMs += 1000;
+    const commitCount = cluster.commitCount;
+    await waitUntil(() => cluster.commitCount > commitCount + 1);
+  }
+  assert.equal(errors.length, 0);
+
+  await assert.rejects(client.append("b", "x"), { code: "OVERLOADED" });
+  await waitUntil(() => errors.length > 0);
+  assert.deepEqual(
+    errors.map((error) => [error.code, error.isOutcomeKnown]),
+    createRange(6).map(() => ["UNAVAILABLE", true]),
+  );
+  cluster.commitMode = "commit";
+  await Promise.all([...results, client.append("b", "x")]);
+  await assert.rejects(client.append("a", "later"), { condition: "stopped_sender" });
+  for (const transaction of transactions.slice(4)) await client.commit(transaction);
+  await client.append("a", "later");
 });

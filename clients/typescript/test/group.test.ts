@@ -11,6 +11,8 @@ import {
   TandemError,
   Transaction,
 } from "../src/node.js";
+import { ChangeSignal } from "../src/signal.js";
+import { FrameSplitter, FrameType } from "../src/wire.js";
 import { LocalCluster, PROJECT_DIRECTORY } from "./local-cluster.js";
 import { TcpProxy } from "./proxy.js";
 import { createRange, takeRecords, takeTexts } from "./records.js";
@@ -247,33 +249,47 @@ test("sends background heartbeats during an isolated attempt", async (context) =
   await waitUntil(async () => (await listCounts()).length === 1);
 });
 
-test("commits a reply after a reconnect only if the inbox still has its input", async (context) => {
-  const proxy = await TcpProxy.start(Number(cluster.addresses[0]?.split(":")[1]));
-  const inbox = "reconnect/a";
-  await client.commit(
-    new Transaction({ sender: "reconnect-caller" })
-      .append(inbox, "kept")
-      .append(inbox, "lost")
-      .close(inbox),
-  );
-  const calls: string[] = [];
-  const handler = (input: StreamRecord, reply: Transaction) => {
-    calls.push(input.text);
-    echoInput(input, reply);
-    if (calls.length > 2) return;
-    // With another stamp, the node takes the input for a record that a restore has replaced.
-    if (input.text === "lost") input.getHistory().stamp.ordinal++;
-    // Each reply meets a reset, because a follow that resumes after an earlier one is a check too.
-    proxy.resetConnections();
-  };
-  const { member } = await startHost(context, "reconnect/", handler, {}, () =>
-    connect(`127.0.0.1:${proxy.port}`),
-  );
-  assert.deepEqual(await takeTexts(client.follow("reconnect-caller"), 2), ["kept", "lost"]);
-  assert.deepEqual(calls, ["kept", "lost", "lost"]);
-  await member.close();
-  proxy.close();
-});
+for (const resetInput of ["kept", "lost"]) {
+  test(`commits a reply after a reset at the ${resetInput} input only if the inbox still has it`, async (context) => {
+    const proxy = await TcpProxy.start(Number(cluster.addresses[0]?.split(":")[1]));
+    const [inbox, caller] = [`reset-${resetInput}/a`, `reset-${resetInput}-caller`];
+    await client.commit(
+      new Transaction({ sender: caller }).append(inbox, "kept").append(inbox, "lost").close(inbox),
+    );
+    const splitter = new FrameSplitter();
+    let hasFollowEnded = false;
+    proxy.onAnswer = (chunk) => {
+      if (hasFollowEnded) return;
+      for (const [type] of splitter.splitFrames(chunk))
+        hasFollowEnded ||= type === FrameType.FOLLOW_ENDED;
+    };
+    const host = await connect(`127.0.0.1:${proxy.port}`, { silenceTimeoutMs: 600_000 });
+    const calls: string[] = [];
+    const handler = async (input: StreamRecord, reply: Transaction) => {
+      calls.push(input.text);
+      echoInput(input, reply);
+      if (calls.length > 2) return;
+      // With another stamp, the node takes the input for a record that a restore has replaced.
+      if (input.text === "lost") input.getHistory().stamp.ordinal++;
+      if (input.text !== resetInput) return;
+      // A follow that resumes is a check too. The result of the stat arrives after the follow's end.
+      await waitUntil(() => hasFollowEnded);
+      await host.stat(inbox);
+      proxy.resetConnections();
+    };
+    const { member } = await startHost(
+      context,
+      `reset-${resetInput}/`,
+      handler,
+      {},
+      async () => host,
+    );
+    assert.deepEqual(await takeTexts(client.follow(caller), 2), ["kept", "lost"]);
+    assert.deepEqual(calls, ["kept", "lost", "lost"]);
+    await member.close();
+    proxy.close();
+  });
+}
 
 test("reads its positions again, and moves them to the inputs that exist", async (context) => {
   await sendInputs("reload-caller", "reload/a", ["input"]);
@@ -309,6 +325,45 @@ test("holds only the large inputs that fit its memory, and delays no small one",
   await sendInputs("memory-caller", "memory/small", ["small"]);
   await takeTexts(client.follow("memory-caller"), 11);
   assert.ok(maxRunningCount <= 4, `${maxRunningCount} handlers of large inputs ran at once`);
+});
+
+test("computes the replies beyond its memory once more", async (context) => {
+  for (const index of createRange(20)) await sendInputs("reply-caller", `reply/${index}`, [""]);
+  const calls: string[] = [];
+  const gate = new ChangeSignal();
+  const handler = async (input: StreamRecord, reply: Transaction) => {
+    if (calls.push(input.stream) < 20) await gate.waitForChange();
+    else gate.notifyAll();
+    reply.append(input.sender, new Uint8Array(50_000));
+  };
+  await startHost(context, "reply/", handler, { maxAttempts: 1 }, () =>
+    connect(cluster.addresses, { submissionBufferBytes: 200_000 }),
+  );
+  await takeRecords(client.follow("reply-caller"), 20);
+  assert.equal(calls.length, 20 + 17);
+});
+
+test("isolates an attempt from other groups, also after its host's removal", async (context) => {
+  await client.commit(
+    new Transaction({ sender: "alone-caller" })
+      .append("alone/a", "suspect")
+      .setCursor("alone/a", "alone/owner", 7)
+      .setCursor("alone/a", "alone/suspect-attempts", 9)
+      .setCursor("alone/a", "alone/counted", 1),
+  );
+  const membersStream = "consumer-groups/alone/members/alone/";
+  await startHost(context, "beside/", echoInput);
+  await startHost(context, "alone/", async (input, reply) => {
+    await sendInputs("alone-caller", "beside/a", ["other"]);
+    const hostId = `${(await client.stat(input.stream)).cursors.get("alone/owner")}`;
+    const readCount = async () => (await client.stat(membersStream)).cursors.get(hostId) ?? 0n;
+    const count = await readCount();
+    await client.commit(new Transaction().removeCursor(membersStream, hostId));
+    await waitUntil(async () => (await readCount()) > count + 2n);
+    const { cursors } = await client.stat(input.stream);
+    reply.append(input.sender, `${cursors.get("alone/isolated-attempts")}`);
+  });
+  assert.deepEqual(await takeTexts(client.follow("alone-caller"), 2), ["1", "other"]);
 });
 
 test("releases its busy inboxes when its client closes", async (context) => {

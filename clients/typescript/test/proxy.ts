@@ -5,6 +5,8 @@ import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 export class TcpProxy {
   connectionCount = 0;
   isDroppingAnswers = false;
+  /** Gets each chunk from the node. */
+  onAnswer: (chunk: Uint8Array) => void = () => {};
   readonly #sockets = new Set<Socket>();
   readonly #server = createServer();
 
@@ -35,6 +37,7 @@ export class TcpProxy {
     this.connectionCount++;
     client.pipe(node);
     node.on("data", (chunk) => this.isDroppingAnswers || client.write(chunk));
+    node.on("data", (chunk) => this.onAnswer(chunk));
     for (const [socket, peer] of [
       [client, node],
       [node, client],

@@ -15,7 +15,7 @@ The tester of the groups' fixes found this (FC1), in Python and TypeScript.
 | Send all heartbeats from a thread | Every host would have two connections, and a blocked host would keep all its inboxes. |
 | **A second member during an isolated attempt** | Only those attempts count towards a dead letter. The existing rounds detect the member's death, so they need no new timeout. |
 
-**Tests.** `groups/blocking_handler_becomes_dead_letter.py` now also requires the reply, with three and with seven hosts. `test_isolated_attempt_sends_heartbeats_while_it_blocks_the_loop`, `test_suspect_waits_for_an_owner_with_background_heartbeats`, "sends background heartbeats during an isolated attempt" and `GroupDeadLetterTest.suspectWaitsForAnOwnerWithBackgroundHeartbeats` test the two halves.
+**Tests.** `groups/blocking_handler_becomes_dead_letter.py` now also requires the reply, with three and with seven hosts. `test_isolated_attempt_sends_heartbeats_while_it_blocks_the_loop`, `test_suspect_waits_for_an_owner_with_background_heartbeats`, "sends background heartbeats during an isolated attempt" and `GroupDeadLetterTest.suspectWaitsForAnOwnerWithBackgroundHeartbeats` test the two halves. The two tests of the heartbeats were first run without the thread later, and both fail then.
 
 **Cost.** A host has a second connection during an isolated attempt, which starts later by that connection's first commit. A handler that blocks for ever now keeps its inbox until its host is killed, as one that awaits for ever does.
 

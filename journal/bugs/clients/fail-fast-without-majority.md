@@ -12,6 +12,6 @@ The tester of the clients found it. With two of three nodes killed, commits with
 | Fail once every known address has been tried | A client knows up to 1,024 addresses, and each silent one takes half a second. |
 | **The client measures how long it has been refused** | It is the same for any number of nodes, and needs no change of the protocol. |
 
-**Tests.** `ClientConnectionTest.failsFastOnceTheNodesKeepRefusingAllWrites`, its counterparts in Python and TypeScript, and `clients/fail_fast_waits_without_majority.py`. Python failed after 0.9 s there, HTTP after 1.1 s and TypeScript after 1.6 s.
+**Tests.** `ClientConnectionTest.failsFastOnceTheNodesKeepRefusingAllWrites`, the scenario `test_fail_fast_ends_a_commit_that_the_nodes_keep_refusing`, and `clients/fail_fast_waits_without_majority.py`. Python failed after 0.9 s there, HTTP after 1.1 s and TypeScript after 1.6 s.
 
 **Cost.** A fail-fast commit can fail if the client meets only cut-off nodes for 0.8 s, although another node would have served it.

@@ -17,3 +17,7 @@ Only tsc checked the arguments, and `TextEncoder` replaces silently.
 ## Cost
 
 A program that passes unknown options or `null` gets a `TypeError`. The time of the checks was not measured.
+
+## Four more arguments
+
+The next tester of the clients (CT3-5) found that `listLags` turned any value into a cursor's name, and so returned wrong lags. `commit` ignored a second transaction, an `ArrayBuffer` passed as empty headers, and a logger without `warn` ended its host at the first warning. Each is now a `TypeError`, and `arguments.test.ts` has them.

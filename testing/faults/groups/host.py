@@ -1,7 +1,9 @@
 """A host of a consumer group. Usage: host.py SERVERS PREFIX GROUP [NAME=VALUE...]
 
 An input is "COMMAND [NUMBER]": ok, sleep MILLISECONDS, block MILLISECONDS (which does not yield
-to the event loop), read N (the stream context-N), fail, exit MILLISECONDS, hang or reply BYTES.
+to the event loop), steps MILLISECONDS (three such blocks), read N (the stream context-N), fail,
+exit MILLISECONDS, quit (which runs the cleanup), hang or reply BYTES.
+The option second=PREFIX also runs the group "second".
 Each reply goes to the input's sender, with the header input="STREAM OFFSET".
 It prints "joined", and "run STREAM OFFSET" for each call of the handler. SIGTERM closes it.
 """
@@ -30,6 +32,12 @@ async def answer_input(client, record, reply):
         await asyncio.sleep(int(number) / 1000)
     elif command == "block":
         time.sleep(int(number) / 1000)
+    elif command == "steps":
+        for _ in range(3):
+            time.sleep(int(number) / 1000)
+            await asyncio.sleep(0.2)
+    elif command == "quit":
+        sys.exit(2)
     elif command == "read":
         async for _ in client.read(f"context-{number}"):
             pass
@@ -53,6 +61,9 @@ async def run_host():
             max_batch_size=int(OPTIONS.get("batch", 1)),
             max_attempts=int(OPTIONS.get("attempts", 5)),
         )
+        if "second" in OPTIONS:
+            handler = functools.partial(answer_input, client)
+            client.consume(OPTIONS["second"], group="second", handler=handler)
         asyncio.get_running_loop().add_signal_handler(
             signal.SIGTERM, lambda: asyncio.ensure_future(member.close())
         )

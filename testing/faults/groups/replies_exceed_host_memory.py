@@ -1,4 +1,4 @@
-"""With no fault, a backlog of small inputs with large replies exhausts a host, or its heartbeats.
+"""A backlog of small inputs with large replies must not exhaust a host, or stop its heartbeats.
 
 600 inboxes each have one input of 12 bytes, whose handler at once returns a reply of 500 KB. A
 Java host has the heap of mixed_group.py, 256 MB. It must answer them, and stay a member.

@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import traceback
 
+from ._attempt_memory import Reservation, get_input_bytes
 from ._attempt_scheduler import AttemptSlot
 from ._background_heartbeat import BackgroundHeartbeat, get_background_id
 from ._group import COMMIT_TIMEOUT_SECONDS, has_transient_cause, is_transient, logger
 from ._inbox_cursors import InboxCursors
 from ._inbox_state import MIN_WAIT_SECONDS, InboxState, InputId, StaleFollowError
 from ._input_follow import NO_CONNECTION, InputFollow, resolve_position
-from ._input_memory import Reservation, get_input_bytes
 from .errors import ErrorCode, TandemError
 from .transaction import Transaction
 from .values import Position, Record
@@ -33,12 +33,14 @@ class Attempt:
         "_context",
         "_end_position",
         "_follow",
+        "_has_exited",
         "_has_isolation_ended",
         "_inbox",
         "_input_id",
         "_isolation_timer",
         "_offset",
         "_reservations",
+        "_reserved_reply_bytes",
         "_slot",
     )
 
@@ -56,7 +58,8 @@ class Attempt:
         self._reservations = [reservation]
         self._slot: AttemptSlot | None = None
         self._isolation_timer: asyncio.Task[None] | None = None
-        self._has_isolation_ended = False
+        self._has_isolation_ended = self._has_exited = False
+        self._reserved_reply_bytes = 0
         self._background_heartbeat: BackgroundHeartbeat | None = None
 
     async def consume_input(self) -> bool:
@@ -105,13 +108,11 @@ class Attempt:
         return None
 
     def _is_owner_blocked(self, stored: InboxCursors) -> bool:
-        """Returns whether the owner is silent during a suspect's attempt, but its process lives."""
-        members = self._context.members
+        """Returns whether the owner runs an isolated attempt, which may block its heartbeats."""
         return (
             stored.get_counts_at(self._offset).suspect_attempts > 0
             and stored.owner != self._context.host_id
-            and stored.owner not in members
-            and get_background_id(stored.owner) in members
+            and get_background_id(stored.owner) in self._context.members
         )
 
     async def _commit_claim(
@@ -164,19 +165,31 @@ class Attempt:
 
     async def _end_isolation_later(self, slot: AttemptSlot) -> None:
         removal_event = self._context.removal_event = asyncio.Event()
+        # The higher level lets the other suspects run first, even if this handler hangs.
+        suspect_attempts = slot.level + 1
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(slot.get_period_seconds()):
-                await removal_event.wait()
+                # A handler that blocks gets this host removed, but keeps its inbox.
+                while await removal_event.wait() and await self._is_owner():
+                    removal_event.clear()
+                suspect_attempts = 0
         self._has_isolation_ended = True
-        # The higher level lets the other suspects run first, even if this handler hangs.
-        await self._withdraw_counts(0 if removal_event.is_set() else slot.level + 1)
+        await self._withdraw_counts(suspect_attempts)
+
+    async def _is_owner(self) -> bool:
+        context = self._context
+        try:
+            state = await context.stat_stream(self._inbox.stream)
+        except TandemError:
+            return False
+        return state.cursors.get(context.cursor_names.owner) == context.host_id
 
     async def _release_slot(self) -> None:
         context = self._context
         try:
             if self._isolation_timer:
                 self._isolation_timer.cancel()
-                if self._inbox.cursors is None and not context.is_ended:
+                if self._inbox.cursors is None and not (context.is_ended or self._has_exited):
                     await self._withdraw_counts(0)
         finally:
             if self._background_heartbeat:
@@ -205,17 +218,22 @@ class Attempt:
         if cursors.failures >= settings.max_attempts:
             await self._commit_dead_letter(cursors, f"{cursors.failures} attempts have failed")
             return
+        if inbox.discarded_reply_bytes:
+            await self._reserve_reply_memory()
         if self._slot is None:
             await self._acquire_slot(0)
         if inbox.is_stopped:
             return
         last_id = self._extend_batch()
         answered = InboxCursors(last_id.end_offset, cursors.owner)
-        reply = cursors.create_change(self._context.cursor_names, inbox.stream, answered)
-        failure = await self._call_handler(reply)
-        if failure is None:
+        outcome = await self._call_handler(cursors, answered)
+        if outcome is None:
+            return
+        if isinstance(outcome, BaseException):
+            failure = outcome
+        else:
             try:
-                await self._commit_outcome(reply, answered, last_id)
+                await self._commit_outcome(outcome, answered, last_id)
                 return
             except TandemError as error:
                 if is_transient(error) or error.code == ErrorCode.CLIENT_CLOSED:
@@ -229,6 +247,16 @@ class Attempt:
         inbox.unbatched_end_offset = max(inbox.unbatched_end_offset, answered.position)
         if answered.position == self._offset + 1:
             await self._record_failure(cursors, failure)
+
+    async def _reserve_reply_memory(self) -> None:
+        """Returns once there is room for the reply that was discarded, or the inbox is stopped."""
+        inbox = self._inbox
+        self._reserved_reply_bytes, inbox.discarded_reply_bytes = inbox.discarded_reply_bytes, 0
+        memory = self._context.reply_memory
+        reservation = memory.request_reservation(self._reserved_reply_bytes, inbox.end_sleep)
+        self._reservations.append(reservation)
+        while not (reservation.is_granted or inbox.is_stopped):
+            await inbox.sleep(None)
 
     def _extend_batch(self) -> InputId:
         """Adds the received inputs that may share the transaction, and returns the last id."""
@@ -245,19 +273,51 @@ class Attempt:
         last = self._batch[-1]
         return InputId(last.offset + 1, last.timestamp)
 
-    async def _call_handler(self, reply: Transaction) -> BaseException | None:
-        """Returns why the handler has failed. It has a task of its own, which it may cancel."""
+    async def _call_handler(
+        self, cursors: InboxCursors, answered: InboxCursors
+    ) -> Transaction | BaseException | None:
+        """Returns the reply, why the handler has failed, or None if the reply was discarded.
+
+        The handler has a task of its own, which it may cancel.
+        """
         try:
-            await asyncio.create_task(self._handle_batch(reply))
+            reply = await asyncio.create_task(self._handle_batch(cursors, answered))
         except (Exception, asyncio.CancelledError) as error:
             _raise_if_cancelling()
             return error
         _raise_if_cancelling()
-        return None
+        return reply
 
-    async def _handle_batch(self, reply: Transaction) -> None:
-        for record in self._batch:
-            await self._context.settings.handler(record, reply)
+    async def _handle_batch(
+        self, cursors: InboxCursors, answered: InboxCursors
+    ) -> Transaction | None:
+        """Charges the reply before any other handler can run, so that none accumulate."""
+        reply = cursors.create_change(self._context.cursor_names, self._inbox.stream, answered)
+        try:
+            for record in self._batch:
+                await self._context.settings.handler(record, reply)
+        except SystemExit:
+            # This input kills the host, so the orderly end that follows must leave its counts.
+            self._has_exited, self._inbox.may_be_owner = True, False
+            raise
+        return reply if self._try_charge_reply(reply) else None
+
+    def _try_charge_reply(self, reply: Transaction) -> bool:
+        context = self._context
+        reply_bytes = context.core.commits.measure_transaction(reply)
+        if reply_bytes <= self._reserved_reply_bytes:
+            return True
+        excess_bytes = reply_bytes - self._reserved_reply_bytes
+        if reservation := context.reply_memory.try_reserve(excess_bytes, True):
+            self._reservations.append(reservation)
+            return True
+        if not context.has_discarded_reply:
+            context.has_discarded_reply = True
+            logger.warning(
+                "replies exceed half of submission_buffer_bytes, so some handlers will run again"
+            )
+        self._inbox.discarded_reply_bytes = reply_bytes
+        return False
 
     async def _record_failure(self, cursors: InboxCursors, failure: BaseException) -> None:
         inbox = self._inbox

@@ -1,6 +1,7 @@
 """Decides when a host starts attempts, by "Suspects" in docs/internals/consumer-groups.md."""
 
 import asyncio
+import weakref
 from collections import deque
 from collections.abc import Callable
 
@@ -129,3 +130,12 @@ class AttemptScheduler:
             slot.queue = None
             queue.admitted_count -= 1
             self._admit_suspects(slot.level)
+
+
+# A scheduler keeps its loop alive, so no other loop has that id while the entry exists.
+_schedulers = weakref.WeakValueDictionary[int, AttemptScheduler]()
+
+
+def get_shared_scheduler(loop: asyncio.AbstractEventLoop) -> AttemptScheduler:
+    """An input kills all hosts of its process, so they share the scheduler that isolates it."""
+    return _schedulers.setdefault(id(loop), AttemptScheduler(loop))

@@ -198,6 +198,10 @@ class CommitPipeline:
                 commit.chain.mark_unresolved(commit)
                 self._queue_to_send(commit.chain)
 
+    def measure_transaction(self, transaction: Transaction) -> int:
+        """Encodes `transaction`, and returns what the submission buffer will be charged for it."""
+        return transaction._encode_content(self._compressor).get_buffer_bytes()
+
     def has_unresolved_commits(self) -> bool:
         return any(commit.may_commit() for commit in self._sequences.unfinished.values())
 

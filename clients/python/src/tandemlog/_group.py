@@ -6,10 +6,10 @@ import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from ._attempt_scheduler import AttemptScheduler
+from ._attempt_memory import AttemptMemory
+from ._attempt_scheduler import get_shared_scheduler
 from ._core import ClientCore
 from ._inbox_cursors import list_cursor_names
-from ._input_memory import InputMemory
 from ._limits import check_prefix, check_range, check_timeout, encode_name, encode_stream_name
 from ._permits import ExpiringPermits
 from ._stat import stat_streams
@@ -75,10 +75,12 @@ class GroupContext:
         self.is_ended = False
         self.position_start = Position.cursor(settings.group)
         self.cursor_names = list_cursor_names(settings.group)
-        self.attempts = AttemptScheduler(core.gateway.loop)
+        self.attempts = get_shared_scheduler(core.gateway.loop)
         # The latest isolated attempt waits for it, to take its counts back if this host is removed.
         self.removal_event: asyncio.Event | None = None
-        self.input_memory = InputMemory(core.settings.delivery_budget_bytes)
+        self.input_memory = AttemptMemory(core.settings.delivery_budget_bytes)
+        self.reply_memory = AttemptMemory(max(1, core.settings.submission_buffer_bytes // 2))
+        self.has_discarded_reply = False
         # What the replies that wait for an outage or a quota may still take.
         self.free_stalled_bytes = core.settings.submission_buffer_bytes // 2
         # Without these, a heartbeat would wait behind an operation of every inbox.

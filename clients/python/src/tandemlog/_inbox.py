@@ -5,11 +5,11 @@ import contextlib
 from typing import Protocol
 
 from ._attempt import Attempt
+from ._attempt_memory import Reservation, get_input_bytes
 from ._group import COMMIT_TIMEOUT_SECONDS, GroupContext, is_transient, logger
 from ._inbox_cursors import InboxCursors, create_release
 from ._inbox_state import MIN_WAIT_SECONDS, InboxState, StaleFollowError
 from ._input_follow import InputFollow, resolve_position
-from ._input_memory import Reservation, get_input_bytes
 from .errors import END_OF_STREAM_CODES, ErrorCode, TandemError
 from .transaction import Transaction
 from .values import EARLIEST, Ended, Opened, Position, Record

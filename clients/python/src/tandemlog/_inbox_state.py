@@ -27,6 +27,7 @@ class InboxState:
         "_sleep",
         "context",
         "cursors",
+        "discarded_reply_bytes",
         "exhausted_input",
         "is_stale",
         "is_stopped",
@@ -48,6 +49,8 @@ class InboxState:
         # Whether the cluster may have lost data since the follow has opened.
         self.is_stale = False
         self.may_be_owner = False
+        # The size of a reply for which there was no memory. The next attempt reserves it first.
+        self.discarded_reply_bytes = 0
         # As of this host's latest reply as the owner. None if they must be read.
         self.cursors: InboxCursors | None = None
         # The inputs below this offset have been consumed.

@@ -184,6 +184,11 @@ class GroupMember:
                 "inputs have waited for a minute, because running handlers hold"
                 " delivery_budget_bytes"
             )
+        if context.reply_memory.check_blocked():
+            logger.warning(
+                "inputs have waited for a minute, because replies hold half of"
+                " submission_buffer_bytes"
+            )
         active_ids = frozenset(host_id for host_id, count in context.members.items() if count > 0)
         if active_ids != self._active_ids and not self._end.done():
             self._active_ids = active_ids

@@ -1,8 +1,9 @@
 import { TandemError } from "../errors.js";
 import { type History, StartKind } from "../position.js";
 import type { StreamRecord } from "../record.js";
-import { Transaction } from "../transaction.js";
+import { getBufferBytes, Transaction } from "../transaction.js";
 import { encodeUtf8 } from "../wire.js";
+import type { Reservation } from "./attempt-memory.js";
 import type { AttemptSlot } from "./attempt-scheduler.js";
 import { type BackgroundHeartbeat, getBackgroundId } from "./background-heartbeat.js";
 import {
@@ -20,7 +21,6 @@ import {
   readCursors,
 } from "./cursors.js";
 import { type InboxState, type InputId, MIN_WAIT_MS, StaleFollowError } from "./inbox-state.js";
-import type { Reservation } from "./input-memory.js";
 import { type InputQueue, resolveStart } from "./input-queue.js";
 
 const HANDOVER_ROUNDS = 60;
@@ -44,7 +44,7 @@ export class Attempt {
   #endHistory: History;
   #batch: StreamRecord[];
   readonly #reservations: Reservation[];
-  #slot: AttemptSlot | undefined;
+  #reservedReplyBytes = 0;
   #isolationTimer: ReturnType<typeof setTimeout> | undefined;
   #hasIsolationEnded = false;
   #backgroundHeartbeat: BackgroundHeartbeat | undefined;
@@ -106,12 +106,11 @@ export class Attempt {
     return undefined;
   }
 
-  /** Returns whether the owner is silent during a suspect's attempt, but its process lives. */
+  /** Returns whether the owner runs an isolated attempt, which may block its heartbeats. */
   #isOwnerBlocked({ countedEndOffset, suspectAttempts, owner }: Cursors): boolean {
     const { hostId, members } = this.#context;
     const isSuspect = countedEndOffset === this.#offset + 1 && suspectAttempts > 0;
-    const isSilent = owner !== hostId && !members.has(owner);
-    return isSuspect && isSilent && members.has(getBackgroundId(owner));
+    return isSuspect && owner !== hostId && members.has(getBackgroundId(owner));
   }
 
   /** Returns undefined if the inbox is stopped, or the input has become a dead letter. */
@@ -154,7 +153,7 @@ export class Attempt {
   async #acquireSlot(level: number): Promise<AttemptSlot> {
     const { attempts, options } = this.#context;
     const slot = attempts.requestSlot(level, () => this.#inbox.changed.notifyAll());
-    this.#slot = slot;
+    this.#inbox.slot = slot;
     await this.#inbox.waitUntil(() => slot.isGranted);
     if (slot.isGranted && slot.isIsolated) {
       options.logger.warn(
@@ -162,7 +161,7 @@ export class Attempt {
       );
       // The higher level lets the other suspects run first, even if this handler hangs.
       this.#isolationTimer = setTimeout(() => this.#endIsolation(level + 1), slot.getPeriodMs());
-      this.#context.onRemoved = () => this.#endIsolation(0);
+      this.#context.onRemoved = () => this.#endIsolationUnlessOwner();
       await this.#startBackgroundHeartbeat();
     }
     return slot;
@@ -185,7 +184,16 @@ export class Attempt {
     if (hasCounts && !this.#context.isEnded) await this.#withdrawCounts(0);
     this.#hasIsolationEnded = true;
     this.#backgroundHeartbeat?.stop();
-    if (this.#slot) this.#context.attempts.releaseSlot(this.#slot);
+    if (this.#inbox.slot) this.#context.attempts.releaseSlot(this.#inbox.slot);
+    this.#inbox.slot = undefined;
+  }
+
+  /** A handler that blocks gets this host removed, but keeps its inbox. */
+  async #endIsolationUnlessOwner(): Promise<void> {
+    const { client, cursorNames, hostId } = this.#context;
+    if (this.#hasIsolationEnded) return;
+    const state = await client.stat(this.#inbox.stream, CALL_OPTIONS).catch(() => undefined);
+    if (state?.cursors.get(cursorNames.owner) !== BigInt(hostId)) this.#endIsolation(0);
   }
 
   #endIsolation(suspectAttempts: number): void {
@@ -206,18 +214,20 @@ export class Attempt {
 
   async #runAsOwner(cursors: Cursors): Promise<void> {
     const inbox = this.#inbox;
-    const { cursorNames, options } = this.#context;
+    const { options } = this.#context;
     const { endOffset, timestamp, reason = "" } = inbox.exhaustedInput ?? {};
     if (endOffset === this.#inputId.endOffset && timestamp === this.#inputId.timestamp)
       return this.#commitDeadLetter(cursors, reason);
     if (cursors.failures >= options.maxAttempts)
       return this.#commitDeadLetter(cursors, `${cursors.failures} attempts have failed`);
-    if (!this.#slot) await this.#acquireSlot(0);
+    if (inbox.discardedReplyBytes > 0) await this.#reserveReplyMemory();
+    if (!inbox.slot) await this.#acquireSlot(0);
     if (inbox.isStopped) return;
     this.#extendBatch();
     const answered = createCursors(this.#endHistory.endOffset, cursors.owner);
-    const reply = createChange(cursorNames, inbox.stream, cursors, answered);
-    const failure = (await this.#callHandler(reply)) ?? (await this.#commitReply(reply, answered));
+    const outcome = await this.#callHandler(cursors, answered);
+    const failure =
+      outcome instanceof Transaction ? await this.#commitReply(outcome, answered) : outcome;
     if (!failure) return;
     if (hasTransientCause(failure.cause)) {
       inbox.retryDelayMs = this.#getRetryDelayMs(++inbox.postponementCount);
@@ -226,6 +236,18 @@ export class Attempt {
     }
     inbox.unbatchedEndOffset = Math.max(inbox.unbatchedEndOffset, answered.position);
     if (answered.position === this.#offset + 1) await this.#recordFailure(cursors, failure.cause);
+  }
+
+  /** Returns once there is room for the reply that was discarded, or the inbox is stopped. */
+  async #reserveReplyMemory(): Promise<void> {
+    const inbox = this.#inbox;
+    this.#reservedReplyBytes = inbox.discardedReplyBytes;
+    inbox.discardedReplyBytes = 0;
+    const reservation = this.#context.replyMemory.requestReservation(this.#reservedReplyBytes, () =>
+      inbox.changed.notifyAll(),
+    );
+    this.#reservations.push(reservation);
+    await inbox.waitUntil(() => reservation.isGranted);
   }
 
   /** Adds the received inputs that may share the transaction. */
@@ -243,14 +265,39 @@ export class Attempt {
     }
   }
 
-  /** Returns why the handler has failed. */
-  async #callHandler(reply: Transaction): Promise<{ cause: unknown } | undefined> {
+  /** Returns the reply, why the handler has failed, or undefined if the reply was discarded. */
+  async #callHandler(
+    cursors: Cursors,
+    answered: Cursors,
+  ): Promise<Transaction | { cause: unknown } | undefined> {
+    const context = this.#context;
+    await context.waitForHandlerStart();
+    const reply = createChange(context.cursorNames, this.#inbox.stream, cursors, answered);
     try {
-      for (const input of this.#batch) await this.#context.options.handler(input, reply);
-      return undefined;
+      for (const input of this.#batch) await context.options.handler(input, reply);
+      return this.#tryChargeReply(reply) ? reply : undefined;
     } catch (cause) {
       return { cause };
     }
+  }
+
+  #tryChargeReply(reply: Transaction): boolean {
+    const context = this.#context;
+    const replyBytes = getBufferBytes(reply.encodeContent());
+    if (replyBytes <= this.#reservedReplyBytes) return true;
+    const reservation = context.replyMemory.tryReserve(replyBytes - this.#reservedReplyBytes, true);
+    if (reservation) {
+      this.#reservations.push(reservation);
+      return true;
+    }
+    if (!context.hasDiscardedReply) {
+      context.hasDiscardedReply = true;
+      context.options.logger.warn(
+        "replies exceed half of submissionBufferBytes, so some handlers will run again",
+      );
+    }
+    this.#inbox.discardedReplyBytes = replyBytes;
+    return false;
   }
 
   /** Returns why the reply has failed. Throws an error that is not the inputs' fault. */

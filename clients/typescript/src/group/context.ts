@@ -3,19 +3,22 @@ import type { CommitPipeline } from "../commits.js";
 import type { ConsumerContext } from "../consumer.js";
 import { TandemError } from "../errors.js";
 import { checkName, checkRange, checkStreamName, checkTimeout } from "../limits.js";
-import { checkOptions } from "../options.js";
+import { checkOptions, checkType } from "../options.js";
 import type { StreamRecord } from "../record.js";
 import type { SubscriptionTable } from "../subscriptions.js";
 import type { Transaction } from "../transaction.js";
+import { AttemptMemory } from "./attempt-memory.js";
 import { AttemptScheduler } from "./attempt-scheduler.js";
 import type { BackgroundHeartbeat } from "./background-heartbeat.js";
 import { type CursorNames, listCursorNames } from "./cursors.js";
-import { InputMemory } from "./input-memory.js";
 import { ExpiringPermits } from "./permits.js";
 
 const GROUP_STREAM_PREFIX = "consumer-groups/";
 /** It does not follow the client's setting, with which a call might never get its result. */
 export const CALL_OPTIONS = { timeoutMs: 60_000 };
+
+/** An input kills all hosts of its process, so they share the scheduler that isolates it. */
+const PROCESS_SCHEDULER = new AttemptScheduler();
 
 export interface GroupOptions {
   /** A name without "/". Groups with different names each get every input. */
@@ -48,10 +51,13 @@ export class GroupContext {
   isEnded = false;
   readonly cursorNames: CursorNames;
   readonly subscriptions: SubscriptionTable;
-  readonly attempts = new AttemptScheduler();
+  readonly attempts = PROCESS_SCHEDULER;
   /** Set by the isolated attempt, which takes its counts back if this host is removed. */
   onRemoved: (() => void) | undefined;
-  readonly inputMemory: InputMemory;
+  readonly inputMemory: AttemptMemory;
+  readonly replyMemory: AttemptMemory;
+  hasDiscardedReply = false;
+  #lastHandlerStart = Promise.resolve();
   /** What the inputs that wait behind another input of their inbox may still take. */
   freeQueueBytes: number;
   /** What the replies that wait for an outage or a quota may still take. */
@@ -72,7 +78,10 @@ export class GroupContext {
       cursorName: string,
     ) => BackgroundHeartbeat | undefined = () => undefined,
   ) {
-    const { group, handler } = checkOptions(options, {
+    // A logger can be of any class.
+    const { logger = console, ...otherOptions } = checkType("options", options, "object");
+    checkType("logger.warn", logger?.warn, "function");
+    checkOptions(otherOptions, {
       group: ["string"],
       handler: ["function"],
       maxAttempts: ["number"],
@@ -80,8 +89,8 @@ export class GroupContext {
       retryDelayMs: ["number"],
       hostTimeoutMs: ["number"],
       maxBatchSize: ["number"],
-      logger: ["object", "function"],
     });
+    const { group, handler } = options;
     if (checkName("group", group).includes("/"))
       throw new RangeError(`group is "${group}"; expected a name without /`);
     if (typeof handler !== "function")
@@ -97,11 +106,12 @@ export class GroupContext {
       retryDelayMs: checkTimeout("retryDelayMs", options.retryDelayMs ?? 250),
       hostTimeoutMs: checkRange("hostTimeoutMs", options.hostTimeoutMs ?? 3000, 1000, 86_400_000),
       maxBatchSize: checkRange("maxBatchSize", options.maxBatchSize ?? 1, 1),
-      logger: options.logger ?? console,
+      logger,
     };
     this.cursorNames = listCursorNames(group);
     this.subscriptions = subscriptions;
-    this.inputMemory = new InputMemory(2 * bufferLimitBytes);
+    this.inputMemory = new AttemptMemory(2 * bufferLimitBytes);
+    this.replyMemory = new AttemptMemory(commits.getBufferLimitBytes() / 2);
     this.freeQueueBytes = bufferLimitBytes;
     this.freeStalledBytes = commits.getBufferLimitBytes() / 2;
   }
@@ -111,6 +121,12 @@ export class GroupContext {
     const { group, deadLetterStream } = this.options;
     const ownPart = this.prefix.startsWith(GROUP_STREAM_PREFIX) ? `${group}/` : "";
     return !stream.startsWith(GROUP_STREAM_PREFIX + ownPart) && stream !== deadLetterStream;
+  }
+
+  /** Handlers start one microtask apart, so that a reply is charged before many others exist. */
+  waitForHandlerStart(): Promise<void> {
+    this.#lastHandlerStart = this.#lastHandlerStart.then(() => {});
+    return this.#lastHandlerStart;
   }
 
   /** With `connectionNumber`, the transaction is sent on no other connection. */

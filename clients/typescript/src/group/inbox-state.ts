@@ -1,5 +1,6 @@
 import type { StreamState } from "../requests.js";
 import { ChangeSignal } from "../signal.js";
+import type { AttemptSlot } from "./attempt-scheduler.js";
 import { CALL_OPTIONS, type GroupContext } from "./context.js";
 import type { Cursors } from "./cursors.js";
 
@@ -36,6 +37,10 @@ export class InboxState {
   exhaustedInput: (InputId & { reason: string }) | undefined;
   /** The consecutive attempts that an outage or a quota has ended. */
   postponementCount = 0;
+  /** The size of a reply for which there was no memory. The next attempt reserves it first. */
+  discardedReplyBytes = 0;
+  /** That of the running attempt, for which other hosts of the process may wait. */
+  slot: AttemptSlot | undefined;
   /** The wait before the next follow. */
   retryDelayMs = 0;
   #isExpiryUnobserved: boolean;

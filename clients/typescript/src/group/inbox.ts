@@ -1,10 +1,10 @@
 import { TandemError } from "../errors.js";
 import { type Start, StartKind } from "../position.js";
 import { Attempt } from "./attempt.js";
+import type { Reservation } from "./attempt-memory.js";
 import { CALL_OPTIONS, type GroupContext, isTransient } from "./context.js";
 import { createChange, createCursors, createRelease, readCursors } from "./cursors.js";
 import { InboxState, MIN_WAIT_MS, StaleFollowError } from "./inbox-state.js";
-import type { Reservation } from "./input-memory.js";
 import { InputQueue, resolveStart } from "./input-queue.js";
 
 const ERROR_DELAY_MS = 5000;

@@ -120,6 +120,8 @@ export class GroupMember {
       await this.#drained.waitForChange(DRAIN_TIMEOUT_MS);
     this.#context.isEnded = true;
     this.#membership.stopRounds();
+    for (const { state } of this.#inboxes.values())
+      if (state.slot) this.#context.attempts.releaseSlot(state.slot);
     // The next host must not suspect the inputs of the busy inboxes.
     const releases = [...this.#inboxes.values()]
       .filter((inbox) => inbox.isBusy)
@@ -134,10 +136,15 @@ export class GroupMember {
   }
 
   #onRound(): void {
-    const { members, hostId, inputMemory, options } = this.#context;
+    const { members, hostId, inputMemory, replyMemory, options } = this.#context;
     if (inputMemory.checkBlocked()) {
       options.logger.warn(
         "inputs have waited for a minute, because running handlers hold twice followBufferBytes",
+      );
+    }
+    if (replyMemory.checkBlocked()) {
+      options.logger.warn(
+        "inputs have waited for a minute, because replies hold half of submissionBufferBytes",
       );
     }
     const activeIds = [...members]

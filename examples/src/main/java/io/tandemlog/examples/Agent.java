@@ -14,12 +14,14 @@ import io.tandemlog.client.Transaction;
 import io.tandemlog.client.TransactionSeries;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.protocol.StreamState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -66,7 +68,9 @@ public final class Agent {
   private final String inbox;
   private final UnaryOperator<String> responder;
   private final CompletableFuture<Void> fenced = new CompletableFuture<>();
-  private final Set<String> deletedSenders = ConcurrentHashMap.newKeySet();
+
+  /** The senders that were deleted or closed. A restore or an expiry can undo that. */
+  private final Set<String> endedSenders = ConcurrentHashMap.newKeySet();
 
   private Agent(TandemClient client, String inbox, UnaryOperator<String> responder) {
     this.client = client;
@@ -87,7 +91,7 @@ public final class Agent {
     return fenced.copy();
   }
 
-  private record Reply(StreamRecord input, Transaction.Builder builder) {}
+  private record Reply(StreamRecord input, Transaction.Builder builder, boolean isSenderEnded) {}
 
   /** Answers the inputs under one epoch. */
   private final class InputHandler implements FollowHandler {
@@ -125,10 +129,12 @@ public final class Agent {
               .expectCursor(inbox, POSITION_CURSOR, input.getOffset())
               .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
       // A reply gets no reply, or two agents would answer each other forever.
-      if (!input.getHeaders().containsKey(IN_REPLY_TO_HEADER) && !deletedSenders.contains(sender)) {
+      boolean needsAnswer = !input.getHeaders().containsKey(IN_REPLY_TO_HEADER);
+      boolean isSenderEnded = needsAnswer && endedSenders.contains(sender);
+      if (needsAnswer && !isSenderEnded) {
         appendAnswer(reply, input);
       }
-      unconfirmedReplies.add(new Reply(input, reply));
+      unconfirmedReplies.add(new Reply(input, reply, isSenderEnded));
       lastSubmission = lastSubmission.thenCompose(unused -> submitBatch());
     }
 
@@ -141,7 +147,8 @@ public final class Agent {
         return CompletableFuture.completedFuture(null);
       }
       StreamRecord lastInput = batch.get(batch.size() - 1).input();
-      CompletableFuture<Void> submission = confirmInput(epoch, lastInput);
+      CompletableFuture<Void> submission =
+          confirmInput(epoch, lastInput).thenCompose(unused -> confirmEndedSenders(batch));
       handleResult(submission, batch.get(0), () -> {});
       for (Reply reply : batch) {
         reply.builder().expectCursor(inbox, RECEIVED_CURSOR, lastInput.getTimestamp());
@@ -153,8 +160,37 @@ public final class Agent {
       return submission;
     }
 
+    /** Starts another epoch if a sender whose answers {@code batch} omits accepts them again. */
+    private CompletableFuture<Void> confirmEndedSenders(List<Reply> batch) {
+      return CompletableFuture.allOf(
+          batch.stream()
+              .filter(Reply::isSenderEnded)
+              .map(reply -> reply.input().getSender())
+              .distinct()
+              .map(sender -> checkSenderEnded(sender).thenAccept(this::restartUnlessEnded))
+              .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void restartUnlessEnded(boolean isSenderEnded) {
+      if (!isSenderEnded) {
+        endEpoch(() -> renewEpoch(epoch, UNCHANGED_POSITION));
+        throw new CancellationException("epoch " + epoch + " has ended");
+      }
+    }
+
     private void submitReply(Reply reply) {
-      handleResult(client.commit(reply.builder().build()), reply, () -> follow.join().request(1));
+      handleResult(client.commit(reply.builder().build()), reply, () -> onReplyCommitted(reply));
+    }
+
+    private void onReplyCommitted(Reply reply) {
+      if (reply.isSenderEnded()) {
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "offset {0} of {1} has no answer, because its sender is deleted or closed",
+            Long.toString(reply.input().getOffset()),
+            inbox);
+      }
+      follow.join().request(1);
     }
 
     private void handleResult(CompletableFuture<?> step, Reply reply, Runnable onSuccess) {
@@ -173,15 +209,17 @@ public final class Agent {
     }
 
     private void onReplyFailed(String sender, TandemException error) {
-      boolean isSenderDeleted =
-          error.getCode() == ErrorCode.STREAM_DELETED && !error.getStream().equals(inbox);
-      if (isSenderDeleted) {
-        deletedSenders.add(sender);
+      boolean isSenderEnded =
+          (error.getCode() == ErrorCode.STREAM_DELETED && !error.getStream().equals(inbox))
+              || error.getCode() == ErrorCode.STREAM_CLOSED;
+      if (isSenderEnded) {
+        endedSenders.add(sender);
       } else {
-        recordIfDeleted(sender);
+        // A reply that always times out before it is refused would otherwise be repeated forever.
+        var unused = checkSenderEnded(sender);
       }
       boolean canRestart =
-          isSenderDeleted
+          isSenderEnded
               || error.isRetryable()
               || isUnresolved(error)
               || error.getCode() == ErrorCode.CONDITION_FAILED
@@ -252,17 +290,20 @@ public final class Agent {
     reply.append(input.getSender(), answer, headers);
   }
 
-  /** A reply that always times out before it is refused would otherwise be repeated forever. */
-  private void recordIfDeleted(String sender) {
-    var unused =
-        client
-            .stat(sender)
-            .thenAccept(
-                state -> {
-                  if (state.isDeleted()) {
-                    deletedSenders.add(sender);
-                  }
-                });
+  /** Reads whether {@code sender} is deleted or closed, and updates {@link #endedSenders}. */
+  private CompletableFuture<Boolean> checkSenderEnded(String sender) {
+    return client
+        .stat(sender)
+        .thenApply(
+            state -> {
+              boolean isEnded = state.isDeleted() || state.isClosed();
+              if (isEnded) {
+                endedSenders.add(sender);
+              } else {
+                endedSenders.remove(sender);
+              }
+              return isEnded;
+            });
   }
 
   private void finishAgent(Throwable error) {
@@ -302,12 +343,40 @@ public final class Agent {
   }
 
   private CompletableFuture<Long> readEpoch() {
-    return client.stat(inbox).thenApply(state -> state.cursors().getOrDefault(EPOCH_CURSOR, 0L));
+    return readInbox().thenApply(state -> state.cursors().getOrDefault(EPOCH_CURSOR, 0L));
+  }
+
+  private CompletableFuture<StreamState> readInbox() {
+    return client
+        .stat(inbox)
+        .exceptionallyCompose(
+            error ->
+                TandemException.unwrap(error).isRetryable()
+                    ? readInbox()
+                    : CompletableFuture.failedFuture(error));
   }
 
   /** Raises the epoch cursor from {@code epoch - 1} to {@code epoch}, and follows the inbox. */
   private CompletableFuture<Void> startEpoch(long epoch, long position) {
-    return raiseEpoch(epoch, position).thenRun(() -> new InputHandler(epoch).followInbox());
+    return raiseEpoch(epoch, position)
+        .thenCompose(unused -> readInbox())
+        .thenCompose(state -> followFromPosition(epoch, state));
+  }
+
+  /** An expiry removes the position, which a reply's condition would then take for 0. */
+  private CompletableFuture<Void> followFromPosition(long epoch, StreamState state) {
+    if (state.startOffset() > 0
+        && !state.isDeleted()
+        && !state.cursors().containsKey(POSITION_CURSOR)) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "{0} has expired at offset {1}, and any inputs that waited then have no reply",
+          inbox,
+          Long.toString(state.startOffset()));
+      return renewEpoch(epoch, state.startOffset());
+    }
+    new InputHandler(epoch).followInbox();
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Once this has succeeded, every copy of the inbox with that {@code received} has the input. */

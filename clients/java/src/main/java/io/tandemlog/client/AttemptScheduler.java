@@ -6,13 +6,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a consumer group's host starts attempts, by "Suspects" in
- * docs/internals/consumer-groups.md. Runs on the loop.
+ * docs/internals/consumer-groups.md. Thread-safe.
  */
 final class AttemptScheduler {
+  /** An input kills all hosts of its process, so they share the scheduler that isolates it. */
+  static final AttemptScheduler PROCESS = new AttemptScheduler(HandlerThreads::scheduleTask);
+
   private static final int MIN_QUEUED_LEVEL = 2;
   private static final int MIN_ISOLATED_LEVEL = 3;
   private static final int SUSPECTS_PER_SLOT = 8;
@@ -23,7 +27,7 @@ final class AttemptScheduler {
   /** An isolated attempt withdraws its count in this time, before other attempts start. */
   private static final long WITHDRAWAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final GroupContext context;
+  private final BiConsumer<Long, Runnable> timer;
   private final TreeMap<Long, SuspectQueue> queues = new TreeMap<>();
   private int runningCount;
 
@@ -48,17 +52,19 @@ final class AttemptScheduler {
   /** The permission to run one attempt, or the request for it. */
   static final class Slot {
     final long level;
-    boolean isGranted;
+    volatile boolean isGranted;
+
+    /** Valid once {@code isGranted} is set. */
     boolean isIsolated;
-    private final Runnable onGranted;
+
+    private Runnable onGranted = () -> {};
     private boolean isReleased;
 
     /** Set while it counts as admitted in that queue. */
     private @Nullable SuspectQueue queue;
 
-    private Slot(long level, Runnable onGranted) {
+    private Slot(long level) {
       this.level = level;
-      this.onGranted = onGranted;
     }
 
     /** Returns for how long it may delay other attempts. */
@@ -68,13 +74,17 @@ final class AttemptScheduler {
     }
   }
 
-  AttemptScheduler(GroupContext context) {
-    this.context = context;
+  /** {@code timer} runs a task after a delay in nanoseconds. */
+  AttemptScheduler(BiConsumer<Long, Runnable> timer) {
+    this.timer = timer;
   }
 
-  /** {@code level} is the input's count of attempts as a suspect, with this one, or 0. */
-  Slot requestSlot(long level, Runnable onGranted) {
-    Slot slot = new Slot(level, onGranted);
+  /**
+   * {@code level} is the input's count of attempts as a suspect, with this one, or 0. {@code
+   * onGranted} runs only for a grant after this call, and on any thread.
+   */
+  synchronized Slot requestSlot(long level, Runnable onGranted) {
+    Slot slot = new Slot(level);
     if (level < MIN_QUEUED_LEVEL) {
       admitSlot(slot);
     } else {
@@ -83,11 +93,12 @@ final class AttemptScheduler {
       queue.requestCount++;
       admitSuspects(queue);
     }
+    slot.onGranted = onGranted;
     return slot;
   }
 
   /** Ends the attempt, or the wait for it. Later calls do nothing. */
-  void releaseSlot(Slot slot) {
+  synchronized void releaseSlot(Slot slot) {
     if (!slot.isReleased) {
       slot.isReleased = true;
       runningCount -= slot.isGranted ? 1 : 0;
@@ -98,9 +109,19 @@ final class AttemptScheduler {
     }
   }
 
+  private void scheduleStep(long delayNanos, Runnable step) {
+    timer.accept(
+        delayNanos,
+        () -> {
+          synchronized (this) {
+            step.run();
+          }
+        });
+  }
+
   private SuspectQueue createQueue(long level) {
     SuspectQueue queue = new SuspectQueue(level);
-    context.schedule(
+    scheduleStep(
         GATHER_NANOS,
         () -> {
           queue.isGathering = false;
@@ -143,7 +164,7 @@ final class AttemptScheduler {
     }
     isolatedSlot = slot.isIsolated ? slot : null;
     if (slot.isIsolated && runningCount > 0) {
-      context.schedule(slot.getPeriodNanos(), () -> grantSlot(slot));
+      scheduleStep(slot.getPeriodNanos(), () -> grantSlot(slot));
     } else {
       grantSlot(slot);
     }
@@ -151,12 +172,12 @@ final class AttemptScheduler {
 
   private void grantSlot(Slot slot) {
     if (!slot.isGranted && !slot.isReleased) {
-      slot.isGranted = true;
       // A death beside an attempt that has outlasted the wait counts against neither input.
       slot.isIsolated &= runningCount == 0;
+      slot.isGranted = true;
       runningCount++;
       if (slot.queue != null) {
-        context.schedule(slot.getPeriodNanos() + WITHDRAWAL_NANOS, () -> unblockOthers(slot));
+        scheduleStep(slot.getPeriodNanos() + WITHDRAWAL_NANOS, () -> unblockOthers(slot));
       }
       slot.onGranted.run();
     }

@@ -41,6 +41,7 @@ final class DefaultClient implements TandemClient {
   private final ClientCore core;
   private final CommitSubmitter commits;
   private final RequestSubmitter requests;
+  private final AttemptScheduler attempts;
 
   DefaultClient(ClientBuilder settings) {
     commitTimeoutNanos = ClientContext.toNanos(settings.commitTimeout);
@@ -68,6 +69,11 @@ final class DefaultClient implements TandemClient {
             core.commits,
             settings.getCompression());
     requests = new RequestSubmitter(context, core.requests, settings.pageBufferBytes);
+    // Any other loop is that of a simulated process.
+    attempts =
+        loop instanceof NettyEventLoop
+            ? AttemptScheduler.PROCESS
+            : new AttemptScheduler(loop::schedule);
     context.post(core.gateway::start);
   }
 
@@ -162,7 +168,8 @@ final class DefaultClient implements TandemClient {
   @Override
   public GroupMember consume(String prefix, GroupOptions options, InputHandler handler) {
     Objects.requireNonNull(handler, "handler");
-    GroupHost host = new GroupHost(new GroupContext(this, core, commits, prefix, options, handler));
+    GroupHost host =
+        new GroupHost(new GroupContext(this, core, commits, attempts, prefix, options, handler));
     host.start();
     return host;
   }

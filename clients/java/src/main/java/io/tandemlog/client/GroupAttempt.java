@@ -4,9 +4,9 @@ import static io.tandemlog.client.InboxState.MIN_WAIT_NANOS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.client.AttemptMemory.Reservation;
 import io.tandemlog.client.AttemptScheduler.Slot;
 import io.tandemlog.client.InboxState.InputId;
-import io.tandemlog.client.InputMemory.Reservation;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import java.util.ArrayList;
@@ -55,6 +55,7 @@ final class GroupAttempt {
   private long waitNanos = MIN_WAIT_NANOS;
   private @Nullable Slot slot;
   private boolean hasIsolationEnded;
+  private int reservedReplyBytes;
 
   GroupAttempt(
       InboxState inbox,
@@ -112,9 +113,7 @@ final class GroupAttempt {
     }
     // A Python or TypeScript host has a second member while an isolated attempt may block it.
     boolean isOwnerBlocked =
-        isTakeover
-            && counts.suspectAttempts() > 0
-            && context.members.containsKey(stored.owner() ^ 1);
+        !isOwner && counts.suspectAttempts() > 0 && context.members.containsKey(stored.owner() ^ 1);
     if (offset < inbox.skippedEndOffset) {
       endAttempt(null);
     } else if (isOwnerBlocked
@@ -180,8 +179,9 @@ final class GroupAttempt {
 
   /** Runs {@code task} once the slot is granted, or the inbox is stopped. */
   private void acquireSlot(long level, Runnable task) {
-    Slot requested = context.attempts.requestSlot(level, inbox::notifyChange);
+    Slot requested = context.attempts.requestSlot(level, () -> context.post(inbox::notifyChange));
     slot = requested;
+    inbox.slot = requested;
     inbox.waitUntil(
         () -> requested.isGranted,
         () -> {
@@ -225,6 +225,13 @@ final class GroupAttempt {
       commitDeadLetter(cursors, cursors.failures() + " attempts have failed");
     } else if (inbox.isStopped) {
       endAttempt(null);
+    } else if (inbox.discardedReplyBytes > 0) {
+      reservedReplyBytes = inbox.discardedReplyBytes;
+      inbox.discardedReplyBytes = 0;
+      Reservation requested =
+          context.replyMemory.requestReservation(reservedReplyBytes, inbox::notifyChange);
+      reservations.add(requested);
+      inbox.waitUntil(requested::isGranted, () -> runAsOwner(cursors));
     } else if (slot == null) {
       acquireSlot(0, () -> runAsOwner(cursors));
     } else {
@@ -262,7 +269,7 @@ final class GroupAttempt {
     var unused =
         stage
             .thenApply(result -> reply.build())
-            .thenAccept(built -> context.post(() -> commitReply(cursors, answered, built)))
+            .thenAccept(built -> admitReply(cursors, answered, built))
             .exceptionally(
                 error -> {
                   Throwable cause = error instanceof CompletionException ? error.getCause() : null;
@@ -278,11 +285,39 @@ final class GroupAttempt {
   }
 
   private CompletionStage<?> handleInput(StreamRecord record, Transaction.Builder reply) {
+    inbox.exitCheck = HandlerThreads.createExitCheck();
     try {
       return requireNonNull(context.handler.handleInput(record, reply), "the handler's result");
     } catch (Exception e) {
       return CompletableFuture.failedFuture(e);
+    } finally {
+      inbox.exitCheck = null;
     }
+  }
+
+  /** Runs on the handler's thread, because uncharged replies would accumulate before the loop. */
+  private void admitReply(InboxCursors cursors, InboxCursors answered, Transaction reply) {
+    int replyBytes = reply.content.getBufferBytes();
+    if (replyBytes > reservedReplyBytes) {
+      Reservation excess = context.replyMemory.tryReserve(replyBytes - reservedReplyBytes, true);
+      if (excess == null) {
+        context.post(() -> discardReply(replyBytes));
+        return;
+      }
+      // The loop does not use this list while the handler runs.
+      reservations.add(excess);
+    }
+    context.post(() -> commitReply(cursors, answered, reply));
+  }
+
+  private void discardReply(int replyBytes) {
+    if (!context.hasDiscardedReply) {
+      context.hasDiscardedReply = true;
+      GroupContext.LOG.warn(
+          "replies exceed half of submissionBufferBytes, so some handlers will run again");
+    }
+    inbox.discardedReplyBytes = replyBytes;
+    endAttempt(null);
   }
 
   private void commitReply(InboxCursors cursors, InboxCursors answered, Transaction reply) {
@@ -421,6 +456,7 @@ final class GroupAttempt {
   private void reportEnd(@Nullable TandemException error) {
     if (slot != null) {
       context.attempts.releaseSlot(slot);
+      inbox.slot = null;
     }
     boolean isConsumed = offset < inbox.skippedEndOffset;
     if (isConsumed) {

@@ -32,8 +32,9 @@ final class GroupContext {
   final String prefix;
   final String membersStream;
   final InboxCursors.Names cursorNames;
-  final AttemptScheduler attempts = new AttemptScheduler(this);
-  final InputMemory inputMemory;
+  final AttemptScheduler attempts;
+  final AttemptMemory inputMemory;
+  final AttemptMemory replyMemory;
   private final CommitSubmitter commits;
 
   /** Chosen on the loop, when the host starts. */
@@ -44,6 +45,7 @@ final class GroupContext {
 
   long roundCount;
   boolean isEnded;
+  boolean hasDiscardedReply;
 
   /** Set by the isolated attempt, which takes its counts back if this host is removed. */
   Runnable removalListener = () -> {};
@@ -59,19 +61,22 @@ final class GroupContext {
       TandemClient client,
       ClientCore core,
       CommitSubmitter commits,
+      AttemptScheduler attempts,
       String prefix,
       GroupOptions options,
       InputHandler handler) {
     this.client = client;
     this.core = core;
     this.commits = commits;
+    this.attempts = attempts;
     this.prefix = prefix;
     this.options = options;
     this.handler = handler;
     clientContext = core.follows.context;
     membersStream = options.getMembersStream(prefix);
     cursorNames = new InboxCursors.Names(options.group());
-    inputMemory = new InputMemory(core.follows.budget.getLimitBytes());
+    inputMemory = new AttemptMemory(core.follows.budget.getLimitBytes());
+    replyMemory = new AttemptMemory(Math.max(1, commits.getOutageShareBytes()));
     freeStalledBytes = commits.getOutageShareBytes();
   }
 

@@ -121,6 +121,10 @@ final class GroupHost implements GroupMember, NameWatch.Listener, GroupInbox.Lis
       GroupContext.LOG.warn(
           "inputs have waited for a minute, because running handlers hold deliveryBudgetBytes");
     }
+    if (context.replyMemory.checkBlocked()) {
+      GroupContext.LOG.warn(
+          "inputs have waited for a minute, because replies hold half of submissionBufferBytes");
+    }
     Set<Long> ids = new TreeSet<>(context.members.keySet());
     ids.removeIf(hostId -> context.members.getOrDefault(hostId, 0L) <= 0);
     if (!ids.equals(activeIds) && !isLeaving) {
@@ -199,7 +203,16 @@ final class GroupHost implements GroupMember, NameWatch.Listener, GroupInbox.Lis
     }
   }
 
+  /** A handler that calls {@link System#exit} has killed the host, even if a hook closes it. */
+  private void abandonExitingInboxes() {
+    for (GroupInbox inbox : inboxes.values().stream().filter(GroupInbox::isExiting).toList()) {
+      inbox.cancel();
+      inboxes.remove(inbox.state.stream);
+    }
+  }
+
   private void startLeaving() {
+    abandonExitingInboxes();
     if (inboxes.isEmpty()) {
       endHost(null);
     } else if (!isLeaving) {
@@ -216,6 +229,7 @@ final class GroupHost implements GroupMember, NameWatch.Listener, GroupInbox.Lis
     }
     context.isEnded = true;
     context.core.watches.removeWatch(watch);
+    abandonExitingInboxes();
     // The next host must not suspect the inputs of the busy inboxes.
     List<CompletableFuture<?>> releases = new ArrayList<>();
     for (GroupInbox inbox : inboxes.values()) {

@@ -4,10 +4,11 @@ import static io.tandemlog.client.GroupContext.COMMIT_TIMEOUT_NANOS;
 import static io.tandemlog.client.InboxState.MIN_WAIT_NANOS;
 import static io.tandemlog.client.InboxState.NO_OFFSET;
 
-import io.tandemlog.client.InputMemory.Reservation;
+import io.tandemlog.client.AttemptMemory.Reservation;
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.StreamState;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,15 @@ final class GroupInbox implements GroupAttempt.Listener {
     state.isStopped = true;
     isBusy = true;
     closeFollow();
+    if (state.slot != null) {
+      context.attempts.releaseSlot(state.slot);
+    }
+  }
+
+  /** Returns whether its handler waits in {@link System#exit} for the shutdown hooks. */
+  boolean isExiting() {
+    BooleanSupplier exitCheck = state.exitCheck;
+    return exitCheck != null && exitCheck.getAsBoolean();
   }
 
   /** Returns a transaction that gives up the inbox, whose input has not killed this host. */

@@ -1,10 +1,13 @@
 package io.tandemlog.client;
 
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** The default handler executors, which all clients share. Idle threads of the pool exit. */
 final class HandlerThreads {
@@ -37,6 +40,23 @@ final class HandlerThreads {
     } catch (OutOfMemoryError e) {
       RESERVE.execute(task);
     }
+  }
+
+  /** Runs the short {@code task} on the JDK's timer thread, which outlives every client. */
+  static void scheduleTask(long delayNanos, Runnable task) {
+    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(task);
+  }
+
+  /** Returns a test of whether the current thread is in {@link System#exit} at that time. */
+  static BooleanSupplier createExitCheck() {
+    Thread thread = Thread.currentThread();
+    return () ->
+        Arrays.stream(thread.getStackTrace())
+            .anyMatch(
+                frame ->
+                    frame.getClassName().equals(Runtime.class.getName())
+                        && frame.getMethodName().equals("exit"));
   }
 
   /** Clears the current thread's interrupt flag, and returns whether it was set. */

@@ -51,6 +51,15 @@ final class InboxState {
   /** The consecutive attempts that an outage or a quota has ended. */
   int postponementCount;
 
+  /** The size of a reply for which there was no memory. The next attempt reserves it first. */
+  int discardedReplyBytes;
+
+  /** That of the running attempt, for which other hosts of the process may wait. */
+  AttemptScheduler.@Nullable Slot slot;
+
+  /** Set during a call of the handler. Tests whether that call is in {@link System#exit}. */
+  volatile @Nullable BooleanSupplier exitCheck;
+
   /** The wait before the next follow. */
   long retryDelayNanos;
 

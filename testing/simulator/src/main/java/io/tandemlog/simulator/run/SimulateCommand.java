@@ -11,6 +11,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +103,8 @@ public final class SimulateCommand implements Callable<Integer> {
     System.setProperty("org.slf4j.simpleLogger.log.io.netty", "warn");
     System.setProperty("org.slf4j.simpleLogger.showThreadName", "false");
     System.setProperty("org.slf4j.simpleLogger.showShortLogName", "true");
+    // The example agent logs through the JDK.
+    Logger.getLogger("").setLevel(isTracing ? Level.INFO : Level.OFF);
 
     RunReport report = new RunReport(System.out, firstSeed == lastSeed);
     AtomicLong nextSeed = new AtomicLong(firstSeed);

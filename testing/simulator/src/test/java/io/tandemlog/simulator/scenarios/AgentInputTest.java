@@ -38,6 +38,31 @@ class AgentInputTest {
   }
 
   @Test
+  void continuesAfterASenderHasClosedItsStream() {
+    scenario.commit(client, appendToAll("input", "inbox").sender("closed").close("closed"));
+    sendInput("sender", "last");
+
+    cluster.waitFor(Agent.start(client, "inbox", text -> text));
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.readTexts("sender")).containsExactly("last");
+  }
+
+  @Test
+  void continuesAfterItsInboxHasExpired() {
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"inbox\",\"max_idle_s\":5}"));
+    cluster.waitFor(Agent.start(client, "inbox", text -> text));
+    sendInput("sender", "first");
+    scenario.runFor(30 * SECOND);
+    assertThat(cluster.waitFor(client.stat("inbox")).startOffset()).isEqualTo(1);
+
+    sendInput("sender", "second");
+    scenario.runFor(2 * SECOND);
+
+    assertThat(scenario.readTexts("sender")).containsExactly("first", "second");
+  }
+
+  @Test
   void leavesAnInputWhoseReplyFailsToASuccessor() {
     sendInput("sender", "first");
     sendInput("sender", "second");

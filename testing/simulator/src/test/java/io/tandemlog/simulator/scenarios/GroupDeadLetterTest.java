@@ -15,11 +15,14 @@ import io.tandemlog.simulator.cluster.SimulatedClient;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An input of a consumer group becomes a dead letter only for its own failures. An input is "sleep
@@ -49,6 +52,52 @@ class GroupDeadLetterTest {
     assertThat(cluster.waitFor(client.readAll(List.of("caller"), Position.earliest())))
         .extracting(StreamRecord::getSender)
         .containsExactlyInAnyOrder(listInboxes(30));
+  }
+
+  @Test
+  void fatalInputOfAnotherGroupInTheProcessIsNotHeldAgainstAHealthyOne() {
+    GroupOptions otherOptions = GroupOptions.of("other").withHostTimeout(Duration.ofSeconds(1));
+    sendInput("sleep 2000", "inbox/healthy");
+    sendInput("crash 1000", "jobs/fatal");
+
+    while (scenario.readTexts(otherOptions.deadLetterStream()).isEmpty()) {
+      assertThat(crashCount).isLessThan(10);
+      if (!isHostRunning) {
+        startHost();
+        SimulatedClient owner = host;
+        owner
+            .client()
+            .consume("jobs/", otherOptions, (input, reply) -> handleInput(owner, input, reply));
+      }
+      scenario.runFor(500 * MILLISECOND);
+    }
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.readTexts("caller")).containsExactly("sleep 2000");
+  }
+
+  @Test
+  void repliesBeyondTheMemoryAreComputedOnceMore() {
+    sendInput("input", listInboxes(20));
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    List<String> calls = new ArrayList<>();
+    cluster
+        .addClient(builder -> builder.submissionBufferBytes(200_000))
+        .client()
+        .consume(
+            "inbox/",
+            OPTIONS,
+            (input, reply) -> {
+              calls.add(input.getStream());
+              return gate.thenRun(() -> reply.append("caller", new byte[50_000]));
+            });
+    scenario.runFor(2 * SECOND);
+    gate.complete(null);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(calls).hasSize(20 + 17);
+    assertThat(scenario.readTexts("caller")).hasSize(20);
+    assertThat(readDeadLetters()).isEmpty();
   }
 
   @Test
@@ -144,15 +193,18 @@ class GroupDeadLetterTest {
     assertThat(readDeadLetters()).isEmpty();
   }
 
-  @Test
-  void suspectWaitsForAnOwnerWithBackgroundHeartbeats() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspectWaitsForAnOwnerWithBackgroundHeartbeats(boolean isOwnerMember) {
     sendInput("sleep 0", "inbox/a");
     setSuspectAttempts(4, "inbox/a");
 
     for (int count = 1; count <= 100; count++) {
       scenario.commit(
           client,
-          Transaction.builder().setCursor("consumer-groups/hosts/members/inbox/", "6", -count));
+          Transaction.builder()
+              .setCursor("consumer-groups/hosts/members/inbox/", "6", -count)
+              .setCursor("consumer-groups/hosts/members/inbox/", "7", isOwnerMember ? -count : 0));
       if (!isHostRunning) {
         startHost();
       }

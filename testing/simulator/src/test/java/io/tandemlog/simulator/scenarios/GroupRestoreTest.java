@@ -132,6 +132,23 @@ class GroupRestoreTest {
     assertThat(scenario.readTexts("caller")).containsExactly("copied");
   }
 
+  @Test
+  void agentAnswersASenderAgainWhoseDeleteARestoreHasUndone() {
+    startAgent();
+    sendInput("copied");
+    List<MemoryStorage> backup = copyDisks();
+    host.process().pause();
+    sendInput("lost");
+    cluster.waitFor(client.delete("caller"));
+    host.process().resume();
+    scenario.runFor(2 * SECOND);
+
+    restoreDisks(backup);
+    sendInput("new");
+
+    assertThat(scenario.readTexts("caller")).containsExactly("copied", "new");
+  }
+
   /** The first commit after an input sets the cursor {@code received}, and the second replies. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

@@ -1,7 +1,7 @@
 import { FifoQueue } from "./fifo-queue.js";
 
-/** Small inputs have a budget of their own, so that slow handlers of large ones do not stop them. */
-const MAX_SMALL_INPUT_BYTES = 16 << 10;
+/** Small items have a budget of their own, so that slow handlers of large ones do not stop them. */
+const MAX_SMALL_ITEM_BYTES = 16 << 10;
 const MAX_BLOCKED_ROUNDS = 120;
 
 class Budget {
@@ -53,8 +53,11 @@ export class Reservation {
   }
 }
 
-/** Bounds the inputs that a host holds. One of any size fits while its budget is below the limit. */
-export class InputMemory {
+/**
+ * Bounds the inputs, or the replies, that a host holds. One of any size fits while its budget is
+ * below the limit.
+ */
+export class AttemptMemory {
   readonly #smallBudget: Budget;
   readonly #largeBudget: Budget;
 
@@ -81,7 +84,7 @@ export class InputMemory {
     return reservation;
   }
 
-  /** Called once in each round of the host. Returns true once if inputs have waited too long. */
+  /** Called once in each round of the host. Returns true once if requests have waited too long. */
   checkBlocked(): boolean {
     return [this.#smallBudget, this.#largeBudget]
       .map((budget) => !budget.waiters.isEmpty() && ++budget.blockedRoundCount)
@@ -89,6 +92,6 @@ export class InputMemory {
   }
 
   #getBudget(byteCount: number): Budget {
-    return byteCount > MAX_SMALL_INPUT_BYTES ? this.#largeBudget : this.#smallBudget;
+    return byteCount > MAX_SMALL_ITEM_BYTES ? this.#largeBudget : this.#smallBudget;
   }
 }

@@ -1,12 +1,12 @@
-"""Bounds the bytes of the inputs that a consumer group's host holds."""
+"""Bounds the bytes of the inputs, or of the replies, that a consumer group's host holds."""
 
 from collections import deque
 from collections.abc import Callable
 
 from .values import Record
 
-# Small inputs have a budget of their own, so that slow handlers of large ones do not stop them.
-_MAX_SMALL_INPUT_BYTES = 16 << 10
+# Small items have a budget of their own, so that slow handlers of large ones do not stop them.
+_MAX_SMALL_ITEM_BYTES = 16 << 10
 _MAX_BLOCKED_ROUNDS = 120
 
 
@@ -52,14 +52,14 @@ class Reservation:
             self._budget.grant_waiters()
 
 
-class InputMemory:
-    """An input of any size fits while its budget is below the limit."""
+class AttemptMemory:
+    """An item of any size fits while its budget is below the limit."""
 
     def __init__(self, limit_bytes: int) -> None:
         self._budgets = _Budget(limit_bytes), _Budget(limit_bytes)
 
     def check_blocked(self) -> bool:
-        """Called once in each round of the host. Returns True once if inputs wait too long."""
+        """Called once in each round of the host. Returns True once if requests wait too long."""
         blocked_budgets = [budget for budget in self._budgets if budget.waiters]
         for budget in blocked_budgets:
             budget.blocked_round_count += 1
@@ -67,7 +67,7 @@ class InputMemory:
 
     def try_reserve(self, byte_count: int, has_priority: bool) -> Reservation | None:
         """With `has_priority`, it passes the waiters by using a quarter more than the limit."""
-        budget = self._budgets[byte_count > _MAX_SMALL_INPUT_BYTES]
+        budget = self._budgets[byte_count > _MAX_SMALL_ITEM_BYTES]
         if 4 * budget.used_bytes >= (5 if has_priority else 4) * budget.limit_bytes:
             return None
         reservation = Reservation(budget, byte_count)
@@ -76,7 +76,7 @@ class InputMemory:
 
     def request_reservation(self, byte_count: int, on_granted: Callable[[], None]) -> Reservation:
         """Grants the requests in their order, at once or later."""
-        budget = self._budgets[byte_count > _MAX_SMALL_INPUT_BYTES]
+        budget = self._budgets[byte_count > _MAX_SMALL_ITEM_BYTES]
         reservation = Reservation(budget, byte_count)
         budget.waiters.append((reservation, on_granted))
         budget.grant_waiters()

@@ -2,15 +2,16 @@ package io.tandemlog.client;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the bytes of the inputs that a consumer group's host holds. An input of any size fits
- * while its budget is below the limit. Runs on the loop.
+ * Bounds the bytes of the inputs, or of the replies, that a consumer group's host holds. One of any
+ * size fits while its budget is below the limit. Runs on the loop, apart from {@link #tryReserve}.
  */
-final class InputMemory {
-  /** Small inputs have their own budget, so that slow handlers of large ones do not stop them. */
-  private static final int MAX_SMALL_INPUT_BYTES = 16 << 10;
+final class AttemptMemory {
+  /** Small items have their own budget, so that slow handlers of large ones do not stop them. */
+  private static final int MAX_SMALL_ITEM_BYTES = 16 << 10;
 
   private static final int MAX_BLOCKED_ROUNDS = 120;
 
@@ -20,13 +21,13 @@ final class InputMemory {
 
   private static final class Budget {
     final ArrayDeque<Reservation> waiters = new ArrayDeque<>();
-    long usedBytes;
+    final AtomicLong usedBytes = new AtomicLong();
 
     /** The host's rounds with waiters since the last grant to one of them. */
     int blockedRoundCount;
   }
 
-  /** The memory of one input, or the request for it. */
+  /** The memory of one input or reply, or the request for it. */
   final class Reservation {
     private final Budget budget;
     private final int byteCount;
@@ -37,7 +38,7 @@ final class InputMemory {
     private Reservation(int byteCount, Runnable onGranted) {
       this.byteCount = byteCount;
       this.onGranted = onGranted;
-      budget = byteCount > MAX_SMALL_INPUT_BYTES ? largeBudget : smallBudget;
+      budget = byteCount > MAX_SMALL_ITEM_BYTES ? largeBudget : smallBudget;
     }
 
     boolean isGranted() {
@@ -49,26 +50,26 @@ final class InputMemory {
       boolean wasHeld = isGranted && !isReleased;
       isReleased = true;
       if (wasHeld) {
-        budget.usedBytes -= byteCount;
+        budget.usedBytes.addAndGet(-byteCount);
         grantWaiters(budget);
       }
     }
 
     private void grant() {
       isGranted = true;
-      budget.usedBytes += byteCount;
+      budget.usedBytes.addAndGet(byteCount);
       onGranted.run();
     }
   }
 
-  InputMemory(long limitBytes) {
+  AttemptMemory(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   /** With {@code hasPriority}, it passes the waiters by using a quarter more than the limit. */
   @Nullable Reservation tryReserve(int byteCount, boolean hasPriority) {
     Reservation reservation = new Reservation(byteCount, () -> {});
-    if (reservation.budget.usedBytes >= limitBytes + (hasPriority ? limitBytes / 4 : 0)) {
+    if (reservation.budget.usedBytes.get() >= limitBytes + (hasPriority ? limitBytes / 4 : 0)) {
       return null;
     }
     reservation.grant();
@@ -83,7 +84,7 @@ final class InputMemory {
     return reservation;
   }
 
-  /** Called once in each round of the host. Returns true once if inputs have waited too long. */
+  /** Called once in each round of the host. Returns true once if requests have waited too long. */
   boolean checkBlocked() {
     boolean isBlocked = false;
     for (Budget budget : List.of(smallBudget, largeBudget)) {
@@ -93,7 +94,7 @@ final class InputMemory {
   }
 
   private void grantWaiters(Budget budget) {
-    while (!budget.waiters.isEmpty() && budget.usedBytes < limitBytes) {
+    while (!budget.waiters.isEmpty() && budget.usedBytes.get() < limitBytes) {
       Reservation reservation = budget.waiters.remove();
       budget.blockedRoundCount = 0;
       if (!reservation.isReleased) {
