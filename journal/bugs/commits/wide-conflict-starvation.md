@@ -39,3 +39,13 @@ These are simulated runs with 500 streams on three nodes, half of them closes an
 **Cost.** After any conflict, writes that clash with the transaction on its other values also wait for its retry, which takes up to 100 ms. A plain append reserves nothing against other plain appends.
 
 **Tests.** `ConflictStarvationTest.wideTransactionGetsItsTurnAmongIntermittentWriters` fails in each case without its part of the fix. On real processes: `commit/wide_transaction_starves.py`.
+
+## A duplicate kept its reservations
+
+**Found by** a tester of that fix (a model), as FK3-1. After a keyed exchange was sent twice at once, the next append to its sender waited for about 0.5 s.
+
+**Cause.** A key that is in use is a `CONFLICT` too, so the repeat reserved all its values. Its retry ended as a duplicate before its conditions were checked, and only that check ended a turn.
+
+**Fix.** A conflict on a key reserves nothing. Every final abort ends the turns, also if a peer's vote is the final one.
+
+**Tests.** `ConflictStarvationTest.repeatThatOverlapsItsOriginalReservesNothing` and `retryThatEndsAsADuplicateKeepsNoReservation` fail without it. On real processes: `commit/repeated_key_stalls_stream.py`.

@@ -5,6 +5,7 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static io.tandemlog.simulator.scenarios.Scenario.appendToAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.ClientStatistics.Counter;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.TandemException;
@@ -152,6 +153,39 @@ class ConflictStarvationTest extends TwoPartitionFixture {
     runFlowsUntilDone(result);
 
     assertThat(result).isCompleted();
+  }
+
+  @Test
+  void repeatThatOverlapsItsOriginalReservesNothing() {
+    Transaction keyed =
+        appendToAll("", receiver, sender)
+            .expectOffset(0)
+            .sender(sender)
+            .idempotencyKey("key")
+            .build();
+    var original = client.commit(keyed);
+    var repeat = otherClient.commit(keyed);
+    List.of(original, repeat).forEach(cluster::waitFor);
+    assertThat(otherClient.getStatistics().getCount(Counter.ABORTS)).isPositive();
+
+    assertThat(startCommit(client, appendToAll("next", sender))).isCompleted();
+  }
+
+  @Test
+  void retryThatEndsAsADuplicateKeepsNoReservation() {
+    Transaction.Builder check = appendToAll("", sender).expectCursor(sender, CURSOR, 0);
+    var set = client.commit(appendToAll("", sender, receiver).setCursor(sender, CURSOR, 0).build());
+    scenario.runFor(2 * MILLISECOND);
+    scenario.holdMessages(coordinator, gateway);
+    var refused = startCommit(otherClient, check.idempotencyKey("key"));
+    scenario.commit(scenario.connectClient(coordinator), check);
+    scenario.network.heal();
+    cluster.waitFor(set);
+    assertThat(cluster.waitFor(refused).isDuplicate()).isTrue();
+    assertThat(otherClient.getStatistics().getCount(Counter.ABORTS)).isPositive();
+
+    assertThat(startCommit(client, appendToAll("", sender).setCursor(sender, CURSOR, 1)))
+        .isCompleted();
   }
 
   @Test

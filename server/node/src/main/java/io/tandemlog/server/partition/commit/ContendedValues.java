@@ -94,12 +94,25 @@ final class ContendedValues {
 
   /**
    * Reserves all values of an attempt that a conflict in any partition has aborted. The retry of a
-   * wide transaction would otherwise clash on other values each time.
+   * wide transaction would otherwise clash on other values each time. Ends the turns of one that
+   * gets no retry, since that may be known before its conditions are checked.
    */
   void recordAbort(Attempt attempt, long nowNanos) {
-    if (isAbortedByConflict(attempt)) {
-      for (PendingWrite write : attempt.writes) {
-        for (Access access : listAccesses(write)) {
+    dropExpired(nowNanos);
+    boolean isConflict = isAbortedByConflict(attempt);
+    AbortReason peerReason = attempt.votes.getAbortReason();
+    boolean isLastAttempt =
+        isConflict
+            ? peerReason != null && peerReason.isFinal()
+            : attempt.abortReason.isFinal() && !hasFailedCondition(attempt);
+    if (isLastAttempt ? queues.isEmpty() : !isConflict) {
+      return;
+    }
+    for (PendingWrite write : attempt.writes) {
+      for (Access access : listAccesses(write)) {
+        if (isLastAttempt) {
+          endTurn(access, nowNanos);
+        } else {
           renewQueue(access.value).keepReservation(access.contender, nowNanos);
         }
       }
@@ -132,9 +145,17 @@ final class ContendedValues {
     }
   }
 
+  /** A conflict on a key is none on a value, and its retry is most likely a duplicate. */
   private static boolean isAbortedByConflict(Attempt attempt) {
     return attempt.abortReason instanceof AbortReason.Refusal refusal
-        && refusal.error().code() == ErrorCode.CONFLICT;
+        && refusal.error().code() == ErrorCode.CONFLICT
+        && !refusal.error().condition().equals(KeyChecker.KEY_CONDITION);
+  }
+
+  /** {@link #recordFailure} or the listener of {@link #recordSuccess} handles its turns. */
+  private static boolean hasFailedCondition(Attempt attempt) {
+    return attempt.abortReason instanceof AbortReason.Refusal refusal
+        && refusal.error().code() == ErrorCode.CONDITION_FAILED;
   }
 
   private static List<Access> listAccesses(PendingWrite write) {

@@ -26,13 +26,15 @@ import org.jspecify.annotations.Nullable;
  * pass the key.
  */
 final class KeyChecker {
+  static final String KEY_CONDITION = "idempotency_key";
+
   private static final AbortReason KEY_IN_USE =
       new AbortReason.Refusal(
           new ErrorDetail(
               ErrorCode.CONFLICT,
               "a transaction with the same idempotency key is in progress",
               "",
-              "idempotency_key",
+              KEY_CONDITION,
               0));
 
   private static final AbortReason KEY_CHECK_TOO_LATE =
