@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.archive.store.ObjectStore;
+import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.kernel.FormatLevel;
@@ -214,6 +215,19 @@ class ArchiveFixture {
             hook.run();
           }
           return result;
+        });
+  }
+
+  /**
+   * Returns a view of the store in which each read of a selected object fails, as with status 500.
+   */
+  final ObjectStore failReads(Predicate<String> isSelected) {
+    return createProxy(
+        (_, method, arguments) -> {
+          if (method.getName().equals("readRange") && isSelected.test((String) arguments[0])) {
+            throw new ObjectStoreException("status 500 for " + arguments[0]);
+          }
+          return method.invoke(store, arguments);
         });
   }
 

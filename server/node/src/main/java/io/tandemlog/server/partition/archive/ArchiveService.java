@@ -65,9 +65,7 @@ public final class ArchiveService {
   final long intervalNanos;
   final Duration eraseDeadline;
 
-  /** The memory of the objects that leaders are building or uploading. */
-  final BudgetQueue uploads;
-
+  final ObjectEncoder encoder;
   final ObjectVerifier verifier;
 
   private final Map<Integer, ReplicaArchive> replicas = new TreeMap<>();
@@ -90,8 +88,9 @@ public final class ArchiveService {
     this.upstream = upstream;
     this.eraseDeadline = eraseDeadline;
     intervalNanos = interval.toNanos();
-    uploads = new BudgetQueue(context.memory(), context.largeReads().getLimitBytes());
-    long verifiedBytes = uploads.getLimitBytes() / ObjectUploader.OBJECT_COPY_COUNT;
+    BudgetQueue uploads = new BudgetQueue(context.memory(), context.largeReads().getLimitBytes());
+    encoder = new ObjectEncoder(context, uploads);
+    long verifiedBytes = uploads.getLimitBytes() / ObjectEncoder.OBJECT_COPY_COUNT;
     verifier = new ObjectVerifier(this, new BudgetQueue(context.memory(), verifiedBytes));
     nextWarningNanos = context.loop().getNanos();
     nextSampleNanos = nextWarningNanos;

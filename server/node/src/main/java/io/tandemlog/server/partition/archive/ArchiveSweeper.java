@@ -159,6 +159,14 @@ final class ArchiveSweeper {
   private void finishSweep(Sweep sweep) {
     int objectCount = sweep.listing.names.size();
     Set<String> garbageNames = history.recordSweep(sweep.listing.names, sweep.usageById);
+    sweep.listing.names.forEach(
+        (name, parsed) -> {
+          if (SubstituteIds.isSubstitute(parsed.id())
+              && !sweep.usageById.containsKey(parsed.id())
+              && !replica.isSubstituteObsolete(parsed.id())) {
+            garbageNames.remove(name);
+          }
+        });
     long holdMicros =
         Math.max(
             TimeUnit.MICROSECONDS.convert(service.eraseDeadline) / 2,

@@ -3,7 +3,6 @@ package io.tandemlog.server.partition.archive;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
-import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,8 +31,8 @@ final class Archiver {
   /** The search and the passes can be due all the time too. */
   private boolean isSearchNext = true;
 
-  /** The last unreadable upload whose records have been uploaded again. */
-  private @Nullable ArchiveUpload repeatedUpload;
+  /** The last wait whose records have been uploaded again. */
+  private UploadIndexer.@Nullable Wait repeatedWait;
 
   private long passedPolicyVersion = -1;
   private long nextPassNanos;
@@ -84,7 +83,7 @@ final class Archiver {
                 || hasNewRestoredRecords
                 || context.loop().getNanos() - nextPassNanos >= 0);
     RewriteSelector rewrite = requestedRewrite;
-    ArchiveUpload unreadable = owner.indexer.getUnreadableUpload();
+    UploadIndexer.Wait unreadable = owner.indexer.getWait();
     boolean canPass = (rewrite != null || isPassDue) && !owner.indexer.isRunning();
     // A pass over an index that lacks earlier uploads would select their records again.
     if (!(rewrite != null || isPassDue || search.isDue() || unreadable != null)
@@ -92,7 +91,7 @@ final class Archiver {
         || !owner.storeUploads()
         || (owner.indexer.isRunning() && unreadable == null)) {
       scheduleCheck();
-    } else if (unreadable != null && !unreadable.equals(repeatedUpload)) {
+    } else if (unreadable != null && !unreadable.equals(repeatedWait)) {
       repeatUpload(unreadable);
     } else if (search.isDue() && (isSearchNext || !canPass)) {
       isSearchNext = false;
@@ -146,11 +145,11 @@ final class Archiver {
   }
 
   /** A leader of release 0.3.0 may have stored it elsewhere. This upload then takes its place. */
-  private void repeatUpload(ArchiveUpload upload) {
+  private void repeatUpload(UploadIndexer.Wait wait) {
     runPass(
-        ArchivePass.selectUploadedRecords(context.store(), owner.partitionId, upload),
+        ArchivePass.selectUploadedRecords(context.store(), owner.partitionId, wait.upload()),
         isComplete -> {
-          repeatedUpload = isComplete ? upload : null;
+          repeatedWait = isComplete ? wait : null;
           finishPass();
         });
   }

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compares the objects that a partition's stored index refers to with the archive's listings. One
@@ -65,10 +67,14 @@ final class ObjectInventory {
     referencedObjects
         .keySet()
         .forEach(object -> directories.add(ArchiveNames.getDirectory(cluster, object)));
+    directories.add(ArchiveNames.getDirectory(cluster, range.start()));
     directories.forEach(directory -> unreferencedSizes.putAll(store.listObjects(directory)));
+    Set<Long> substituteIds = listSubstituteIds();
     referencedObjects.forEach(
         (object, sample) -> {
-          if (unreferencedSizes.remove(ArchiveNames.getName(cluster, object)) == null) {
+          // A substitute shows that a follower cannot read the object.
+          if (unreferencedSizes.remove(ArchiveNames.getName(cluster, object)) == null
+              || substituteIds.contains(SubstituteIds.computeFirstPartId(object.getId()))) {
             missingObjects.put(object, sample);
           } else if (object.getIncarnationId() != cluster.incarnationId()) {
             foreignCount++;
@@ -137,6 +143,16 @@ final class ObjectInventory {
       referencedObjects.computeIfAbsent(chunk.getObject(), _ -> new Sample(name, liveOffset));
     }
     return true;
+  }
+
+  /** Returns the first parts of the listed substitutes. */
+  private Set<Long> listSubstituteIds() {
+    return unreferencedSizes.keySet().stream()
+        .flatMap(name -> Stream.ofNullable(ArchiveNames.parseName(name)))
+        .map(ArchiveNames.ParsedName::id)
+        .filter(SubstituteIds::isSubstitute)
+        .map(SubstituteIds::getFirstPartId)
+        .collect(Collectors.toSet());
   }
 
   private ClusterIdentity getUploader(ArchivedObject object) {

@@ -15,12 +15,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out which of a leader's objects are missing, and uploads their records again from objects
- * that its index does not refer to. A history that was lost may have moved them there. It works in
- * steps, which take turns with the passes. One instance lives for one term.
+ * that its index does not refer to. A history that was lost may have moved them there, or a {@link
+ * SubstituteUploader} has stored them. It works in steps, which take turns with the passes. One
+ * instance lives for one term.
  */
 final class ObjectSearch {
   private static final int MAX_CANDIDATES_PER_STEP = 64;
@@ -37,6 +39,15 @@ final class ObjectSearch {
 
   /** The examined candidates that seemed missing or damaged, which one response does not prove. */
   private final Set<String> unreadableNames = new HashSet<>();
+
+  /** The substitutes that sweeps have listed since the last inventory began. */
+  private Set<Long> newSubstituteIds = new HashSet<>();
+
+  /** Those that they had listed before it began. */
+  private Set<Long> examinedSubstituteIds = Set.of();
+
+  /** Those of {@link #examinedSubstituteIds} that no missing object needs. */
+  private final Set<Long> obsoleteSubstituteIds = new HashSet<>();
 
   private Set<ArchivedObject> missingObjects = Set.of();
   private @Nullable String problem;
@@ -66,6 +77,20 @@ final class ObjectSearch {
     isRequested = true;
   }
 
+  /**
+   * Returns whether an inventory has shown that no record needs the listed substitute, and
+   * otherwise requests one.
+   */
+  boolean isSubstituteObsolete(long id) {
+    // The index may refer to the unreadable object by the next sweep.
+    boolean isObsolete = obsoleteSubstituteIds.remove(id);
+    if (!isObsolete) {
+      newSubstituteIds.add(id);
+      isRequested = true;
+    }
+    return isObsolete;
+  }
+
   boolean isDue() {
     return !candidates.isEmpty()
         || ((isRequested || problem != null)
@@ -80,6 +105,8 @@ final class ObjectSearch {
   /** Runs {@code onFinished} after the step, unless the term ends first. */
   void runStep(Runnable onFinished) {
     if (candidates.isEmpty()) {
+      examinedSubstituteIds = newSubstituteIds;
+      newSubstituteIds = new HashSet<>();
       scanIndex(
           new ObjectInventory(
               context.store(),
@@ -130,6 +157,7 @@ final class ObjectSearch {
       examinedNames.clear();
     }
     missingObjects = Set.copyOf(inventory.getMissingObjects());
+    findObsoleteSubstitutes();
     examinedNames.removeAll(unreadableNames);
     unreadableNames.clear();
     examinedNames.retainAll(inventory.getCandidateSizes().keySet());
@@ -137,6 +165,17 @@ final class ObjectSearch {
         .filter(candidate -> !examinedNames.contains(candidate.getKey()))
         .forEach(candidates::add);
     examineCandidates(MAX_CANDIDATES_PER_STEP, onFinished);
+  }
+
+  private void findObsoleteSubstitutes() {
+    Set<Long> neededIds =
+        missingObjects.stream()
+            .map(object -> SubstituteIds.computeFirstPartId(object.getId()))
+            .collect(Collectors.toSet());
+    obsoleteSubstituteIds.clear();
+    examinedSubstituteIds.stream()
+        .filter(id -> !neededIds.contains(SubstituteIds.getFirstPartId(id)))
+        .forEach(obsoleteSubstituteIds::add);
   }
 
   private void examineCandidates(int maxCount, Runnable onFinished) {
@@ -166,7 +205,7 @@ final class ObjectSearch {
                 () -> matcher.matchesIndex(index),
                 isMatch -> {
                   if (isMatch) {
-                    uploader.reserveMemory(
+                    service.encoder.reserveMemory(
                         release -> copyRecords(matcher, name, (int) size, release, onExamined));
                   } else {
                     onExamined.accept(true);

@@ -1,11 +1,9 @@
 package io.tandemlog.server.partition.archive;
 
-import io.tandemlog.archive.schema.ObjectSummary;
 import io.tandemlog.archive.schema.RecordRun;
 import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.kernel.FormatLevel;
-import io.tandemlog.server.kernel.HashRange;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
@@ -21,14 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Uploads a leader's objects, one at a time, and logs a row for each once it is verified. After its
  * term it logs none, so a sweep may delete what it has uploaded since its last row.
  */
-final class ObjectUploader {
-  private static final int MAX_OBJECT_BYTES = 8 << 20;
-
-  /** The runs, their encoding, and a buffer of the store's client. */
-  static final int OBJECT_COPY_COUNT = 3;
-
-  final int maxObjectBytes;
-
+final class ObjectUploader implements ObjectDestination {
   private final ArchiveService service;
   private final LoopContext context;
   private final Replica replica;
@@ -49,8 +40,6 @@ final class ObjectUploader {
     this.entries = entries;
     context = service.context;
     cluster = context.cluster().getCluster();
-    maxObjectBytes =
-        Math.clamp(service.uploads.getLimitBytes() / OBJECT_COPY_COUNT, 1, MAX_OBJECT_BYTES);
   }
 
   @Nullable ArchivedObject getPendingObject() {
@@ -61,7 +50,8 @@ final class ObjectUploader {
     return failure;
   }
 
-  boolean isClosed() {
+  @Override
+  public boolean isClosed() {
     return isClosed;
   }
 
@@ -69,44 +59,22 @@ final class ObjectUploader {
     isClosed = true;
   }
 
-  /** Calls {@code starter} with the task that releases the memory of one object. */
-  void reserveMemory(Consumer<Runnable> starter) {
-    service.uploads.submitJob(
-        (long) OBJECT_COPY_COUNT * maxObjectBytes,
-        release -> starter.accept(() -> context.loop().execute(release)));
-  }
-
-  /**
-   * Stores {@code runs}, of which there may be none, as one object. {@code onFinished} learns
-   * whether they are archived, unless the term ends first.
-   */
-  void uploadRuns(List<RecordRun> runs, Runnable releaseMemory, Consumer<Boolean> onFinished) {
+  @Override
+  public void uploadRuns(
+      List<RecordRun> runs, Runnable releaseMemory, Consumer<Boolean> onFinished) {
     if (runs.isEmpty() || isClosed) {
       releaseMemory.run();
       finishUpload(onFinished, /* isArchived= */ true);
       return;
     }
-    HashRange range = context.cluster().getPartitions().getRange(replica.getGroupId());
-    ArchivedObject object =
-        ArchivedObject.newBuilder()
-            .setIncarnationId(cluster.incarnationId())
-            .setHashStart(range.start())
-            .setHashEnd(range.end())
-            .setId(context.loop().getRandom().nextLong())
-            .setCreatedMicros(context.cluster().getClusterMicros())
-            .build();
-    ObjectSummary summary =
-        ObjectSummary.newBuilder()
-            .setClusterId(cluster.toString())
-            .setPartitionId(replica.getGroupId())
-            .setTimestamp(object.getCreatedMicros())
-            .build();
-    pendingObject = object;
-    context
-        .loop()
-        .runTransfer(
-            _ -> RecordRuns.encodeUpload(runs, summary, object),
-            encoded -> new Upload(encoded, releaseMemory, onFinished).storeObject());
+    int partitionId = replica.getGroupId();
+    pendingObject =
+        service.encoder.createObject(partitionId, context.loop().getRandom().nextLong());
+    service.encoder.encodeObject(
+        partitionId,
+        pendingObject,
+        runs,
+        encoded -> new Upload(encoded, releaseMemory, onFinished).storeObject());
   }
 
   /** At format level 1 the peers cannot be asked, and verify the object after its row. */
@@ -155,7 +123,10 @@ final class ObjectUploader {
     }
   }
 
-  /** The steps that need an object's content. They repeat until this node has verified it. */
+  /**
+   * The steps that need an object's content. They repeat until this node has verified it, or cannot
+   * read it.
+   */
   private final class Upload {
     private final RecordRuns.EncodedUpload encoded;
     private final Runnable releaseMemory;
@@ -186,10 +157,18 @@ final class ObjectUploader {
             releaseMemory.run();
             askPeers(encoded.upload(), 0, onFinished);
           },
-          cause ->
-              retryStep(
-                  cause,
-                  ArchiveService.concernsObject(cause) ? this::storeObject : this::verifyObject));
+          this::onVerificationFailed);
+    }
+
+    /** The next pass gives the records an object with another name. */
+    private void onVerificationFailed(RuntimeException cause) {
+      if (ObjectVerifier.hasFailedRepeatedly(cause, failureCount)) {
+        releaseMemory.run();
+        finishUpload(onFinished, /* isArchived= */ false);
+      } else {
+        retryStep(
+            cause, ArchiveService.concernsObject(cause) ? this::storeObject : this::verifyObject);
+      }
     }
 
     private void retryStep(RuntimeException cause, Runnable step) {

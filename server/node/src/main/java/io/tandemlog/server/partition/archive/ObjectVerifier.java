@@ -8,6 +8,7 @@ import io.tandemlog.server.kernel.BudgetQueue;
 import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.partition.index.ArchiveNames;
 import java.util.LinkedHashSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Proves for one loop that the cluster's archive has every byte of an upload. */
@@ -21,9 +22,27 @@ final class ObjectVerifier {
   /** The objects that this process has read whole, oldest first. */
   private final LinkedHashSet<Long> verifiedIds = new LinkedHashSet<>();
 
+  /** A request for an object has failed right after the check of the archive's identity. */
+  private static final class ObjectRequestException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ObjectRequestException(RuntimeException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   ObjectVerifier(ArchiveService service, BudgetQueue reads) {
     this.service = service;
     this.reads = reads;
+  }
+
+  /**
+   * Returns whether the archive answers, but has failed the requests for one object for so long
+   * that the object counts as unreadable.
+   */
+  static boolean hasFailedRepeatedly(RuntimeException failure, int failureCount) {
+    return failure instanceof ObjectRequestException
+        && failureCount >= ArchiveService.MAX_BACKOFF_LEVEL;
   }
 
   /** Reads the object whole, or only its footer if this loop has read the rest before. */
@@ -37,8 +56,21 @@ final class ObjectVerifier {
             .setChecksum(upload.getFooterChecksum())
             .build();
     long id = upload.getObject().getId();
+    AtomicBoolean hasArchiveAnswered = new AtomicBoolean();
+    Consumer<RuntimeException> failureReporter =
+        failure ->
+            onFailure.accept(
+                hasArchiveAnswered.get() && !ArchiveService.concernsObject(failure)
+                    ? new ObjectRequestException(failure)
+                    : failure);
     if (verifiedIds.contains(id)) {
-      service.callArchive(store -> checkFooter(store, expected), _ -> onVerified.run(), onFailure);
+      service.callArchive(
+          store -> {
+            hasArchiveAnswered.set(true);
+            return checkFooter(store, expected);
+          },
+          _ -> onVerified.run(),
+          failureReporter);
       return;
     }
     reads.submitJob(
@@ -46,6 +78,7 @@ final class ObjectVerifier {
         release ->
             service.callArchive(
                 store -> {
+                  hasArchiveAnswered.set(true);
                   ArchiveFormat.decodeObject(
                       expected,
                       ArchiveFormat.readBytes(store, expected.getName(), 0, expected.getSize()));
@@ -60,7 +93,7 @@ final class ObjectVerifier {
                 },
                 failure -> {
                   release.run();
-                  onFailure.accept(failure);
+                  failureReporter.accept(failure);
                 }));
   }
 

@@ -16,15 +16,18 @@ final class PassRunner {
   private final ArchiveService service;
   private final LoopContext context;
   private final ReplicaArchive owner;
-  private final ObjectUploader uploader;
+  private final ObjectDestination uploader;
   private final ArchivePass pass;
   private final Consumer<Boolean> onFinished;
 
-  /** {@code onFinished} learns whether the pass has reached its end, unless the term ends first. */
+  /**
+   * {@code onFinished} learns whether the pass has reached its end, unless {@code uploader} closes
+   * first.
+   */
   PassRunner(
       ArchiveService service,
       ReplicaArchive owner,
-      ObjectUploader uploader,
+      ObjectDestination uploader,
       ArchivePass pass,
       Consumer<Boolean> onFinished) {
     this.service = service;
@@ -39,7 +42,7 @@ final class PassRunner {
     if (pass.isFinished()) {
       onFinished.accept(true);
     } else {
-      uploader.reserveMemory(release -> new ObjectJob(release).selectRecords());
+      service.encoder.reserveMemory(release -> new ObjectJob(release).selectRecords());
     }
   }
 
@@ -62,7 +65,7 @@ final class PassRunner {
     private final Runnable releaseMemory;
     private final ArchiveObjectBuilder builder =
         new ArchiveObjectBuilder(
-            owner.reader, context.cluster().getCluster(), uploader.maxObjectBytes);
+            owner.reader, context.cluster().getCluster(), service.encoder.getMaxObjectBytes());
 
     ObjectJob(Runnable releaseMemory) {
       this.releaseMemory = releaseMemory;
@@ -101,7 +104,10 @@ final class PassRunner {
                 builder::listArchiveReads,
                 reads ->
                     new ParallelReads(
-                            context.loop(), reads, uploader.maxObjectBytes, this::onArchiveRead)
+                            context.loop(),
+                            reads,
+                            service.encoder.getMaxObjectBytes(),
+                            this::onArchiveRead)
                         .startReads());
       }
     }

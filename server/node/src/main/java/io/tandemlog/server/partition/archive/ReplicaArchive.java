@@ -30,6 +30,7 @@ public final class ReplicaArchive {
 
   private final ArchiveService service;
   private final LoopContext context;
+  private final SubstituteUploader substitutes;
   private final ForeignObjectCheck foreignObjectCheck;
   private @Nullable SweepHistory sweepHistory;
   private @Nullable LostSplitSweeps lostSplitSweeps;
@@ -47,7 +48,8 @@ public final class ReplicaArchive {
     this.reader = reader;
     context = service.context;
     partitionId = state.getPartitionId();
-    indexer = new UploadIndexer(service, state.getArchive(), partitionId);
+    substitutes = new SubstituteUploader(service, this);
+    indexer = new UploadIndexer(service, state.getArchive(), partitionId, this::onLastingWait);
     foreignObjectCheck = new ForeignObjectCheck(service, partitionId);
     damagedRecords = new DamagedRecords(service, partitionId);
   }
@@ -99,6 +101,7 @@ public final class ReplicaArchive {
 
   public void close() {
     indexer.close();
+    substitutes.close();
     damagedRecords.close();
     service.removeReplica(this);
   }
@@ -139,6 +142,11 @@ public final class ReplicaArchive {
     }
   }
 
+  /** See {@link ObjectSearch#isSubstituteObsolete}. */
+  boolean isSubstituteObsolete(long id) {
+    return archiver != null && archiver.search.isSubstituteObsolete(id);
+  }
+
   Stream<String> streamProblems() {
     return Stream.of(
             Optional.ofNullable(archiver).flatMap(leader -> leader.search.findProblem()),
@@ -146,13 +154,21 @@ public final class ReplicaArchive {
             damagedRecords.findProblem(),
             Optional.ofNullable(sweeper == null ? null : sweepHistory)
                 .flatMap(SweepHistory::findProblem),
-            Optional.ofNullable(indexer.getUnreadableUpload()).map(this::describeUnreadableUpload))
+            Optional.ofNullable(indexer.getWait())
+                .map(UploadIndexer.Wait::upload)
+                .map(this::describeUnreadableUpload))
         .flatMap(Optional::stream)
         .map(predicate -> ArchiveProblems.describePartition(partitionId, predicate));
   }
 
+  /** An upload that no checkpoint has stored yet may end the wait. */
+  private void onLastingWait(ArchiveUpload upload) {
+    storeUploads();
+    substitutes.uploadSubstitute(upload);
+  }
+
   private String describeUnreadableUpload(ArchiveUpload upload) {
-    return "keeps old records on node %d, because the archive's object %s is missing or damaged"
+    return "keeps old records on node %d, because the archive's object %s is missing or damaged, or its requests fail"
         .formatted(
             context.cluster().getLocalNodeId(),
             ArchiveNames.getName(context.cluster().getCluster(), upload.getObject()));

@@ -21,13 +21,24 @@ final class UploadIndexer {
   private final ArchiveState state;
   private final int partitionId;
 
-  /** The first upload, while the archive answers that its object is missing or damaged. */
-  private @Nullable ArchiveUpload unreadableUpload;
+  private final Consumer<ArchiveUpload> onLastingWait;
+
+  /** Null unless the first upload's object is unreadable, and no later ones have its records. */
+  private @Nullable Wait wait;
 
   private boolean isRunning;
   private boolean isClosed;
 
-  UploadIndexer(ArchiveService service, ArchiveState state, int partitionId) {
+  /** {@code unreadableRepeatCount} later uploads have its records, and are unreadable too. */
+  record Wait(ArchiveUpload upload, int unreadableRepeatCount) {}
+
+  /** {@code onLastingWait} gets the upload of a wait at each retry with the longest delay. */
+  UploadIndexer(
+      ArchiveService service,
+      ArchiveState state,
+      int partitionId,
+      Consumer<ArchiveUpload> onLastingWait) {
+    this.onLastingWait = onLastingWait;
     this.service = service;
     this.state = state;
     this.partitionId = partitionId;
@@ -45,8 +56,8 @@ final class UploadIndexer {
     return isRunning;
   }
 
-  @Nullable ArchiveUpload getUnreadableUpload() {
-    return unreadableUpload;
+  @Nullable Wait getWait() {
+    return wait;
   }
 
   void close() {
@@ -69,51 +80,68 @@ final class UploadIndexer {
     if (isClosed) {
       return;
     }
-    Runnable retry =
-        () -> service.scheduleRetry(failureCount, () -> verifyUpload(entry, failureCount + 1));
     service.verifier.verifyObject(
         entry.upload(),
         () -> writeExtents(new ExtentWriter(context.store(), partitionId, entry)),
-        failure -> {
-          boolean isUnreadable = ArchiveService.concernsObject(failure);
-          readTables(
-              () -> new UploadCoverage(context.store(), partitionId, entry),
-              coverage -> {
-                if (isUnreadable || coverage.isComplete()) {
-                  extendCoverage(entry, coverage, retry);
-                } else {
-                  retry.run();
-                }
-              });
-        });
+        failure ->
+            readTables(
+                () -> new UploadCoverage(context.store(), partitionId, entry),
+                coverage -> {
+                  if (isUnreadable(failure, failureCount) || coverage.isComplete()) {
+                    extendCoverage(entry, coverage, failureCount, /* unreadableRepeatCount= */ 0);
+                  } else {
+                    retryUpload(entry, failureCount);
+                  }
+                }));
   }
 
-  private void extendCoverage(UploadTable.Entry entry, UploadCoverage coverage, Runnable retry) {
+  private void retryUpload(UploadTable.Entry entry, int failureCount) {
+    service.scheduleRetry(failureCount, () -> verifyUpload(entry, failureCount + 1));
+  }
+
+  private static boolean isUnreadable(RuntimeException failure, int failureCount) {
+    return ArchiveService.concernsObject(failure)
+        || ObjectVerifier.hasFailedRepeatedly(failure, failureCount);
+  }
+
+  private void extendCoverage(
+      UploadTable.Entry entry,
+      UploadCoverage coverage,
+      int failureCount,
+      int unreadableRepeatCount) {
     if (coverage.isComplete()) {
       writeExtents(new ExtentWriter(context.store(), partitionId, entry, coverage.listExtents()));
       return;
     }
-    Runnable nextStep = () -> extendCoverage(entry, coverage, retry);
     readTables(
         coverage::findNextUpload,
         (Optional<ArchiveUpload> later) -> {
           if (later.isEmpty()) {
-            unreadableUpload = entry.upload();
-            retry.run();
+            wait = new Wait(entry.upload(), unreadableRepeatCount);
+            if (failureCount >= ArchiveService.MAX_BACKOFF_LEVEL && !isClosed) {
+              onLastingWait.accept(entry.upload());
+            }
+            retryUpload(entry, failureCount);
             return;
           }
           service.verifier.verifyObject(
               later.get(),
               () -> {
                 coverage.addUpload(later.get());
-                nextStep.run();
+                extendCoverage(entry, coverage, failureCount, unreadableRepeatCount);
               },
-              failure -> (ArchiveService.concernsObject(failure) ? nextStep : retry).run());
+              failure -> {
+                if (isUnreadable(failure, failureCount)) {
+                  extendCoverage(entry, coverage, failureCount, unreadableRepeatCount + 1);
+                } else {
+                  retryUpload(entry, failureCount);
+                }
+              });
         });
   }
 
   private void writeExtents(ExtentWriter writer) {
-    unreadableUpload = null;
+    wait = null;
     if (isClosed) {
       return;
     }

@@ -1,0 +1,16 @@
+package io.tandemlog.server.partition.archive;
+
+import io.tandemlog.archive.schema.RecordRun;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Stores the objects of a {@link PassRunner}. */
+interface ObjectDestination {
+  boolean isClosed();
+
+  /**
+   * Stores {@code runs}, of which there may be none, as one object. {@code onFinished} learns
+   * whether they are stored, unless this destination closes first.
+   */
+  void uploadRuns(List<RecordRun> runs, Runnable releaseMemory, Consumer<Boolean> onFinished);
+}
