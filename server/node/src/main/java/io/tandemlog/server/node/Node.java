@@ -471,7 +471,7 @@ public final class Node {
         () -> {
           StoredMembership membership =
               disk.openMembership(storage, continuityMemory, services.startId(), binding, address);
-          RestoreDetection.markIfRestored(storage, membership);
+          RestoreDetection.markIfRestored(storage, membership, binding.isConfirmed());
           // The proofs are withdrawn first, because the next start sees no new address.
           binding.storeSettings(storage, address, settings.joinAddresses());
           services

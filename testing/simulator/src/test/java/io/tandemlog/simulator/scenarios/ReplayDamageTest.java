@@ -349,6 +349,23 @@ class ReplayDamageTest {
   }
 
   @Test
+  void lastEntriesThatTwoRebootedFileCopiesLackAreGivenUpOnlyByTheOperator() {
+    appendRecords(2);
+    scenario.runFor(3 * SECOND);
+    third.kill();
+    List<SimulatedNode> holders = List.of(leader, second);
+    List<MemoryStorage> backups =
+        holders.stream().map(node -> node.getDisk().getStorage().copy()).toList();
+    appendRecords(1);
+    holders.forEach(SimulatedNode::powerOff);
+    for (int index = 0; index < holders.size(); index++) {
+      holders.get(index).getDisk().getStorage().restoreFiles(backups.get(index));
+    }
+
+    assertOnlyOperatorEndsWait(2);
+  }
+
+  @Test
   void markedLastEntriesWithOneFlippedBitSurviveARollbackOfTheirOtherHolder() {
     damageLastEntryAndRollBackItsOtherHolder(0b1);
 

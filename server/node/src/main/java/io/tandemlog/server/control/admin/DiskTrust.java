@@ -157,7 +157,7 @@ public final class DiskTrust {
       throw CommandException.ofInvalid(
           "the disk of "
               + ProblemList.formatIds("node", oldIds)
-              + " has lost synced data, and cannot be trusted; start the awaited nodes, or see \"tandem partition recover --help\"");
+              + " is a copy or has lost synced data, and cannot be trusted; start the awaited nodes, or see \"tandem partition recover --help\"");
     }
     checkNoReplicaIsHalted(status, nodeIds);
     checkNoSplitIsEnding(status);

@@ -5,7 +5,8 @@ import io.netty.buffer.ByteBuf;
 /**
  * What a node knows about the continuity of its disk.
  *
- * @param isOld whether the disk has lost synced data, and some replica has not caught up since
+ * @param isOld whether the disk is an unconfirmed copy or has lost synced data, and some replica
+ *     has not caught up since
  * @param hasContinuityMemory whether a restart of the process would keep the proofs
  * @param isMemoryFull whether a new replica waits, because that memory cannot be extended
  */

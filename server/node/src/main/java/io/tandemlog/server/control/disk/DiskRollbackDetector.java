@@ -49,9 +49,9 @@ public final class DiskRollbackDetector {
     lostStartCount = identity.lastStart().lostStartCount();
 
     stamps = new TreeMap<>(identity.witnessedStamps());
-    if (membership.continuity().isDiskOld()) {
+    if (membership.continuity().getDiskLoss() == EntryLoss.LOST_WRITES) {
       markDiskOld(earlierStartCount, "its continuity file shows a later position");
-    } else {
+    } else if (identity.isOld()) {
       membership.continuity().setDiskLoss(identity.loss());
     }
   }

@@ -1,5 +1,6 @@
 package io.tandemlog.server.control.disk;
 
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.server.kernel.RestoreMark;
 import io.tandemlog.storage.NodeStorage;
 import java.util.EnumSet;
@@ -16,8 +17,13 @@ public final class RestoreDetection {
 
   private RestoreDetection() {}
 
-  /** Precedes the replicas' opening, and the start that overwrites the evidence. Blocks. */
-  public static void markIfRestored(NodeStorage storage, StoredMembership membership) {
+  /**
+   * Precedes the replicas' opening, and the start that overwrites the evidence. Blocks.
+   *
+   * @param isConfirmed see {@link ClusterBinding#isConfirmed}
+   */
+  public static void markIfRestored(
+      NodeStorage storage, StoredMembership membership, boolean isConfirmed) {
     boolean isCopy = storage.isFileCopy();
     if (isCopy || membership.continuity().isDiskOld()) {
       LOGGER.info(
@@ -26,6 +32,10 @@ public final class RestoreDetection {
       // RestoreMark.START accepts other addresses, which only an operator may decide.
       RestoreMark.setMarks(
           storage.getStore(), EnumSet.of(RestoreMark.TIMELINES, RestoreMark.TOKENS));
+    }
+    if (isCopy && !isConfirmed && !membership.continuity().isDiskOld()) {
+      // Two such disks would otherwise elect a leader with a third replica that is behind.
+      membership.continuity().setDiskLoss(EntryLoss.OLD_DISK);
     }
     storage.acceptFileCopy();
   }

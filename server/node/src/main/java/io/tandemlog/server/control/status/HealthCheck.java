@@ -353,7 +353,8 @@ final class HealthCheck {
           "no room for new partitions in continuity-dir", "free space on that file system");
     } else if (report.continuity().isOld()) {
       return Problem.ofDegraded(
-          "a disk that has lost synced data and is catching up", "keep the other nodes running");
+          "a disk that is a copy or has lost synced data, and is catching up",
+          "keep the other nodes running");
     } else if (!report.isAcceptingWrites()) {
       return Problem.ofDegraded("writes refused (starting, stopping or cut off)", CHECK_NODE_STEP);
     } else if (report.scrub().isStoreUnverified()) {
