@@ -55,3 +55,27 @@ KN16 has the same form. A run in which T1 was lost on its way gives every node t
 | Replicas compare digests of their states | It shortens the time until the detection, and a leader answers between two comparisons. It may be worth building as a part of the scrub. |
 
 The argument stands: a replica cannot know that its own state is wrong, so only execution by a majority prevents a wrong answer.
+
+## The open losses, checked again
+
+A third check (by a model) compared each open loss with today's code. To verify a row, compare the inputs of the serving nodes in its two runs: their files, file times, continuity files, settings and messages. If those are equal, any rule that prevents the loss also stops the run that a promise requires to serve. No row needs only default settings and a documented procedure.
+
+| Case | The run with the same inputs | Promise in that run | Evidence that the code uses | Result |
+|---|---|---|---|---|
+| `machine_snapshot.py --strict` | B crashes before the commits, and A's process goes on. | A majority commits while one node is down. | `Continuity` and `DiskRollbackDetector`. The continuity file is reverted, and the only witness is down. | It stands. The script's copy has other file times, which a hypervisor's revert has not. |
+| `vanished_tail.py --strict` | The power fails while A writes an entry that B has not received. In the default mode, B's disk is then rolled back. | A power loss and one old disk lose nothing, and need no operator. | `LossRule`, and the correction of one bit | **It had a gap** for [two file copies](../bugs/recovery/vanished-last-entries.md#two-file-copies-after-a-reboot), which is fixed. It stands for volume snapshots. For damage it assumes that a torn write can leave any bytes. |
+| `lost_nodes_keep_serving.py --strict` | The third node is down, and nobody has run `recover`. | A majority commits while one node is down. | Any message from a member retires them, and none arrives. | It stands. The runbook's first step is to erase those disks. |
+| `old_disk_of_first_node.py --snapshot` | A cluster of one node reboots. | It serves after a reboot. | `ClusterBinding.checkFileCopy` and the `join` list, which is restored too | It stands. |
+| `unchecked_backup.py --snapshot` | All nodes lose power, and two stay down. | One dead node does not stop all partitions. | `RestoreDetection`. `TimelineVerifier` finds the conflict once those nodes are up. | It stands. |
+| `restore_revives_token.py --snapshot --reboot` | All nodes lose power before the revocation. | Tokens work after a power loss. | `RestoreDetection` | It stands for snapshots. **It had a gap** for [files that are overwritten after a crash](../bugs/recovery/restore-over-existing-files.md), which is fixed. |
+| `copy_deletes_originals_objects.py --snapshot` | The only node reboots, and its user deletes the streams. | Deleted records leave the archive within `erase-deadline`. | `Timelines.continuesTimeline` and the directory's owner. The stopped original writes nothing. | It stands. |
+| `restore_follow.py --bare-offset` | A new reader has read offsets 0 to 19 after the restore, and asks for 20. | A follow starts at any offset. | None, because the request has only the number | It stands. Every client, command and HTTP response gives positions. |
+
+The five cases with a snapshot or a revert could use an input from outside the volume. Each of these was rejected, and none was built.
+
+| Input | Why it is no fix |
+|---|---|
+| `/etc/machine-id`, or the machine's UUID | A snapshot that is restored in place has the same one. A container has none of its own, and a pod changes machines in ordinary operation. |
+| The serial number or UUID of the volume | A rollback in place keeps both. |
+| A counter in the archive | The archive is optional, and an outage of the store must not stop a start. For the copy, the stopped original has not raised it. |
+| The time since the disk's last write | A long power outage has the same gap, and safety uses no clock. |

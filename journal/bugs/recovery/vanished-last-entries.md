@@ -23,3 +23,11 @@ during an unacknowledged write. Telling them apart needs a second synced write b
 **Tests.** `ReplayDamageTest.lastEntriesThatBothHoldersHaveLostAreGivenUpOnlyByTheOperator`, five rows of `ProofTest`, and the mutations `votes-report-old-disk` and `continuity-names-last-entry`.
 
 **Cost.** With two old disks, every partition that they share waits for `trust-disk`, even one that lost nothing.
+
+## Two file copies after a reboot
+
+A sceptical check of that argument (by a model) found a gap. A node [knows that its files are copies](../../decisions/restore-detection.md) even after a reboot, but used that only for tokens and timelines. Two such disks and a third replica that was behind elected a leader without the last entries.
+
+An unconfirmed copy now reports an old disk with its votes until it has caught up. `ReplayDamageTest.lastEntriesThatTwoRebootedFileCopiesLackAreGivenUpOnlyByTheOperator` fails without that.
+
+If the files of two replicas are moved to other machines at once without `disk set-cluster`, their partitions wait for `trust-disk`, although nothing is lost. `trust-disk` also no longer vouches for one such copy while another replica is down, so that takes `partition recover`.

@@ -11,6 +11,8 @@ import io.tandemlog.simulator.cluster.SimulatedNode;
 import java.util.SortedSet;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No replica gives up a record until its object is proven whole, in the cluster's archive. */
 class ArchiveVerificationTest {
@@ -220,6 +222,31 @@ class ArchiveVerificationTest {
       assertThat(emptyStore.listNames()).isEmpty();
       assertThat(readStatus(scenario)).contains("is not this cluster's archive");
       cluster.getNodes().forEach(node -> restartWithArchive(node, store));
+      assertTexts(scenario, STREAMS);
+    }
+
+    /** If the old location keeps its identity, only the first node keeps the records. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void majorityThatHasMissedAMoveOfTheArchiveLosesNoRecord(boolean isIdentityKept) {
+      archiveRounds(3);
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      MemoryObjectStore newStore = copyStore();
+      if (!isIdentityKept) {
+        store.listNames().stream()
+            .filter(name -> name.contains("/identity/archive-"))
+            .forEach(store::deleteObject);
+      }
+      var movedNames = listRecordObjects();
+      cluster.getNode(0).getHost().setArchive(newStore);
+      cluster.getNodes().forEach(SimulatedNode::start);
+      appendRounds(3);
+      scenario.runFor(10 * SECOND);
+      assertThat(movedNames.containsAll(listRecordObjects())).isEqualTo(!isIdentityKept);
+
+      cluster.getNodes().subList(1, 3).forEach(node -> restartWithArchive(node, newStore));
+      awaitArchiving(scenario);
+
       assertTexts(scenario, STREAMS);
     }
 
