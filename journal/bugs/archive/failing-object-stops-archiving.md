@@ -11,3 +11,5 @@
 **Tests.** `UnreadableObjectTest.newObjectWhoseReadsFailDoesNotStopTheArchiving`, and `outside/failing_object_stops_archiving.py`, also with `--early`.
 
 **Cost.** A store that fails the reads of all large objects, but not of the identity, gets a needless upload from each partition about every 20 s. Sweeps delete those objects.
+
+The same tester suspected from the code that such an object blocks rewrites too, and it did: each pass ended at it, so deleted records stayed in the objects behind it. A rewrite now skips the objects that have ended an earlier one, until it has completed once. `objectWhoseReadsFailDoesNotKeepDeletedRecordsInOtherObjects` shows that.

@@ -19,3 +19,5 @@
 **Tests.** `UnreadableObjectTest.followerWithTheLastCopyRestoresTheRecords` for a lost object, a damaged one and one whose reads fail, and `outside/last_copy_on_follower.py`.
 
 **Cost.** The records are uploaded twice more. A follower stores a substitute after it has waited for about 16 s, and the signals do not cover that time. A leader of release 0.3.0 deletes substitutes, and the follower then stores them again.
+
+A follower that gets a snapshot instead, or is replaced by a move, gives up its records without reading their objects. Verifying them would read the whole archive for each snapshot. The store must keep an object once a majority has verified it, so such a copy is a chance and no promise.

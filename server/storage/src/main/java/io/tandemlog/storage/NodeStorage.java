@@ -46,7 +46,8 @@ public interface NodeStorage extends ForkArchive, AutoCloseable {
 
   /**
    * Returns whether the files are known to have been copied since the last {@link #acceptFileCopy}.
-   * It is false before the first such call, and for a snapshot of the volume.
+   * It is false for a snapshot of the volume. Before the first such call, it is true only for a
+   * copy with preserved modification times.
    */
   boolean isFileCopy();
 

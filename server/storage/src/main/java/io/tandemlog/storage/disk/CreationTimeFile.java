@@ -8,6 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 
 /**
@@ -19,15 +21,18 @@ final class CreationTimeFile {
   /** Release 0.3.0 tolerates every name that extends the label's. */
   static final String NAME = LabelFile.NAME + ".created";
 
+  /** A network file system can take the two times of a file from different clocks. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
   private CreationTimeFile() {}
 
-  /** Returns false if the file is missing, and true if it is damaged or unreadable. */
+  /** Returns true if the file is damaged or unreadable. */
   static boolean isCopy(Path directory) {
     Path path = directory.resolve(NAME);
     try {
       return !Arrays.equals(Files.readAllBytes(path), encodeTime(readCreationTime(path)));
     } catch (NoSuchFileException _) {
-      return false;
+      return isCreatedAfterLastWrite(directory.resolve(DataDirectory.METADATA));
     } catch (IOException _) {
       return true;
     }
@@ -42,6 +47,19 @@ final class CreationTimeFile {
     // A file system without creation times reports the modification time instead.
     FileTrees.syncPath(Files.setLastModifiedTime(temporaryPath, creationTime));
     FileTrees.renameDurably(temporaryPath, NAME);
+  }
+
+  /**
+   * Release 0.3.0 has no such file, but writes {@code path} at each start. A tool that preserves
+   * modification times then shows that it has copied the directory since.
+   */
+  private static boolean isCreatedAfterLastWrite(Path path) {
+    try {
+      Instant writeTime = Files.getLastModifiedTime(path).toInstant();
+      return readCreationTime(path).toInstant().isAfter(writeTime.plus(MAX_CLOCK_SKEW));
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static FileTime readCreationTime(Path path) throws IOException {

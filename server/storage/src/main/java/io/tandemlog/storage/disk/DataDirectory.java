@@ -45,7 +45,7 @@ public final class DataDirectory implements NodeStorage {
   private static final String FORKED = ForkArchive.DIRECTORY_NAME;
   private static final String LOG = "log";
   private static final String STORE = "store";
-  private static final String METADATA = "metadata";
+  static final String METADATA = "metadata";
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
 
   private final Path path;

@@ -2,6 +2,7 @@ package io.tandemlog.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tandemlog.storage.CorruptionException;
 import io.tandemlog.storage.DataFormat;
@@ -17,7 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -92,6 +96,21 @@ class DataDirectoryTest extends StorageContract {
     Files.write(file, runningContent);
 
     assertThat(CreationTimeFile.isCopy(path.resolve("tandem"))).isTrue();
+  }
+
+  @Test
+  void copyOfADirectoryWithoutTheFileIsDetectedByItsPreservedTimes() throws IOException {
+    var _ = storage.getLog();
+    assertThat(storage.isFileCopy()).isFalse();
+    Path file = path.resolve("tandem").resolve(DataDirectory.METADATA);
+    FileTime backupTime = FileTime.from(Instant.now().minus(Duration.ofHours(1)));
+
+    Files.setLastModifiedTime(file, backupTime);
+
+    assumeFalse(
+        Files.getAttribute(file, "creationTime").equals(Files.getLastModifiedTime(file)),
+        "the file system has no creation times");
+    assertThat(storage.isFileCopy()).isTrue();
   }
 
   @Test

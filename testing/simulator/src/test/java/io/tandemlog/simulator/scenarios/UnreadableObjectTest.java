@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,20 @@ class UnreadableObjectTest extends ArchiveFixture {
     assertThat(readNames).hasSizeGreaterThan(readCount);
     assertTexts(scenario, STREAMS);
     assertExactObjectsAfterSweeps();
+  }
+
+  @Test
+  void objectWhoseReadsFailDoesNotKeepDeletedRecordsInOtherObjects() {
+    Set<String> failingNames = new HashSet<>();
+    failReadsOnAllNodes(failingNames::contains);
+    archiveRounds(1);
+    failingNames.add(findObject("s-0", 0));
+    archiveRounds(1);
+
+    cluster.waitFor(client.delete("s-0"));
+    scenario.runFor(SWEEPS_NANOS);
+
+    assertThat(readAllObjects()).contains(getText("s-0", 0)).doesNotContain(getText("s-0", 1));
   }
 
   private void failReadsOnAllNodes(Predicate<String> isSelected) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.schema.ArchiveUpload;
 import io.tandemlog.server.kernel.schema.ArchivedExtent;
+import io.tandemlog.server.kernel.schema.ArchivedObject;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
@@ -26,6 +27,7 @@ final class ArchivePass {
   private final ArrayDeque<IndexWalk> walks = new ArrayDeque<>();
   private @Nullable ArchiveObjectBuilder builder;
   private long chunkCount;
+  private Set<ArchivedObject> failedObjects = Set.of();
 
   // The stream of the last chunk, and its lowest offset that may still be selected.
   private StreamName stream = new StreamName(new byte[0]);
@@ -59,16 +61,24 @@ final class ArchivePass {
     return pass;
   }
 
-  /** Selects the archived records that must move to new objects. */
+  /**
+   * Selects the archived records that must move to new objects, except from {@code skippedObjects}.
+   */
   static ArchivePass selectRewrites(
-      KeyValueReader store, int partitionId, RewriteSelector selector) {
+      KeyValueReader store,
+      int partitionId,
+      RewriteSelector selector,
+      Set<ArchivedObject> skippedObjects) {
     ArchivePass pass = new ArchivePass();
     pass.walks.add(
         new IndexWalk(
             store,
             partitionId,
             pass.createVisitor(
-                (name, chunk) -> selector.isDue(name, chunk) ? chunk.getEndOffset() : 0)));
+                (name, chunk) ->
+                    selector.isDue(name, chunk) && !skippedObjects.contains(chunk.getObject())
+                        ? chunk.getEndOffset()
+                        : 0)));
     return pass;
   }
 
@@ -96,6 +106,15 @@ final class ArchivePass {
 
   long getChunkCount() {
     return chunkCount;
+  }
+
+  /** Returns the objects whose failed reads have ended the pass. */
+  Set<ArchivedObject> getFailedObjects() {
+    return failedObjects;
+  }
+
+  void setFailedObjects(Set<ArchivedObject> failedObjects) {
+    this.failedObjects = failedObjects;
   }
 
   /** Adds the records of one page of the index, and returns whether more can follow. Blocks. */

@@ -3,7 +3,10 @@ package io.tandemlog.server.partition.archive;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.RetentionRule;
+import io.tandemlog.server.kernel.schema.ArchivedObject;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,11 @@ final class Archiver {
   private final ReplicaArchive owner;
   private final long intervalNanos;
   private @Nullable RewriteSelector requestedRewrite;
+
+  /**
+   * The objects whose reads have failed since the last complete rewrite, which must not block it.
+   */
+  private final Set<ArchivedObject> skippedObjects = new HashSet<>();
 
   /** Both kinds of pass can be due all the time, and then take turns. */
   private boolean isRewriteNext;
@@ -134,9 +142,16 @@ final class Archiver {
   private void rewriteObjects(RewriteSelector selector) {
     isRewriteNext = false;
     requestedRewrite = null;
+    ArchivePass pass =
+        ArchivePass.selectRewrites(
+            context.store(), owner.partitionId, selector, Set.copyOf(skippedObjects));
     runPass(
-        ArchivePass.selectRewrites(context.store(), owner.partitionId, selector),
+        pass,
         isComplete -> {
+          if (isComplete) {
+            skippedObjects.clear();
+          }
+          skippedObjects.addAll(pass.getFailedObjects());
           if (!isComplete && requestedRewrite == null) {
             requestedRewrite = selector;
           }

@@ -119,6 +119,7 @@ final class PassRunner {
           throw failure;
         } else if (!(failure instanceof MissingObjectException)) {
           service.reportFailure(failure);
+          pass.setFailedObjects(failures.keySet());
           releaseMemory.run();
           service.scheduleRetry(ArchiveService.MAX_BACKOFF_LEVEL, PassRunner.this::failPass);
           return;
