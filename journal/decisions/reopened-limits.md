@@ -13,7 +13,7 @@ checked each against the code. Nothing was built for a row that says "checked ar
 | KN1, W6 | A leader answers from a wrong store. | Checked argument | See below. | `inconsistent_replica.py --leader --strict` |
 | KN15 | A bare offset skips records after a restore. | Checked argument | Once the stream has grown, offset 20 of the lost history and of the new one are the same request. Refusing offsets beyond the restored tail would refuse the new readers for good. A consistent backup restores cursors with their records, so only a recovery can leave one ahead. | `restore_follow.py --bare-offset` |
 | KN2 | A machine is reverted with its memory. | Checked argument | The continuity file and the creation times revert with it, so the new detection adds nothing. | `machine_snapshot.py away --same-inode --strict` |
-| KN3 | Two of three disks lose their last entries, and reboot. | Checked argument | The rolled-back disk may now know that it is a copy. But one old disk beside two that report no loss must serve, and damage to both leaves no copy. | `vanished_tail.py --reboot --strict` |
+| KN3 | Two of three disks lose their last entries, and reboot. | Checked argument | The rolled-back disk may now know that it is a copy. But one old disk beside two that report no loss must serve, and damage to both leaves no copy. | `vanished_tail.py --reboot --snapshot --strict` |
 | KN5 | Lost nodes return, and reach no member. | Checked argument | They are a majority of their own metadata, and get no message. Only a lease or fencing stops them. | `lost_nodes_keep_serving.py --members-stopped --old-join-list --strict` |
 | KN6 | A copy replaces its stopped original. | Checked argument | A node that was moved with `cp` is the same files. The copy has no proof, so it loses no record by itself. | None |
 | KN13 | After a recovery, the last offsets of an intact partition change. | **Fixed** | [Only overlapping records need a second round](../bugs/recovery/offset-changes-after-recovery.md). | None |
@@ -63,7 +63,7 @@ A third check (by a model) compared each open loss with today's code. To verify 
 | Case | The run with the same inputs | Promise in that run | Evidence that the code uses | Result |
 |---|---|---|---|---|
 | `machine_snapshot.py --strict` | B crashes before the commits, and A's process goes on. | A majority commits while one node is down. | `Continuity` and `DiskRollbackDetector`. The continuity file is reverted, and the only witness is down. | It stands. The script's copy has other file times, which a hypervisor's revert has not. |
-| `vanished_tail.py --strict` | The power fails while A writes an entry that B has not received. In the default mode, B's disk is then rolled back. | A power loss and one old disk lose nothing, and need no operator. | `LossRule`, and the correction of one bit | **It had a gap** for [two file copies](../bugs/recovery/vanished-last-entries.md#two-file-copies-after-a-reboot), which is fixed. It stands for volume snapshots. For damage it assumes that a torn write can leave any bytes. |
+| `vanished_tail.py --snapshot --strict` | The power fails while A writes an entry that B has not received. B's disk is then rolled back. | A power loss and one old disk lose nothing, and need no operator. | `LossRule`, and the correction of one bit | **It had a gap** for [file copies](../bugs/recovery/vanished-last-entries.md#two-file-copies-after-a-reboot), which is fixed. It stands for volume snapshots. For damage it assumes that a torn write can leave any bytes. |
 | `lost_nodes_keep_serving.py --strict` | The third node is down, and nobody has run `recover`. | A majority commits while one node is down. | Any message from a member retires them, and none arrives. | It stands. The runbook's first step is to erase those disks. |
 | `old_disk_of_first_node.py --snapshot` | A cluster of one node reboots. | It serves after a reboot. | `ClusterBinding.checkFileCopy` and the `join` list, which is restored too | It stands. |
 | `unchecked_backup.py --snapshot` | All nodes lose power, and two stay down. | One dead node does not stop all partitions. | `RestoreDetection`. `TimelineVerifier` finds the conflict once those nodes are up. | It stands. |

@@ -30,4 +30,6 @@ A sceptical check of that argument (by a model) found a gap. A node [knows that 
 
 An unconfirmed copy now reports an old disk with its votes until it has caught up. `ReplayDamageTest.lastEntriesThatTwoRebootedFileCopiesLackAreGivenUpOnlyByTheOperator` fails without that.
 
+We had expected no change for one copy beside a damaged entry. But `vanished_tail.py --reboot` now waits too, because the damage counts beside an old disk. The case therefore got `--snapshot`, with which it still loses the record.
+
 If the files of two replicas are moved to other machines at once without `disk set-cluster`, their partitions wait for `trust-disk`, although nothing is lost. `trust-disk` also no longer vouches for one such copy while another replica is down, so that takes `partition recover`.

@@ -13,6 +13,9 @@ With --reboot alone, no node has a trace of the record, so it is lost. A follow 
 it must then get HISTORY_CHANGED, before and after the stream has grown again, and one that resumes
 before it must continue. In every other mode the record must exist, or the partition must wait.
 --strict requires that with --reboot alone too.
+
+A node knows that its files are copies, so a rollback leaves no trace only with --snapshot, which
+restores B's directory as a snapshot of the volume does.
 """
 
 import sys
@@ -20,6 +23,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import IS_CONTROL, Cluster, log_step, run_scenario
+
+from rigs.common import restore_directory  # isort: skip
 
 A, B, C = 0, 1, 2
 BLOCK_BYTES = 4096
@@ -76,6 +81,8 @@ def stage_vanished_tail():
         erase_after_mark(segment, position)
     if "two-flips" in sys.argv and not IS_CONTROL:
         cluster.flip_log_bit(B, "acknowledged-0.", mask)
+    elif "--snapshot" in sys.argv and not IS_CONTROL:
+        restore_directory(*map(cluster.get_data_directory, ("backup", B)), is_snapshot=True)
     elif not IS_CONTROL:
         cluster.copy_machine("backup", B, includes_memory=False)
     cluster.start_nodes(A, B, C)
@@ -93,7 +100,8 @@ def stage_vanished_tail():
     if records.get(("agent", 5)) == "acknowledged-0.":
         return False, "the acknowledged record is there"
     options = set(sys.argv) & {"--reboot", "--one-bit", "--marked", "--strict"}
-    if IS_CONTROL or options != {"--reboot"}:
+    is_copy = "two-flips" not in sys.argv and "--snapshot" not in sys.argv
+    if IS_CONTROL or is_copy or options != {"--reboot"}:
         return True, f"the acknowledged record is gone; status says: {summary}"
     return check_detection(cluster, kept_id, lost_id)
 
