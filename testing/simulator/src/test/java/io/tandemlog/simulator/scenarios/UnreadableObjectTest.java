@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects that become unreadable while some replica still has their records. */
 class UnreadableObjectTest extends ArchiveFixture {
-  private enum ObjectFault {
+  enum ObjectFault {
     DELETION,
     DAMAGE,
     FAILING_READS
