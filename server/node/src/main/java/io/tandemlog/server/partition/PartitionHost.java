@@ -12,7 +12,6 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.RestoreMark;
-import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.kernel.WindowPolicy;
 import io.tandemlog.server.kernel.Windows;
 import io.tandemlog.server.kernel.schema.LastRecord;
@@ -279,9 +278,8 @@ public final class PartitionHost
   }
 
   @Override
-  public Predicate<LastRecord> createLossTest(int groupId, KeyValueReader store) {
-    RetentionPolicy policy = context.cluster().getRetentionPolicy();
-    return record -> LastRecords.lacksChange(store, groupId, record, policy);
+  public boolean lacksChange(int groupId, KeyValueReader store, LastRecord record) {
+    return LastRecords.lacksChange(store, groupId, record);
   }
 
   @Override

@@ -103,8 +103,8 @@ public final class ReplicaRecords {
         || member.group.state.appliedIndex < Math.max(1, minIndex)) {
       return;
     }
-    Predicate<LastRecord> lossTest =
-        host.factories.apply(groupId).createLossTest(groupId, host.store);
+    StateMachine.Factory factory = host.factories.apply(groupId);
+    Predicate<LastRecord> lossTest = record -> factory.lacksChange(groupId, host.store, record);
     Runnable comparison =
         () -> readStore(member, () -> records.stream().anyMatch(lossTest), onCompared);
     if (member.group.state.checkpointIndex < minIndex) {

@@ -286,8 +286,9 @@ final class SnapshotReceiver {
     }
     Supplier<StateMachine.LastRecordPage> reader =
         new ReplicaRecords(host).createPageReader(member, startKey);
+    StateMachine.Factory factory = host.factories.apply(groupId);
     Predicate<LastRecord> lossTest =
-        host.factories.apply(groupId).createLossTest(StagedTables.getStagedId(groupId), host.store);
+        record -> factory.lacksChange(StagedTables.getStagedId(groupId), host.store, record);
     host.loop.runInStoreOrder(
         () -> Optional.of(reader.get()).filter(page -> page.records().stream().noneMatch(lossTest)),
         matchingPage -> {

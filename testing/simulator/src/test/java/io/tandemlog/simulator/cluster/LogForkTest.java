@@ -285,8 +285,9 @@ class LogForkTest {
     assertIntactNodeHasSavedItsEntries();
   }
 
-  @Test
-  void expiryOfStreamsWithCursorsIsNoFork() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryOfStreamsWithCursorsIsNoFork(boolean isSplit) {
     fixture.commitRecords();
     setCursors("stream-", "expired");
     setCursors("stream-new-", "expired");
@@ -296,9 +297,14 @@ class LogForkTest {
     fixture.runFor(2 * REBUILD_DELAY.toNanos());
     TandemClient client = cluster.addClient().client();
     assertThat(cluster.waitFor(client.stat("stream-new-0")).cursors()).isEmpty();
-    returnIntactNodeAfterSplits();
+    fixture.runCommand(lagging, "retention", "{\"prefix\":\"stream-\",\"remove\":true}");
+    if (isSplit) {
+      returnIntactNodeAfterSplits();
+      assertThat(intact.getReplicaStatuses()).noneMatch(status -> status.groupId() < 4);
+    } else {
+      returnIntactNodeAfterManyTerms();
+    }
 
-    assertThat(intact.getReplicaStatuses()).noneMatch(status -> status.groupId() < 4);
     assertThat(intact.getDisk().getStorage().getForkFiles()).isEmpty();
   }
 

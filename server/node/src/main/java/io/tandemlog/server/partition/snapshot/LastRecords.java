@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.tandemlog.protocol.Names;
-import io.tandemlog.server.kernel.RetentionPolicy;
-import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.kernel.schema.LastRecord;
 import io.tandemlog.server.kernel.schema.StreamValue;
@@ -63,8 +61,7 @@ public final class LastRecords {
   }
 
   /** Returns whether the tables of {@code groupId} cannot have evolved from {@code expected}. */
-  public static boolean lacksChange(
-      KeyValueReader store, int groupId, LastRecord expected, RetentionPolicy policy) {
+  public static boolean lacksChange(KeyValueReader store, int groupId, LastRecord expected) {
     StreamName name = new StreamName(expected.getStream().toByteArray());
     byte[] value = store.get(PartitionKeys.getStreamKey(groupId, name));
     StreamValue stream =
@@ -80,7 +77,8 @@ public final class LastRecords {
             || (expected.getIsDeleted() && !stream.getIsDeleted());
     return (lacksRecord
             || lacksRemoval
-            || (lacksActivity(stream, expected) && !mayHaveExpired(stream, expected, policy)))
+            || (lacksActivity(stream, expected)
+                && (value == null || !mayHaveExpired(stream, expected))))
         && !isUnpublished(store, groupId, expected);
   }
 
@@ -94,14 +92,10 @@ public final class LastRecords {
             && expected.getCursorDigest() != computeCursorDigest(stream));
   }
 
-  /** The expiry of a stream that has never had a record leaves no trace. */
-  private static boolean mayHaveExpired(
-      StreamValue stream, LastRecord expected, RetentionPolicy policy) {
-    RetentionRule rule = policy.findMatchingRule(expected.getStream().toStringUtf8());
+  /** An expiry keeps the stream's row, but leaves no other trace if it has never had a record. */
+  private static boolean mayHaveExpired(StreamValue stream, LastRecord expected) {
     return stream.getLastActivityTimestamp() == 0
-        && (expected.hasOffset()
-            ? stream.getStartOffset() > expected.getOffset()
-            : stream.getStartOffset() > 0 || (rule != null && rule.maxIdleMicros() > 0));
+        && (!expected.hasOffset() || stream.getStartOffset() > expected.getOffset());
   }
 
   private static boolean isUnpublished(KeyValueReader store, int groupId, LastRecord expected) {

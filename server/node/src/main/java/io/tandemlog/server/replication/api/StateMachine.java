@@ -102,12 +102,9 @@ public interface StateMachine {
       return List.of();
     }
 
-    /**
-     * Returns a blocking test of whether the checkpoint of {@code groupId} lacks another replica's
-     * change. Called on the loop.
-     */
-    default Predicate<LastRecord> createLossTest(int groupId, KeyValueReader store) {
-      return _ -> false;
+    /** Returns whether the checkpoint of {@code groupId} lacks another replica's change. */
+    default boolean lacksChange(int groupId, KeyValueReader store, LastRecord record) {
+      return false;
     }
   }
 
