@@ -41,7 +41,7 @@ async def run_case():
     log_step([round(seconds, 2) for seconds in latencies])
     delayed_count = sum(seconds > 0.35 for seconds in latencies)
     return delayed_count >= 10, (
-        f"{delayed_count} of {len(latencies)} later appends took over 0.35 s, with nothing in flight"
+        f"{delayed_count} of {len(latencies)} later appends took over 0.35 s on an idle cluster"
     )
 
 
