@@ -311,6 +311,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 - [Review of changed tests](measurements/review-of-changed-tests.md)
 - [Review of the tests that changed with the fixes of latency and overload](measurements/review-of-tests-after-the-speed-fixes.md)
 - [Review of the replaced cases](measurements/review-of-replaced-cases.md)
+- [Review of the tests that release 0.3.1 replaced](measurements/review-of-replaced-tests.md)
 - [Three mistakes of the simulator](measurements/simulator-mistakes.md)
 - [The cost of a seed](measurements/simulator-speed.md)
 - [Fault cases on an overloaded machine](measurements/fault-cases-on-a-busy-machine.md)

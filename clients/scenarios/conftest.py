@@ -31,8 +31,17 @@ async def driver(request):
     await driver.stop()
 
 
+@pytest.fixture(scope="session")
+async def ended_clusters():
+    """They keep their ports, which a TypeScript client dials until its calls have timed out."""
+    clusters = []
+    yield clusters
+    for cluster in clusters:
+        cluster.close()
+
+
 @pytest.fixture
-async def cluster():
+async def cluster(ended_clusters):
     """Also fails the scenario if a fake gateway has raised, as for a malformed frame."""
     callback_errors = []
     asyncio.get_running_loop().set_exception_handler(
@@ -41,7 +50,10 @@ async def cluster():
     cluster = FakeCluster()
     await cluster.add_node()
     yield cluster
-    cluster.close()
+    ended_clusters.append(cluster)
+    cluster.credential = "ended"
+    for gateway in cluster.gateways:
+        gateway.transport.abort()
     assert callback_errors == []
 
 

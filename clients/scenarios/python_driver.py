@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import sys
 from pathlib import Path
 
@@ -89,7 +90,15 @@ async def print_outcome(call):
     print(json.dumps({"id": call["id"], **outcome}), flush=True)
 
 
+def exit_on_callback_error(loop, context):
+    """Fails the scenarios if a callback of the client has raised."""
+    if "future" not in context:
+        loop.default_exception_handler(context)
+        os._exit(1)
+
+
 async def main():
+    asyncio.get_running_loop().set_exception_handler(exit_on_callback_error)
     lines = asyncio.StreamReader(limit=1 << 26)
     protocol = asyncio.StreamReaderProtocol(lines)
     await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)

@@ -41,15 +41,17 @@ async def test_moves_to_another_gateway_and_resends(cluster, create_client, faul
 
 
 async def test_leaves_a_silent_gateway(cluster, create_client):
+    def answer_commit(commit):
+        commit.gateway.is_silent |= not sequences
+        sequences.append(commit.sequence)
+        commit.answer_offset(3)
+
+    sequences = []
+    cluster.on_commit = answer_commit
     await cluster.add_node()
     client = await create_client(silence_timeout=0.5)
-    future = client.commit(Transaction().append("a", "x"))
-    (commit,) = await cluster.take_commits(1)
-    commit.gateway.is_silent = True
-    sequences = set()
-    cluster.on_commit = lambda copy: (sequences.add(copy.sequence), copy.answer_offset(3))
-    assert (await future).offsets == [3]
-    assert sequences == {commit.sequence}
+    assert (await client.commit(Transaction().append("a", "x"))).offsets == [3]
+    assert set(sequences[1:]) == {sequences[0]}
 
 
 @pytest.mark.parametrize("field", ["cluster_id", "incarnation_id"])

@@ -16,6 +16,23 @@ OUTAGE = encode_error(ErrorCode.UNAVAILABLE, PARTITION, "outage")
 QUOTA = encode_error(ErrorCode.QUOTA_EXCEEDED)
 
 
+async def commit_over_quota(cluster, client, transaction, *successors):
+    """Refuses every attempt, and returns the futures once `transaction` has been dropped."""
+    futures = [client.commit(transaction, timeout=0.5), *map(client.commit, successors)]
+    commits = await cluster.take_commits(len(futures))
+    cluster.on_commit = lambda commit: commit.answer(REFUSED, QUOTA)
+    for commit in commits:
+        cluster.on_commit(commit)
+    async with asyncio.timeout(60):
+        await asyncio.wait(futures[:1])
+        # On a slow machine, the call's timeout can end while an attempt is unanswered.
+        while futures[0].exception().code == ErrorCode.TIMEOUT:
+            futures[0] = client.commit(transaction, timeout=0.5)
+            await asyncio.wait(futures[:1])
+    await asyncio.wait(futures)
+    return futures
+
+
 async def test_fail_fast_ends_only_the_refused_commit(cluster, create_client):
     client = await create_client(fail_fast=True)
     futures = commit_texts(client, "ab")
@@ -45,6 +62,8 @@ async def test_fail_fast_ends_a_commit_that_the_nodes_keep_refusing(cluster, cre
     error = await assert_error(client.commit(create_transaction("a")), ErrorCode.UNAVAILABLE)
     assert error.condition == "outage"
     assert len(refused_texts) > 1
+    cluster.on_commit = lambda commit: commit.answer_offset(3)
+    assert (await client.commit(create_transaction("b"))).offsets == [3]
 
 
 async def test_fail_fast_keeps_a_transaction_in_doubt_ahead_of_its_sender(cluster, create_client):
@@ -82,10 +101,8 @@ async def test_outage_leaves_half_of_the_buffer_to_other_senders(cluster, create
 
 async def test_quota_refusal_is_retried_and_then_drops_a_keyed_transaction(cluster, create_client):
     client = await create_client()
-    refusal = encode_error(ErrorCode.QUOTA_EXCEEDED)
-    cluster.on_commit = lambda commit: commit.answer(REFUSED, refusal)
     transaction = Transaction(idempotency_key="k").append("a", "x")
-    future = client.commit(transaction, timeout=0.5)
+    (future,) = await commit_over_quota(cluster, client, transaction)
     error = await assert_error(future, ErrorCode.QUOTA_EXCEEDED, is_outcome_known=False)
     assert error.is_retryable
     cluster.on_commit = cluster.commits.put_nowait
@@ -100,10 +117,8 @@ async def test_fail_fast_ends_a_commit_over_quota(cluster, create_client):
 
 
 async def test_quota_stops_the_sender_until_its_dropped_commits_return_in_order(cluster, client):
-    cluster.on_commit = lambda commit: commit.answer(REFUSED, QUOTA)
     first, second, third = map(create_transaction, "xyz")
-    futures = [client.commit(first, timeout=0.5), client.commit(second)]
-    await asyncio.wait(futures)
+    futures = await commit_over_quota(cluster, client, first, second)
     assert all(future.exception().is_retryable for future in futures)
     texts = []
     cluster.on_commit = lambda commit: (texts.append(commit.text), commit.answer_offset())
@@ -117,10 +132,7 @@ async def test_quota_stops_the_sender_until_its_dropped_commits_return_in_order(
 
 
 async def test_discard_resumes_a_stopped_sender(cluster, client):
-    cluster.on_commit = lambda commit: commit.answer(REFUSED, QUOTA)
-    await asyncio.wait(
-        [client.commit(create_transaction("x"), timeout=0.5), *commit_texts(client, "y")]
-    )
+    await commit_over_quota(cluster, client, *map(create_transaction, "xy"))
     cluster.on_commit = lambda commit: commit.answer_offset(9)
     await client.discard_failed("a")
     assert (await client.commit(create_transaction("z"))).offsets == [9]

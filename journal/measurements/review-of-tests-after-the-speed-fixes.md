@@ -19,7 +19,7 @@ No assertion about the loss, order or atomicity of records was loosened, but the
 |---|---|---|
 | `OutageContainmentTest.backlogGrowsOnlyWhile…` | The assertion that a backlog stays small while its first commits are slow was deleted, and the backlog doubled. | The former version, unchanged. |
 | `BusyInboxTest.fastSenderStopsWaitingForResults` | It was replaced by `fastSenderWaitsForFewRoundTrips`, at 500 instead of 2,000/s. | It is back with its rate and assertions, and the replacement runs at both rates. Its first hold had come by luck, and vanished with [a change of timing](../bugs/recovery/offset-changes-after-recovery.md). An overdue coordinator now causes it, so the holds have 300 instead of 500 ms to end. |
-| `IdleExpiryTest.backupHasAnExpiry…`, `StreamChangesTest.streamDoesNotExpireUnder…`, `ArchiveTest.backupHasArchivedRecords` | They forced a checkpoint, and so did not bound the delay of an expiry or an upload. | They force none, and have their former waits. Their clusters have a checkpoint interval of 3 s, about the delay that their low partition ids had before. With the default of 30 s, a small cluster still expires and archives later than it did, within the documented limit. |
+| `IdleExpiryTest.backupHasAnExpiry…`, `InDoubtExpiryTest.streamDoesNotExpireUnder…`, `ArchiveTest.backupHasArchivedRecords` | They forced a checkpoint, and so did not bound the delay of an expiry or an upload. | They force none, and have their former waits. Their clusters have a checkpoint interval of 3 s, about the delay that their low partition ids had before. With the default of 30 s, a small cluster still expires and archives later than it did, within the documented limit. |
 | `SlowNodeTest.cpuWaitAloneMovesWork…` | The utilization that must prevent shedding rose from 60% to 70%. Waits grew from 3 and 4 s to 6 s. | It has its former waits. The utilization is 61%, the lowest at which [the rule](../decisions/stable-shedding.md) prevents shedding. |
 | `PlannedRestartTest.onlyABusyClusterWaits…` | The killed node restarts after 1 s instead of at once, because a node that returns during the elections wins 4 partitions and keeps them while it warms up. | A new test restarts it at once, and requires that no leadership is transferred to it during its warm-up. **It may still win elections.** Delaying the campaign of a restarted leader would move most leaderships twice after a restart of all nodes, and a real process needs longer to start than those elections take. |
 

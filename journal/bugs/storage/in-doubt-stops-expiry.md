@@ -18,7 +18,7 @@ as a change of format for a small gain: a new leader starts its samples again, w
 
 A later tester (a model) found that `--max-idle` still used only the marks, so no stream of an available partition expired during another's outage. It now uses the samples too.
 That needed two more rules. A late change of cursors or metadata lowers the samples as a record does, and each page of expiries is checked against late publications before it is logged.
-`StreamChangesTest.transactionInDoubtDelaysOnlyTheExpiryOfItsOwnStreams` and `commit/doubt_blocks_idle_expiry.py` fail without it.
+`InDoubtExpiryTest.transactionInDoubtDelaysOnlyTheExpiryOfItsOwnStreams` and `commit/doubt_blocks_idle_expiry.py` fail without it.
 
 ## Tests and limits
 

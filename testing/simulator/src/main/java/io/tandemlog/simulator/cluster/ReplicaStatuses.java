@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,21 @@ public final class ReplicaStatuses {
 
   /** Describes a group that lacks a leader or a full set of caught-up voters, or returns null. */
   public @Nullable String findReplicationProblem() {
+    return findReplicationProblem(
+        leader -> leader.status.followers().stream().allMatch(ReplicaStatus.Follower::isCaughtUp));
+  }
+
+  /**
+   * As {@link #findReplicationProblem()}, but a follower may still be syncing committed entries.
+   */
+  public @Nullable String findVoterProblem() {
+    return findReplicationProblem(
+        leader ->
+            getVoters(leader).stream()
+                .allMatch(voter -> voter.status.lastIndex() >= leader.status.commitIndex()));
+  }
+
+  private @Nullable String findReplicationProblem(Predicate<Member> hasCurrentFollowers) {
     for (int groupId : membersByGroup.keySet()) {
       int voterCount =
           groupId == MessageTargets.CONTROLLER_GROUP
@@ -59,7 +75,7 @@ public final class ReplicaStatuses {
           || leader.status.configuration().voters().size() < voterCount
           || getVoters(leader).size() < leader.status.configuration().voters().size()
           || !getVoters(leader).stream().allMatch(voter -> voter.status.isCaughtUp())
-          || !leader.status.followers().stream().allMatch(ReplicaStatus.Follower::isCaughtUp)) {
+          || !hasCurrentFollowers.test(leader)) {
         return "full replication of group " + groupId + ": " + getMembers(groupId);
       }
     }

@@ -15,9 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@code /rejoined} with the voters that the groups have. */
 class RejoinedProbeTest {
-  @Test
-  void replacedVolumePassesOnlyOnceEveryGroupHasItsVoters() {
-    ControlFixture fixture = startCluster(1, 5, 10);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6, 10})
+  void replacedVolumePassesOnlyOnceEveryGroupHasItsVoters(int seed) {
+    ControlFixture fixture = startCluster(seed, 5, 10);
     fixture.commitRecords();
     for (SimulatedNode node : fixture.cluster.getNodes().subList(0, 3)) {
       node.powerOff();
@@ -26,7 +27,7 @@ class RejoinedProbeTest {
       node.start();
       fixture.measureUntil(() -> node.getNode().hasRejoined());
 
-      assertThat(new ReplicaStatuses(fixture.cluster).findReplicationProblem()).isNull();
+      assertThat(new ReplicaStatuses(fixture.cluster).findVoterProblem()).isNull();
       node.getDisk().setExtraSyncDelayNanos(0);
     }
     fixture.assertAllRecordsRemain();

@@ -41,11 +41,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StreamChangesTest extends TwoPartitionFixture {
   private static final Map<String, String> METADATA = Map.of("type", "text/plain", "owner", "é");
 
-  @Override
-  ClusterSettings createSettings() {
-    return Scenario.shortenCheckpointInterval(super.createSettings());
-  }
-
   @Test
   void closeEndsFollowsAfterTheLastRecordAndRefusesAppends() {
     FollowEvents live = followStream(otherClient, receiver, Position.earliest());
@@ -374,10 +369,6 @@ class StreamChangesTest extends TwoPartitionFixture {
     cluster.waitUntilReplicated();
   }
 
-  private StreamState getState(String stream) {
-    return cluster.waitFor(otherClient.stat(stream));
-  }
-
   private ErrorCode getError(Transaction.Builder builder) {
     return scenario.awaitError(client.commit(builder.build())).getCode();
   }
@@ -417,54 +408,5 @@ class StreamChangesTest extends TwoPartitionFixture {
     assertPermission.accept(appendToAll("", "own").setMetadata("job/1", METADATA), mayClose);
     assertPermission.accept(appendToAll("", "own").close("job/1"), mayClose);
     assertPermission.accept(appendToAll("", "own").trim("job/1", 0), mayTrim);
-  }
-
-  @Test
-  void streamDoesNotExpireUnderATransactionInDoubt() {
-    String idle = scenario.findStream(participant, "receiver-idle");
-    cluster.waitFor(client.admin("retention", "{\"prefix\":\"receiver\",\"max_idle_s\":5}"));
-    scenario.commit(client, appendToAll("first", receiver, idle).setCursor(receiver, "c", 1));
-    scenario.runFor(4 * SECOND);
-    scenario.holdMessages(thirdLeader, participant);
-    var commit =
-        startCommit(
-            client, appendToAll("second", receiver, thirdStream).expectCursor(receiver, "c", 1));
-    scenario.runFor(4 * SECOND);
-    assertThat(getState(idle).isUnused()).isTrue();
-    scenario.network.heal();
-
-    cluster.waitFor(commit);
-    assertThat(scenario.readTexts(receiver)).containsExactly("first", "second");
-  }
-
-  /** The late transaction has a timestamp that has long expired, and needs its full limit. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void transactionInDoubtDelaysOnlyTheExpiryOfItsOwnStreams(boolean appendsRecord) {
-    String idle = scenario.findStream(participant, "receiver-idle");
-    cluster.waitFor(client.admin("retention", "{\"prefix\":\"receiver\",\"max_idle_s\":15}"));
-    scenario.holdMessages(thirdLeader, participant);
-    Transaction.Builder builder = appendToAll("late", thirdStream).sender(receiver);
-    var commit =
-        startCommit(
-            client,
-            appendsRecord ? builder.append(receiver, "late") : builder.setCursor(receiver, "c", 1));
-    scenario.commit(otherClient, appendToAll("first", idle));
-    scenario.checkpointNodes();
-
-    scenario.runFor(14 * SECOND);
-    assertThat(getState(idle).isUnused()).isFalse();
-    scenario.runFor(10 * SECOND);
-    assertThat(getState(idle).isUnused()).isTrue();
-
-    assertThat(commit).isNotDone();
-    scenario.network.heal();
-    cluster.waitFor(commit);
-    scenario.runFor(Scenario.STEP_NANOS);
-    scenario.checkpointNodes();
-    scenario.runFor(14 * SECOND);
-    assertThat(getState(receiver).isUnused()).isFalse();
-    scenario.runFor(10 * SECOND);
-    assertThat(getState(receiver).isUnused()).isTrue();
   }
 }

@@ -8,6 +8,7 @@ import io.tandemlog.client.ClientStatistics;
 import io.tandemlog.client.CommitResult;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
+import io.tandemlog.protocol.StreamState;
 import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
@@ -40,6 +41,10 @@ class TwoPartitionFixture {
   /** Runs before the fields of a subclass are set. */
   ClusterSettings createSettings() {
     return ClusterSettings.createDefault(4, 4);
+  }
+
+  StreamState getState(String stream) {
+    return cluster.waitFor(otherClient.stat(stream));
   }
 
   long getAbortCount() {

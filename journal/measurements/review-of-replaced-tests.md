@@ -1,0 +1,69 @@
+# Review of the tests that release 0.3.1 replaced
+
+These verdicts are model-labelled, by a model that had written none of the changes. They come from reading, unless a row gives a count. **The last reviewed commit is 5e157857.**
+
+The review covers the fault cases of release 0.3.0 (da2b78bd), three earlier repairs that nobody had checked, and every test that changed or was deleted after 61197ada. It also looked for dependence on speed in the tests that were added after 695038bc. No change accepts a lost, repeated or reordered record that the former test refused.
+
+## Weaker than before
+
+| Test | Change | Verdict |
+|---|---|---|
+| `BackupModel` | A repeated key may get `HISTORY_CHANGED` in a restored cluster, if a partition was recovered after its call. | **Wider than the rule.** The recovery of any partition excuses it, but [the product](../../docs/internals/backup.md) may refuse it only for a partition of its transaction or a related one. So the seeds miss a needless refusal after a recovery. They still check every result that it returns, and the new check of trims is stricter. |
+| `testing/faults/run` | A case may take 900 s instead of 600 s, because one new case waits for ten sweeps. | **Slightly weaker.** The cases' own limits are unchanged, so only a wait without its own limit can now take longer. |
+| `BenchCommandTest.measuresAndChecksOneSender` | The rate must be above 0 instead of at least 1 a second. | **Slightly weaker, and needed.** One success now suffices, but any higher bound depends on speed. The run still checks every result. |
+| `IdleExpiryTest.backupHasAnExpiry…`, `ArchiveTest.backupHasArchivedRecords`, `InDoubtExpiryTest` | They force no checkpoint any more, and their checkpoint interval is 3 s. | Stricter than at 61197ada, but **weaker than at 695038bc**, where they had the same waits with the default interval. |
+
+## Repaired by this review
+
+| Test | Fault | Now |
+|---|---|---|
+| The Python tests that moved to `clients/scenarios` | Each had failed if a callback of the client raised. In its own process, the client only logged that. | The Python driver exits then, which fails the scenarios. |
+| The scenario of failing fast at cut-off nodes | It lacked the last step of the TypeScript test that it replaced. | The sender must commit again afterwards, in all three clients. |
+| `StreamChangesTest` | All its tests got the checkpoint interval of 3 s, which only an expiry needs. | It has the default again, and the two tests of expiry are `InDoubtExpiryTest`. |
+| Three scenarios of quotas | A timeout of 0.5 s had to end between two attempts. With random stalls of 0.7 s in the gateway or the client, 5 of their 9 runs failed, and none of the 189 runs of other scenarios. | The call is repeated while it ends with `TIMEOUT`, which is right during an attempt. The assertions are unchanged. All 396 runs of these and the other scenarios then passed with such stalls. |
+| `test_leaves_a_silent_gateway` | A resend during a stall of the scenario stayed unanswered. | Its gateway answers from the start. |
+| The scenarios with TypeScript | That client has no abort, so it went on dialing a port that a later scenario could get. | Each fake cluster keeps its ports until the run ends, and refuses the client. |
+| `RejoinedProbeTest.replacedVolume…` | **The test was wrong**, and failed with 14 of 40 seeds. When the probe passed, the leader had to have every follower's acknowledgement of its last committed entry. In all 14, a voter with proof was still syncing one entry, as any voter does after a commit. | Every voter must have proof, and every committed entry in its log. The staging and the check of all records are unchanged. It passes with all 40 seeds, and runs three, of which two had failed. |
+
+Nobody else has reviewed these repairs.
+
+## Fault cases of release 0.3.0
+
+| Case | Change | Verdict |
+|---|---|---|
+| `cases.txt` | Each old line ends in `--uncompressed` or `--zstd`. | As strict. All 344 lines remain, with their arguments and states, and the suffix selects the settings that `run` gave them before. |
+| `unrelated_clients_keep_order`, `linked_http_requests_keep_order`, `read_truncated_behind_nginx`, `lost_nodes_keep_serving`, `machine_snapshot`, `vanished_tail`, `inconsistent_replica`, `restore_follow` | `--strict` or `--bare-offset` adds an open case. | As strict. Without the option, the steps and the verdict are the same. |
+| `restore_revives_token`, `old_disk_of_first_node`, `unchecked_backup` | Options add other kinds of restore. The first copies its backup instead of renaming it. | As strict. The old lines still replace the whole directory, and have the same verdicts. |
+| `restore_conflict_erased` | It restores as a volume snapshot does, instead of copying files. | As strict. Nodes now detect a copy and wait, so the old staging cannot reach the conflict. `unchecked_backup partial --in-place` has that staging, and the assertions are unchanged. |
+| `safe_to_stop_relay` | `--healthy` adds two other signals. | Stricter. |
+| `rigs/common.py`, `rigs/servers.py` | They add two functions, and the secret of cases that set one. | As strict. A failed copy raises. |
+| `test_cases.py` | It reads the README instead of the reference. | As strict: the sets must be equal. |
+
+## Other tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `GroupDeadLetterTest.onlyTheInputThatKills…` | It moved from `ConsumerGroupTest`. | As strict: five deaths, one dead letter, and one reply from each inbox. |
+| `RangeReadTest` | Lags are ranked by the records that exist, so a negative cursor no longer comes first. | Stricter. It checks the first two, and still both cursors, one of them on a later page. |
+| 32 Python tests | They run on all three clients. | As strict, after the repair above. The syntax trees of 22 are unchanged. The others wait at the gateway instead of reading the client's state, and keep their assertions. `test_cluster.py` still checks the count of aborts. |
+| `LogForkTest.forkWithinOneTerm…`, `OutageContainmentTest.backlogGrowsOnly…`, `SlowNodeTest.cpuWaitAlone…` | They have an earlier workload, assertion or wait again. | Stricter. |
+| `BusyInboxTest.fastSender…` | The deleted test is back, and an overdue coordinator stages its first hold. | As strict as at 695038bc: the rate, the total time and both assertions are the same. |
+| `MixedOutcomeTest`, `ReusedIdTest`, `SplitRecoveryTest` | An expected failure is inverted in each. | Stricter. The check that the losing side saves its records now runs for both choices. |
+| `StatusAccuracyTest` | Three tests require `degraded` instead of waiting for `healthy`. | Stricter, for the new rule. They name the one problem and the node whose probe fails. |
+| `RolloutRun` | It cuts links for every signal. | Stricter. |
+| `PartitionMemoryTest.readsOfOneStreamShare…` | 200 single calls queue the loads. | As strict. Half of them must still be waiting. |
+| `LauncherTest` | It expects a heap limit at 400 and 512 MB too. | Stricter: it compares the exact option for seven sizes. |
+| `ArchitectureTest`, `ApplyBacklogTest`, `CommitChargeTest`, `rewrite_drops_unconfirmed_records` | They lose an exemption or gain an assertion. | Stricter. |
+| `test_models.py` | A mutation's first seed may exceed 100. | As strict. The others keep their range. |
+| `HistoryLoad.java` | A prefix follow from the tail passes no positions. | As strict. That follower never resumes. |
+| Python's and TypeScript's tests of failing fast at cut-off nodes | One scenario replaces both. | As strict, after the repair above. |
+| TypeScript's "commits a reply after a reset…" | Two tests with one reset each replace one with two. | Stricter. The reset follows the end of the follow, so only the reply's own check can pass it. |
+| `ConflictStarvationTest.wideTransaction…`, `GroupDeadLetterTest.suspectWaits…` | Each has one more case. | Stricter. The former cases keep their limits. |
+| `requests_at_limits.py` | A split's command has a timeout, and a rebuild waits for complete replicas instead of `/rejoined`. | As strict. Only its faults changed, and not its verdict. |
+| Three mutations, `version-11.tsv`, the TypeScript tests' ports, and all others | They follow a signature, an unreleased layout or a port range. | Unchanged. Each mutation removes the same rule. |
+
+## Dependence on speed
+
+Python's `test_isolation_ends_after_its_period_without_a_count`, whose period is 0.2 s, failed once under load, and was not repaired at that commit. Reading found no other dependence in the added tests of Java, Python and TypeScript, or in `packaging/test_examples.py`. They wait for a condition for at least 30 s, or sleep only to exceed a minimum.
+
+One small window remains. Four scenarios need the client to send a commit before its timeout of 0.3 or 0.5 s ends, so a stall between the call and the write would fail them. No injected stall did.
