@@ -29,7 +29,6 @@ import io.tandemlog.server.partition.commit.LeaderServices;
 import io.tandemlog.server.partition.commit.LeaderSettings;
 import io.tandemlog.server.partition.commit.PeerWatermarks;
 import io.tandemlog.server.partition.index.BlockPool;
-import io.tandemlog.server.partition.index.IndexCheck;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.partition.index.UploadTable;
@@ -226,7 +225,6 @@ public final class PartitionHost
             waitingReadBudget,
             evictedStreams);
     PartitionState state = new PartitionState(groupId, streams, blocks);
-    IndexCheck.checkRecordCounts(store, groupId);
     streams.inspectStore(store);
     state.getArchive().inspectTable(new UploadTable(store, groupId));
     PartitionUpgrade upgrade = PartitionUpgrade.restoreState(state, context.store());

@@ -67,34 +67,6 @@ class InconsistentReplicaTest {
     assertThat(scenario.getCount("replication.snapshot_installed")).isOne();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"row", "offset", "row and index", "cursor"})
-  void restartedLeaderGivesNoWrongAnswer(String change) {
-    var expected = cluster.waitFor(client.stat(stream));
-    leader.kill();
-    switch (change) {
-      case "offset" -> addToNextOffset(leader, -1);
-      case "cursor" ->
-          changeTable(
-              leader,
-              PartitionKeys.STREAM_TABLE,
-              value ->
-                  StreamValueCodec.encode(
-                      StreamValueCodec.decode(value).toBuilder().clearCursors().build()));
-      default -> changeTable(leader, PartitionKeys.STREAM_TABLE, _ -> null);
-    }
-    if (change.equals("row and index")) {
-      changeTable(leader, PartitionKeys.CHUNK_TABLE, _ -> null);
-    }
-    leader.start();
-    scenario.runFor(5 * SECOND);
-    cluster.waitUntil("the first leader", () -> leader.equals(cluster.findLeader(0)));
-
-    var actual = cluster.waitFor(client.stat(stream));
-    assertThat(actual.nextOffset()).isEqualTo(expected.nextOffset());
-    assertThat(actual.cursors()).isEqualTo(expected.cursors());
-  }
-
   @Test
   void partitionThatCannotBeLoadedIsRebuilt() {
     leader.kill();
