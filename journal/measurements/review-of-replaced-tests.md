@@ -1,6 +1,6 @@
 # Review of the tests that release 0.3.1 replaced
 
-These verdicts are model-labelled, by a model that had written none of the changes. They come from reading, unless a row gives a count. **The last reviewed commit is 5e157857.**
+These verdicts are model-labelled, by a model that had written none of the changes. They come from reading, unless a row gives a count. **The last reviewed commit is 17ab0a01.**
 
 The review covers the fault cases of release 0.3.0 (da2b78bd), three earlier repairs that nobody had checked, and every test that changed or was deleted after 61197ada. It also looked for dependence on speed in the tests that were added after 695038bc. No change accepts a lost, repeated or reordered record that the former test refused.
 
@@ -31,10 +31,11 @@ Nobody else has reviewed these repairs.
 
 | Case | Change | Verdict |
 |---|---|---|
-| `cases.txt` | Each old line ends in `--uncompressed` or `--zstd`. | As strict. All 344 lines remain, with their arguments and states, and the suffix selects the settings that `run` gave them before. |
+| `cases.txt` | Each old line ends in `--uncompressed` or `--zstd`. | As strict. The suffix selects the settings that `run` gave them before. Of the 344 lines, only that of `vanished_tail --reboot` has other arguments, and none has another state. |
 | `unrelated_clients_keep_order`, `linked_http_requests_keep_order`, `read_truncated_behind_nginx`, `lost_nodes_keep_serving`, `machine_snapshot`, `vanished_tail`, `inconsistent_replica`, `restore_follow` | `--strict` or `--bare-offset` adds an open case. | As strict. Without the option, the steps and the verdict are the same. |
 | `restore_revives_token`, `old_disk_of_first_node`, `unchecked_backup` | Options add other kinds of restore. The first copies its backup instead of renaming it. | As strict. The old lines still replace the whole directory, and have the same verdicts. |
 | `restore_conflict_erased` | It restores as a volume snapshot does, instead of copying files. | As strict. Nodes now detect a copy and wait, so the old staging cannot reach the conflict. `unchecked_backup partial --in-place` has that staging, and the assertions are unchanged. |
+| `vanished_tail --reboot` | Its line has `--strict` now, and a new line has `--snapshot`. | Stricter. The old staging may no longer lose the record, and the check of a detected loss runs with a snapshot. |
 | `safe_to_stop_relay` | `--healthy` adds two other signals. | Stricter. |
 | `rigs/common.py`, `rigs/servers.py` | They add two functions, and the secret of cases that set one. | As strict. A failed copy raises. |
 | `test_cases.py` | It reads the README instead of the reference. | As strict: the sets must be equal. |
@@ -59,6 +60,7 @@ Nobody else has reviewed these repairs.
 | Python's and TypeScript's tests of failing fast at cut-off nodes | One scenario replaces both. | As strict, after the repair above. |
 | TypeScript's "commits a reply after a reset…" | Two tests with one reset each replace one with two. | Stricter. The reset follows the end of the follow, so only the reply's own check can pass it. |
 | `ConflictStarvationTest.wideTransaction…`, `GroupDeadLetterTest.suspectWaits…` | Each has one more case. | Stricter. The former cases keep their limits. |
+| `LogForkTest.expiryOfStreamsWithCursorsIsNoFork` | It removes the rule before the node returns, and also runs without a split. | Stricter: the comparison cannot rely on the rule. |
 | `requests_at_limits.py` | A split's command has a timeout, and a rebuild waits for complete replicas instead of `/rejoined`. | As strict. Only its faults changed, and not its verdict. |
 | Three mutations, `version-11.tsv`, the TypeScript tests' ports, and all others | They follow a signature, an unreleased layout or a port range. | Unchanged. Each mutation removes the same rule. |
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class EntryReaderTest {
   @Test
+  @SuppressWarnings("ByteBufferBackingArray") // The size of the whole array is the subject.
   void largestEntryNeedsNoLargeArray() {
     byte[] entry = new byte[Limits.MAX_TRANSACTION_BYTES];
     new Random(1).nextBytes(entry);
