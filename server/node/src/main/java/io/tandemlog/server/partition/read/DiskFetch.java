@@ -49,6 +49,7 @@ final class DiskFetch {
     private long nextOffset;
     private ByteBuf records = Unpooled.EMPTY_BUFFER;
     private @Nullable RecordLocation damagedRecord;
+    private boolean isChunkOutdated;
 
     private Part(IndexChunk chunk, long firstOffset, long endOffset, int recordBytes) {
       this.chunk = chunk;
@@ -66,7 +67,8 @@ final class DiskFetch {
         int startIndex = records.writerIndex();
         Fetch.writeRecordHeader(records, chunk, nextOffset);
         int recordIndex = records.writerIndex();
-        if (!chunk.getLocation(nextOffset).readRecordIfEqual(log, request.checksum, records)
+        if (!(isChunkOutdated && readRecordIfMoved(log, store, recordIndex))
+            && !chunk.getLocation(nextOffset).readRecordIfEqual(log, request.checksum, records)
             && !reader.readRecord(nextOffset, records)
             && !readMovedRecord(log, store, recordIndex)) {
           records.writerIndex(startIndex);
@@ -98,6 +100,20 @@ final class DiskFetch {
       }
     }
 
+    /**
+     * A failed read of a record without a checksum searches its whole frame. So once one record has
+     * moved, the later ones are looked up first.
+     */
+    private boolean readRecordIfMoved(SharedLog log, KeyValueReader store, int recordIndex) {
+      boolean isRead =
+          !chunk.getLocation(nextOffset).hasChecksum() && readMovedRecord(log, store, recordIndex);
+      damagedRecord = null;
+      if (!isRead) {
+        records.writerIndex(recordIndex);
+      }
+      return isRead;
+    }
+
     private boolean readMovedRecord(SharedLog log, KeyValueReader store, int recordIndex) {
       LocationRefresher refresher =
           new LocationRefresher(store, log, request.responder.partitionId());
@@ -110,6 +126,7 @@ final class DiskFetch {
           return false;
         }
         if (current.readRecord(log, records.writerIndex(recordIndex))) {
+          isChunkOutdated = true;
           return true;
         }
         failed = current;

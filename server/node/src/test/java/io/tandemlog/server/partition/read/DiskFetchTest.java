@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.StreamState;
 import io.tandemlog.server.kernel.schema.StreamValue;
@@ -85,6 +86,44 @@ class DiskFetchTest {
 
     assertThat(fetch.findDamagedRecord()).isNull();
     assertThat(fetch.hasResult()).isTrue();
+  }
+
+  @Test
+  void repairedRecordsOfADamagedFrameCostOneSearch() {
+    int recordCount = 100;
+    ByteBuf record = Unpooled.buffer().writeInt(checksum).writeZero(20);
+    int length = record.readableBytes();
+    ByteBuf frame = Unpooled.buffer().writeByte(0);
+    for (int index = 0; index < recordCount; index++) {
+      frame.writeBytes(record, 0, length);
+    }
+    long framePosition = log.append(frame.writeZero(100_000).duplicate());
+    storage.commitAll();
+    damageLog(framePosition + 50_000);
+    long copyPosition = log.append(frame.slice(0, 1 + recordCount * length));
+    storage.commitAll();
+    IndexChunk records = new IndexChunk(0, recordCount);
+    for (int index = 0; index < recordCount; index++) {
+      records.set(
+          index, framePosition + 1 + index * length, length, StoredRecord.UNKNOWN_CHECKSUM, 1);
+    }
+    storage.getStore().write(batch -> records.store(batch, 0, NAME));
+    DiskFetch fetch =
+        createFetch(StoredRecord.UNKNOWN_CHECKSUM, new IndexChunk(recordCount, 0), recordCount);
+    List<DiskFetch.Part> parts = fetch.planParts(storage.getStore());
+    long startCount = storage.getLogReadCount();
+    records.getLocation(0).readRecord(log, Unpooled.buffer());
+    long searchReadCount = storage.getLogReadCount() - startCount;
+    for (int index = 0; index < recordCount; index++) {
+      records.setLocation(index, copyPosition + 1 + index * length, checksum);
+    }
+    storage.getStore().write(batch -> records.store(batch, 0, NAME));
+
+    parts.forEach(part -> part.readRecords(log, storage.getStore()));
+
+    assertThat(fetch.findDamagedRecord()).isNull();
+    assertThat(fetch.getPlannedBytes()).isEqualTo(recordCount * length);
+    assertThat(storage.getLogReadCount() - startCount).isLessThan(4 * searchReadCount);
   }
 
   @Test
@@ -174,11 +213,16 @@ class DiskFetchTest {
   }
 
   private static DiskFetch createFetch(int requesterChecksum, IndexChunk recent) {
+    return createFetch(requesterChecksum, recent, 1);
+  }
+
+  private static DiskFetch createFetch(int requesterChecksum, IndexChunk recent, int recordCount) {
     Fetch request =
         new Fetch(
             new RequestResponder<>(null, FetchRequest.TYPE, 0, 0, 0, 0, null),
-            new FetchRequest(NAME, 0, 1, 1000, false, false, requesterChecksum));
-    request.state = new StreamState(0, 1, false, Map.of());
+            new FetchRequest(
+                NAME, 0, recordCount, 1000 * recordCount, false, false, requesterChecksum));
+    request.state = new StreamState(0, recordCount, false, Map.of());
     request.recent = recent;
     return new DiskFetch(request);
   }
