@@ -1,0 +1,152 @@
+#!/usr/bin/env python3
+"""One of three nodes has a slow uplink. It keeps its leaderships, and commits wait for 12 to 39 s.
+
+The nodes carry 500 exchanges of 2 KB a second. One uplink is then limited to --link-rate (2mbit)
+with a queue of --queue-bytes (1m), for --seconds (30). No commit may take 10 s. --control drops all
+packets of that uplink instead, and --ingress limits the opposite direction.
+"""
+
+import glob
+import json
+import os
+import struct
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import netrig
+
+sys.path.append("testing/faults")
+from rigs.common import log_step, run_and_exit, wait_until
+from rigs.loopback import IS_CONTROL, get_option
+
+MAX_COMMIT_MILLIS = 10_000
+NODE_COUNT = get_option("--nodes", 3)
+resources = []
+
+
+class Load:
+    def __init__(self, cluster):
+        java = subprocess.check_output(
+            ["bash", "-c", 'source bin/find-jdk.sh; echo "$JAVA_HOME/bin/java"'], text=True
+        ).strip()
+        library = max(glob.glob(".build/*/lib"), key=os.path.getmtime)
+        source = Path(__file__).with_name("LatencyLoad.java")
+        self.lines = []
+        self.process = subprocess.Popen(
+            [
+                java,
+                "-Xmx1g",
+                "-cp",
+                f"{library}/*",
+                source,
+                cluster.get_addresses(),
+                str(get_option("--rate", 500)),
+            ],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            text=True,
+        )
+        resources.append(self)
+        threading.Thread(target=lambda: self.lines.extend(self.process.stdout), daemon=True).start()
+
+    def get_max_millis(self, first_index):
+        return max(int(line.split()[3]) for line in self.lines[first_index:])
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()
+
+
+def list_leaders(cluster):
+    return [partition.get("leader") for partition in cluster.get_status(1).get("partitions", [])]
+
+
+def set_sync_delay(fault_path, delay_millis):
+    with fault_path.open("r+b") as file:
+        file.write(struct.pack("q", delay_millis))
+
+
+def run_case():
+    cluster = netrig.Cluster(NODE_COUNT, java_options="-XX:MaxRAM=1500m")
+    resources.append(cluster)
+    library, fault_path = cluster.root / "disk_faults.so", cluster.root / "faults"
+    subprocess.run(
+        [
+            "gcc",
+            "-shared",
+            "-fPIC",
+            "-o",
+            library,
+            "testing/faults/history/rig/disk_faults.c",
+            "-ldl",
+        ],
+        check=True,
+    )
+    fault_path.write_bytes(bytes(24))
+    os.environ.update(LD_PRELOAD=str(library), FAULT_FILE=str(fault_path))
+    for node in range(NODE_COUNT):
+        cluster.start(node)
+    del os.environ["LD_PRELOAD"]
+    arguments = ["cluster", "init", "--json", "--expected-nodes", str(NODE_COUNT)]
+    result = wait_until(
+        lambda: (attempt := cluster.run_cli(*arguments)).returncode == 0 and attempt, 90
+    )
+    cluster.cluster_id = json.loads(result.stdout)["cluster_id"]
+    assert cluster.wait_healthy(60), "the new cluster is not healthy"
+    load = Load(cluster)
+    assert wait_until(
+        lambda: (
+            len(load.lines) >= get_option("--settle-seconds", 15) and load.get_max_millis(-3) < 500
+        ),
+        90,
+    ), "the machine is too busy"
+    set_sync_delay(fault_path, 150)
+    time.sleep(10)
+    set_sync_delay(fault_path, 0)
+    time.sleep(3)
+    assert wait_until(lambda: len(set(list_leaders(cluster))) == NODE_COUNT, 30), (
+        "a node leads nothing"
+    )
+    log_step(
+        time.strftime("%H:%M:%S"),
+        "before the fault: leaders",
+        list_leaders(cluster),
+        load.lines[-1].strip(),
+    )
+    first_index = len(load.lines)
+    owner, device = (None, "v0") if "--ingress" in sys.argv else (0, "eth0")
+    if IS_CONTROL:
+        for target in [None, *range(1, NODE_COUNT)]:
+            cluster.set_rules(target, [(0, "drop")])
+    else:
+        rate, limit = get_option("--link-rate", "2mbit"), get_option("--queue-bytes", "1m")
+        shaper = f"root tbf rate {rate} burst 16k limit {limit}"
+        cluster.run_shell(owner, f"tc qdisc add dev {device} {shaper}")
+    deadline = time.monotonic() + get_option("--seconds", 30)
+    while time.monotonic() < deadline:
+        time.sleep(4)
+        log_step("leaders", list_leaders(cluster), load.lines[-1].split(" errors")[0])
+    if IS_CONTROL:
+        for target in [None, *range(1, NODE_COUNT)]:
+            cluster.set_rules(target, [])
+    else:
+        cluster.run_shell(owner, f"tc qdisc del dev {device} root")
+    wait_until(lambda: int(load.lines[-1].split()[5]) < 200, 30)
+    time.sleep(1.5)
+    for node in range(NODE_COUNT):
+        for line in (cluster.root / f"log-{node}").read_text().splitlines():
+            if "ControlPlane" in line and "DEBUG" not in line:
+                print(line[11:200])
+    max_millis = load.get_max_millis(first_index)
+    errors = load.lines[-1].split(" errors ")[1].split(" gateways")[0]
+    return (
+        max_millis > MAX_COMMIT_MILLIS,
+        f"the slowest commit took {max_millis} ms; errors {errors}",
+    )
+
+
+netrig.enter_namespace()
+run_and_exit(run_case, resources)
