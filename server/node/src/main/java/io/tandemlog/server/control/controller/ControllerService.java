@@ -24,6 +24,7 @@ import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.NodeLoop;
+import io.tandemlog.server.kernel.ReplicaSizes;
 import io.tandemlog.server.kernel.security.TokenRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +49,9 @@ public final class ControllerService implements Controller.Environment {
 
   /** Nodes that have never started are not probed, but can be lost too. */
   private final Map<Integer, Long> joiningSinceNanos = new TreeMap<>();
+
+  /** The last report of each node that has had a nearly full disk. */
+  private final Map<Integer, ReplicaSizes> replicaSizesByNodeId = new TreeMap<>();
 
   private @Nullable Controller controller;
   private long nextChangeNanos;
@@ -77,6 +81,8 @@ public final class ControllerService implements Controller.Environment {
             leader.setNodeState(change.nodeId(), change.nodeVersion(), change.state()));
     registerRequest(MoveProgress.TYPE, this::onMoveProgress);
     registerRequest(ControllerRequests.START_SPLIT, (leader, _, id) -> leader.startSplit(id));
+    registerRequest(
+        ReplicaSizes.TYPE, (_, nodeId, sizes) -> replicaSizesByNodeId.put(nodeId, sizes));
     registerRequest(SplitReport.TYPE, Controller::onSplitReport);
     registerRequest(
         ControllerRequests.DECLARE_LOST, (leader, _, nodeIds) -> leader.declareLost(nodeIds));
@@ -217,6 +223,12 @@ public final class ControllerService implements Controller.Environment {
   }
 
   @Override
+  public Map<Integer, Long> getReplicaSizes(int nodeId) {
+    ReplicaSizes sizes = replicaSizesByNodeId.get(nodeId);
+    return sizes == null ? Map.of() : sizes.bytesByPartitionId();
+  }
+
+  @Override
   public boolean isLost(int nodeId) {
     ProbeState probeState = probes.getProbeState(nodeId);
     Long downSinceNanos = joiningSinceNanos.get(nodeId);
@@ -232,6 +244,7 @@ public final class ControllerService implements Controller.Environment {
   }
 
   private void trackJoiningNodes(ClusterMetadata current) {
+    replicaSizesByNodeId.keySet().removeIf(current::isRetired);
     joiningSinceNanos.keySet().removeIf(nodeId -> !current.hasState(nodeId, NodeState.JOINING));
     for (NodeRecord node : current.nodes().values()) {
       if (node.state() == NodeState.JOINING) {

@@ -6,24 +6,36 @@ import io.tandemlog.server.control.placement.NodeHealth;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A copy of the nodes' and groups' health that a worker may read. Its sets never change. */
 record HealthSnapshot(
-    BitSet upIds, BitSet lostIds, BitSet nearlyFullIds, IntSet ledGroupIds, IntSet slowSplitIds)
+    BitSet upIds,
+    BitSet lostIds,
+    BitSet nearlyFullIds,
+    Map<Integer, Map<Integer, Long>> replicaSizesByNodeId,
+    IntSet ledGroupIds,
+    IntSet slowSplitIds)
     implements NodeHealth {
   static HealthSnapshot copyOf(NodeHealth health, ClusterMetadata metadata, IntSet slowSplitIds) {
     BitSet upIds = new BitSet();
     BitSet lostIds = new BitSet();
     BitSet nearlyFullIds = new BitSet();
+    Map<Integer, Map<Integer, Long>> replicaSizesByNodeId = new HashMap<>();
     for (int nodeId : metadata.nodes().keySet()) {
       upIds.set(nodeId, health.isUp(nodeId));
       lostIds.set(nodeId, health.isLost(nodeId));
       nearlyFullIds.set(nodeId, health.isDiskNearlyFull(nodeId));
+      if (nearlyFullIds.get(nodeId)) {
+        replicaSizesByNodeId.put(nodeId, health.getReplicaSizes(nodeId));
+      }
     }
     IntSet ledGroupIds =
         IntOpenHashSet.toSet(
             metadata.placements().stream().mapToInt(Placement::groupId).filter(health::hasLeader));
-    return new HealthSnapshot(upIds, lostIds, nearlyFullIds, ledGroupIds, slowSplitIds);
+    return new HealthSnapshot(
+        upIds, lostIds, nearlyFullIds, replicaSizesByNodeId, ledGroupIds, slowSplitIds);
   }
 
   @Override
@@ -34,6 +46,11 @@ record HealthSnapshot(
   @Override
   public boolean isDiskNearlyFull(int nodeId) {
     return nearlyFullIds.get(nodeId);
+  }
+
+  @Override
+  public Map<Integer, Long> getReplicaSizes(int nodeId) {
+    return replicaSizesByNodeId.getOrDefault(nodeId, Map.of());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tandemlog.server.control.placement;
 
+import java.util.Map;
+
 /** The controller leader's knowledge of which nodes answer, and which groups have a leader. */
 public interface NodeHealth {
   /** Returns whether the node answers, serves, and has no stalled disk. */
@@ -7,6 +9,11 @@ public interface NodeHealth {
 
   default boolean isDiskNearlyFull(int nodeId) {
     return false;
+  }
+
+  /** Returns the size of each replica of a nearly full node, by partition id, if it is known. */
+  default Map<Integer, Long> getReplicaSizes(int nodeId) {
+    return Map.of();
   }
 
   /** Returns whether the node has been down for so long that its replicas are rebuilt elsewhere. */

@@ -51,6 +51,7 @@ public final class Rebalancer {
   private final int[] replicaCounts;
   private final int[] addingReplicaCounts;
   private final BitSet[] peers;
+  private final DiskLoads diskLoads;
   private final int remainingNodeCount;
   private final int replicaCount;
   private final int maxReplicasPerNode;
@@ -87,6 +88,7 @@ public final class Rebalancer {
     addingReplicaCounts = new int[metadata.nextNodeId()];
     peers = new BitSet[metadata.nextNodeId()];
     Arrays.setAll(peers, _ -> new BitSet());
+    diskLoads = new DiskLoads(health, metadata.nodes().keySet());
     metadata.placements().forEach(placement -> countPlacement(placement, 1));
   }
 
@@ -418,7 +420,7 @@ public final class Rebalancer {
   }
 
   private boolean tryMoveOneTo(int receiverId, double mean) {
-    record Candidate(Placement placement, int sourceId, long rank) {}
+    record Candidate(Placement placement, int sourceId, double gain, long rank) {}
     Candidate best = null;
     ClusterMetadata metadata = editor.getResult();
     for (Placement placement : metadata.listPartitionPlacements()) {
@@ -434,12 +436,13 @@ public final class Rebalancer {
             (sourceCount > Math.ceil(mean) ? 0 : 1L << 40)
                 + ((long) countNewPeers(target, sourceId, receiverId) << 32)
                 - sourceCount;
-        if ((best == null || rank < best.rank())
+        double gain = diskLoads.computeGain(placement.groupId(), sourceId, receiverId);
+        if ((best == null || gain > best.gain() || (gain >= best.gain() && rank < best.rank()))
             && readyIds.get(sourceId)
             && partitionZoneRule.getCost(target, sourceId, receiverId)
                 <= partitionZoneRule.getCost(target, sourceId, sourceId)
             && isSettled(placement)) {
-          best = new Candidate(placement, sourceId, rank);
+          best = new Candidate(placement, sourceId, gain, rank);
         }
       }
     }
@@ -503,6 +506,7 @@ public final class Rebalancer {
     if (placement.groupId() == MessageTargets.CONTROLLER_GROUP) {
       return;
     }
+    diskLoads.countPlacement(placement, sign);
     boolean isActive = isMoveActive(placement);
     for (int memberId : placement.target().toIntArray()) {
       replicaCounts[memberId] += sign;

@@ -51,6 +51,7 @@ public final class Cleaner {
   private final SpaceForecast forecast;
   private final Eraser eraser;
   private final StoreCompactor compactor;
+  private final ReplicaSizeReporter sizeReporter;
   private @Nullable ErasureRequest erasureRequest;
 
   /** Space below this position may be free. Runs repeat until recovery no longer needs it. */
@@ -137,6 +138,7 @@ public final class Cleaner {
             LOOKAHEAD_INTERVAL_COUNT * intervalNanos,
             context.loop().getNanos());
     compactor = new StoreCompactor(context);
+    sizeReporter = new ReplicaSizeReporter(context);
     eraser =
         new Eraser(
             context,
@@ -228,6 +230,7 @@ public final class Cleaner {
   private void runIfDue() {
     forecast.sampleIfDue(context.loop().getNanos());
     eraser.startAttemptIfDue();
+    sizeReporter.reportIfDue();
     SharedLog log = context.log();
     // Removed and replaced replicas, aborted transactions and padding are garbage without a trim.
     // But only a whole log can rebuild a damaged store, so it stays whole down to the reserve,
