@@ -99,7 +99,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | [Full disks and the limit on open files](decisions/full-disks.md) | Current |
 | [Disk use during a rebuild](decisions/rebuild-disk-use.md) | Current |
 | [One ledger for the store's disk space](decisions/space-ledger.md) | Current |
-| [Reserving a snapshot's space: tried and reverted](decisions/import-space.md) | Current, as the record of a reverted attempt |
+| [A snapshot's space](decisions/import-space.md) | Current. Its first sections are a reverted attempt. |
 | [A backup is a logical snapshot that its command drives](decisions/online-backups.md) | Current |
 | [A running backup has a claim, and no lock](decisions/backup-claims.md) | Current |
 | [Archived records keep their index entries](decisions/tiering.md) | Current, with the next three |

@@ -1,4 +1,4 @@
-# Reserving a snapshot's space: tried and reverted
+# A snapshot's space
 
 ## Problem
 
@@ -27,4 +27,18 @@ With the [counts of live bytes](cleaner-counts.md) and earlier checkpoints it pa
 
 With [bursts](cleaner-bursts.md), on 18 cores at a load of 50 to 90, the case passed four times of five. The rebuilds took 24 to 42 s. In the fifth run all 48 snapshots were installed after 60 s, but the disk was still inside its reserve.
 So the cause is probably the cleaner's speed and no deadlock: with 15% of slack it copies the outdated replicas about three times, on threads of low priority. A full disk's cleaner now has the priority of commits.
-The case then passed six times of six, in 27 to 47 s, at the same load. Those ranges overlap, and an import can still enter the reserve, so **the case stays open.**
+The case then passed six times of six, in 27 to 47 s, at the same load. Those ranges overlap, and an import can still enter the reserve, so the case stayed open.
+
+## Taking turns
+
+An import that no quorum needs now stops a quarter of the reserve's size above the reserve, and raises the cleaner's pressure to its maximum while it waits. The figures are from `LogCleanerTest`, whose returning node has 65% of its quota in 12 or 48 old replicas.
+
+| Step | Result |
+|---|---|
+| None | Both sizes enter the reserve. |
+| Wait above the reserve | 12 replicas entered it after 42 s, and 48 took 90 s with 15 abandoned imports. Eight unfinished imports held all the slack, so the cleaner copied 8 MB to free 0.6 MB, and its copies were behind their pins. |
+| And only the oldest import writes while space is short. The others pin nothing until their first part. | No snapshot was installed in 169 s: the waiting imports' parts held the whole memory budget. |
+| And a waiting import holds one part, and the next in turn asks for its refused chunks at once | Steady progress, but a step of the cleaner still entered the reserve. Its batches were up to 192 KiB beside a margin of 512 KiB. |
+| The same with batches of up to 48 KiB | Neither enters the reserve. They take 47 and 33 s, with one abandoned import. |
+
+So the cleaner's own copies can still touch the reserve briefly if single batches are large beside it. The first attempt above failed because the next import started anyway. Now an import with an old replica never does: after 10 s without progress it discards that replica, as before. One without enters the reserve only after two runs of the cleaner have freed all that they could, so a disk that really is that full still gets its replicas.

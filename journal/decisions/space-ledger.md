@@ -23,10 +23,26 @@ Under the ledger, a write without space [waits](../bugs/storage/other-program-fi
 | Let reservations refuse commits | Rejected: a split is optional, and commits are not. The split loses its reservation instead. |
 | Charge the cleaner's copies in the ledger | Rejected: they go to the log, where the quota applies too. A step checks the log's free space before each frame. |
 
+## Making it unavoidable
+
+At first a job had to remember to ask. Now `KeyValueStore.write` takes a `SpaceCharge`, which gets the batch's size after the writer has filled it and before the store applies it. An account can refuse it then, and the store stays unchanged. `DiskChargeTest` forbids the form without a charge, and lists the classes that are exempt.
+
+| Option | Outcome |
+|---|---|
+| Reserve a whole page of 1 MiB before each write | Not built. A small disk would refuse a last page of a few bytes for good. |
+| A store that blocks each write until it fits | Not built. One worker runs all writes, including those that free space. |
+| A view of the store that carries the charge | Not built. Helpers would stay unchanged, but no static test could tell a view from the raw store. |
+| Charge the exact batch, and reserve in advance only what cannot be repeated | Chosen. An import reserves, because its records are in the log before its index is written. |
+
+The cleaner's step, a repair and a compaction now hold their bytes, so two of them no longer count on the same space. The cost is one addition for each stored entry. It was not measured on the main job.
+
+The simulator's store now takes disk space in every seed, and `DiskLedgerTest` runs a split, a snapshot and an index with a reserve of 512 KiB. With the ledger's checks removed, all three fail. The test of the index found two bugs of the cleaner. It planned by a free space that was up to a second old, and the log then ran out of space, so the log now also reads the ledger's figure. And its list of moves had no limit: for 1,500 empty records of streams with names of 200 bytes, it exceeded the disk by 120 KB. The list now takes at most half of the free space. A disk on which even one step's list does not fit frees only segments without live records.
+
+[Imports](import-space.md#taking-turns) and [moves](../bugs/membership/added-node-frees-little-space.md) were solved separately.
+
 ## Not solved
 
-- Moves still ignore bytes (KN41). The controller knows only whether a node is nearly full. A rule that moves replicas off such a node was considered and not built: the balancing of counts would move them back, and among nodes that are almost as full it would fill one after another. It needs the sizes of replicas in the nodes' reports.
-- An import can still use half of the reserve (KN39). `storage/snapshot_fills_disk.py` passed in its one run, as it often did before, so it stays open.
-- The ledger is voluntary. No test fails if a new job does not ask.
 - RocksDB's own compactions do not ask. They have the space that the ledger keeps, unless another program takes it.
-- The simulator's store takes no disk space, so only the fault cases run the compactions.
+- A checkpoint is charged, but never refused. Writes that replace entries are not charged, although the old entries take space until a compaction.
+- Appends to the log are listed by `DiskChargeTest`, but each has its own rule, because the log's quota applies too.
+- The simulated store frees its garbage at once when it compacts, and has no memory tables.

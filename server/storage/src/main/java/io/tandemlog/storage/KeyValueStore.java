@@ -11,7 +11,24 @@ import java.util.function.Consumer;
  * prefix of the writes, which includes all those that were flushed.
  */
 public interface KeyValueStore extends KeyValueReader {
-  /** Applies the changes that {@code writer} makes as one atomic write. */
+  /**
+   * Applies the changes that {@code writer} makes as one atomic write, after charging their size.
+   *
+   * @throws SpaceRefusedException if {@code charge} refuses them
+   */
+  default void write(SpaceCharge charge, Consumer<Batch> writer) {
+    write(
+        batch -> {
+          MeteredBatch metered = new MeteredBatch(batch);
+          writer.accept(metered);
+          charge.chargeBytes(metered.getAddedBytes());
+        });
+  }
+
+  /**
+   * The write without a charge, which only a store and a test may call. It changes nothing if
+   * {@code writer} throws.
+   */
   void write(Consumer<Batch> writer);
 
   void flush();

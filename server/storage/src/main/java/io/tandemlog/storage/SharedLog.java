@@ -150,7 +150,8 @@ public interface SharedLog {
 
   /**
    * Returns 0 while the free space above the reserve is at least the reserve's size and an eighth
-   * of the log's. From there the value rises to 1, at which the disk {@link #isNearlyFull}.
+   * of the log's. From there the value rises to 1, at which the disk {@link #isNearlyFull}. It is
+   * also 1 while the ledger {@link SpaceLedger#hasWaitingJob}.
    */
   default double getSpacePressure() {
     return predictSpacePressure(0);
@@ -161,6 +162,12 @@ public interface SharedLog {
 
   /** Returns whether free disk space is below the reserve, so that new payloads must be refused. */
   boolean isNearlyFull();
+
+  /**
+   * Returns whether {@code byteCount} more bytes leave the reserve free, and a quarter of its size
+   * above it for commits and for the cleaner's copies.
+   */
+  boolean hasSpareSpace(long byteCount);
 
   /** Returns the free space above the reserve, or 0. */
   long getHeadroomBytes();

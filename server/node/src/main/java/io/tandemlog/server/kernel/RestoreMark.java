@@ -2,6 +2,7 @@ package io.tandemlog.server.kernel;
 
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -33,6 +34,7 @@ public enum RestoreMark {
 
   public static void setMarks(KeyValueStore store, Set<RestoreMark> marks) {
     store.write(
+        Exemption.FIXED_SIZE,
         batch -> {
           for (RestoreMark mark : marks) {
             batch.put(mark.getKey(), new byte[] {1});
@@ -47,7 +49,7 @@ public enum RestoreMark {
 
   public void clear(KeyValueStore store) {
     if (isSet(store)) {
-      store.write(batch -> batch.delete(getKey()));
+      store.write(Exemption.FIXED_SIZE, batch -> batch.delete(getKey()));
       StoreKeys.flushNodeValues(store);
     }
   }

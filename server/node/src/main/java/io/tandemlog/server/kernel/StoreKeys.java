@@ -1,6 +1,7 @@
 package io.tandemlog.server.kernel;
 
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -65,7 +66,7 @@ public final class StoreKeys {
     byte[] startKey = getTableStart(NODE_GROUP, tableId);
     byte[] endKey = getTableStart(NODE_GROUP, tableId + 1);
     if (store.containsAny(startKey, endKey)) {
-      store.write(batch -> batch.deleteRange(startKey, endKey));
+      store.write(Exemption.REPLACEMENT, batch -> batch.deleteRange(startKey, endKey));
     }
   }
 

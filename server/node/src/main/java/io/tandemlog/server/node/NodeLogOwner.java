@@ -40,6 +40,11 @@ record NodeLogOwner(ReplicationNode replication, ReplicationHost host, CountingS
   }
 
   @Override
+  public void onGarbageExhausted() {
+    replication.onGarbageExhausted();
+  }
+
+  @Override
   public long getTableCopyCount() {
     return replication.getStore().getFinishedMirrorCount();
   }

@@ -5,6 +5,7 @@ import io.tandemlog.server.replication.store.CheckpointSchedule;
 import io.tandemlog.server.replication.store.CheckpointSchedule.Round;
 import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -164,7 +165,9 @@ final class CheckpointRounds {
     HostServices.runMaintenance(
         control.loop,
         () -> {
-          control.store.write(batch -> ReplicationTables.putReplayPosition(batch, replayPosition));
+          control.store.write(
+              Exemption.FIXED_SIZE,
+              batch -> ReplicationTables.putReplayPosition(batch, replayPosition));
           control.store.flush();
         },
         () -> {

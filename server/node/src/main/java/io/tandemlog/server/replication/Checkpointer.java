@@ -16,6 +16,7 @@ import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.server.replication.store.StagedTables;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceLedger.Job;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -292,7 +293,7 @@ final class Checkpointer {
           }
         };
     try {
-      store.write(writer);
+      store.write(log.getSpaceLedger().getAccount(Job.LOG_RELEASE), writer);
       return Optional.empty();
     } catch (RuntimeException e) {
       if (machineCheckpoint == null) {

@@ -7,9 +7,9 @@ import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.server.replication.state.SnapshotHeader;
 import io.tandemlog.server.replication.store.MirroringStore;
 import io.tandemlog.server.replication.store.TableMirror;
+import io.tandemlog.storage.SpaceCharge;
 import io.tandemlog.storage.SpaceLedger;
 import io.tandemlog.storage.SpaceLedger.Job;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,34 +110,36 @@ final class ChildBuilder {
 
   /** A sealed parent serves nothing until it has its children, so they may use the reserve. */
   private void copyPages(byte[] startKey) {
-    SpaceLedger.Reservation reservation = parent.splitSpace.getReservation();
     boolean isSealed = parent.replica.getSplitPoint() != null;
+    SpaceLedger.Reservation reservation = isSealed ? null : parent.splitSpace.getReservation();
     if (isCancelled()) {
       return;
     } else if (!isSealed && !isSpaceConfirmed) {
       cancel();
       return;
-    } else if (isSealed && !host.admitPage(Job.REPLICA_CREATION, () -> copyPages(startKey))) {
-      return;
     }
-    host.loop.runInStoreOrder(
+    host.writePage(
         () -> copyPage(startKey, reservation),
-        nextKey ->
-            nextKey.ifPresentOrElse(
-                this::copyPages,
-                () -> host.checkpointer.checkpointGroup(parent.group, this::flushCopy)));
+        nextKey -> {
+          if (nextKey != null) {
+            copyPages(nextKey);
+          } else {
+            host.checkpointer.checkpointGroup(parent.group, this::flushCopy);
+          }
+        },
+        () -> copyPages(startKey));
   }
 
   /** Runs on the store worker. */
-  private Optional<byte[]> copyPage(
+  private byte @Nullable [] copyPage(
       byte[] startKey, SpaceLedger.@Nullable Reservation reservation) {
-    byte[] nextKey = mirror.copyPage(store, startKey);
     if (reservation == null) {
-      host.log.getSpaceLedger().sampleSpace();
-    } else if (nextKey != null) {
-      isSpaceConfirmed = reservation.confirmBytes(store.estimateBytes(startKey, nextKey));
+      SpaceCharge charge = host.log.getSpaceLedger().getAccount(Job.REPLICA_CREATION);
+      return mirror.copyPage(store, charge, startKey);
     }
-    return Optional.ofNullable(nextKey);
+    byte[] nextKey = mirror.copyPage(store, reservation, startKey);
+    isSpaceConfirmed = reservation.confirmBytes();
+    return nextKey;
   }
 
   /**

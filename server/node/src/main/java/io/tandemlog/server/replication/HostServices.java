@@ -24,11 +24,14 @@ import io.tandemlog.server.replication.transfer.TransferReader;
 import io.tandemlog.server.replication.wire.RaftEnvelope;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
-import io.tandemlog.storage.SpaceLedger;
+import io.tandemlog.storage.SpaceRefusedException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one loop share. */
 final class HostServices {
@@ -145,15 +148,29 @@ final class HostServices {
     RaftEnvelope.send(messenger, nodeId, groupId, message);
   }
 
-  /** Returns whether {@code job} may write a page, and otherwise runs {@code retry} later. */
-  boolean admitPage(SpaceLedger.Job job, Runnable retry) {
-    SpaceLedger ledger = log.getSpaceLedger();
-    boolean isAdmitted = ledger.admitPage(job);
-    if (!isAdmitted) {
-      counters.increment("replication.waited_for_store_space");
-      loop.schedule(SPACE_POLL_NANOS, () -> runMaintenance(loop, ledger::sampleSpace, retry));
-    }
-    return isAdmitted;
+  /**
+   * Runs {@code writer} on the store worker, and passes its next start key or null to {@code
+   * onWritten}. If the ledger refuses the page, it runs {@code retry} later instead.
+   */
+  void writePage(
+      Supplier<byte @Nullable []> writer, Consumer<byte @Nullable []> onWritten, Runnable retry) {
+    loop.<Runnable>runInStoreOrder(
+        () -> {
+          try {
+            byte[] nextKey = writer.get();
+            return () -> onWritten.accept(nextKey);
+          } catch (SpaceRefusedException _) {
+            return () -> retryWhenSampled(retry);
+          }
+        },
+        Runnable::run);
+  }
+
+  /** Runs {@code retry} of a job that lacks space after a pause, and a new sample of the disk. */
+  void retryWhenSampled(Runnable retry) {
+    counters.increment("replication.waited_for_store_space");
+    loop.schedule(
+        SPACE_POLL_NANOS, () -> runMaintenance(loop, log.getSpaceLedger()::sampleSpace, retry));
   }
 
   /** Runs {@code work} on the store worker, then {@code completion} on the loop. */

@@ -16,6 +16,7 @@ import io.tandemlog.server.replication.store.ReplicationTables;
 import io.tandemlog.server.replication.store.StoreSalvage;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,6 +135,7 @@ final class LostReplicas {
       GroupState state = replay.state;
       GroupCheckpoint checkpoint = replay.finishReplay();
       store.write(
+          Exemption.RECOVERY,
           batch -> {
             ReplicationTables.putCheckpoint(batch, state.groupId, checkpoint);
             ReplicationTables.putLossMark(batch, state.groupId, ReplicationTables.NEEDS_PROOF);
@@ -156,7 +158,9 @@ final class LostReplicas {
       highestLossPosition = Math.max(highestLossPosition, lossPosition);
       ScanStart start = ScanStart.findCurrent(log, state);
       state.scanStart = start;
-      store.write(batch -> ReplicationTables.putScanStart(batch, groupId, start, lossPosition));
+      store.write(
+          Exemption.RECOVERY,
+          batch -> ReplicationTables.putScanStart(batch, groupId, start, lossPosition));
     }
     if (!markedGroupIds.isEmpty()) {
       store.flush();
@@ -224,7 +228,9 @@ final class LostReplicas {
       unrestoredIds.remove(groupId);
       HostServices.runMaintenance(
           host.loop,
-          () -> host.store.write(batch -> ReplicationTables.deleteLossMark(batch, groupId)),
+          () ->
+              host.store.write(
+                  Exemption.FIXED_SIZE, batch -> ReplicationTables.deleteLossMark(batch, groupId)),
           unpin);
     } else {
       boolean needsPin = host.log.getSpacePressure() == 0 || !hasRemoteLeader(host, group);

@@ -19,9 +19,9 @@ import io.tandemlog.server.replication.store.TableMirror;
 import io.tandemlog.server.replication.wire.SnapshotChunk;
 import io.tandemlog.server.replication.wire.SnapshotReply;
 import io.tandemlog.storage.SharedLog;
-import io.tandemlog.storage.SpaceLedger;
+import io.tandemlog.storage.SpaceCharge;
+import io.tandemlog.storage.SpaceLedger.Job;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -304,15 +304,12 @@ final class ReplicaGroup {
       state.importPosition = GroupState.NO_IMPORT;
       unpin.run();
       loadStateMachine(target);
-    } else if (host.admitPage(
-        SpaceLedger.Job.SNAPSHOT_INSTALLATION, () -> installTables(target, startKey, unpin))) {
-      host.loop.runInStoreOrder(
-          () -> {
-            byte[] nextKey = StagedTables.installPage(host.store, state.groupId, startKey);
-            host.log.getSpaceLedger().sampleSpace();
-            return Optional.ofNullable(nextKey);
-          },
-          nextKey -> installTables(target, nextKey.orElse(null), unpin));
+    } else {
+      SpaceCharge charge = host.log.getSpaceLedger().getAccount(Job.SNAPSHOT_INSTALLATION);
+      host.writePage(
+          () -> StagedTables.installPage(host.store, charge, state.groupId, startKey),
+          nextKey -> installTables(target, nextKey, unpin),
+          () -> installTables(target, startKey, unpin));
     }
   }
 

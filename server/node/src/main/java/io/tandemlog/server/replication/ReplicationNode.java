@@ -31,9 +31,11 @@ import io.tandemlog.storage.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -67,6 +69,12 @@ public final class ReplicationNode {
   private final LogRange replayedRange;
   private boolean hasReplayedDamage;
   private final MirroringStore store;
+
+  /** The order of the imports that take turns; see {@link ImportSpace}. */
+  final NavigableSet<Long> importTickets = new ConcurrentSkipListSet<>();
+
+  final AtomicLong lastImportTicket = new AtomicLong();
+  private final AtomicLong exhaustedRunCount = new AtomicLong();
 
   /** The end of the log when the cleaner last had nothing more to free. */
   private volatile long cleanedPosition = Long.MAX_VALUE;
@@ -293,6 +301,15 @@ public final class ReplicationNode {
   /** Lets commands use another part of the disk reserve. Thread-safe. */
   public void onLogCleaned() {
     cleanedPosition = log.getEndPosition();
+  }
+
+  /** Counts a run of the cleaner that has freed all that it can. Thread-safe. */
+  public void onGarbageExhausted() {
+    exhaustedRunCount.incrementAndGet();
+  }
+
+  long getExhaustedRunCount() {
+    return exhaustedRunCount.get();
   }
 
   /**

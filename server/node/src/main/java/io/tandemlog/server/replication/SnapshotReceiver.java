@@ -39,14 +39,16 @@ final class SnapshotReceiver {
   /** An incomplete part holds its memory for this long without a new chunk. */
   private static final int INCOMPLETE_PART_TICK_COUNT = 60;
 
+  /** A record takes at least this multiple of its index entry in the log. */
+  private static final int LOG_BYTES_PER_INDEX_BYTE = 2;
+
   private final HostServices host;
   private final ReplicaGroup group;
   private final GroupMember member;
   private final int groupId;
   private final int leaderId;
   private final StateMachine.SnapshotImporter importer;
-  private final long startPosition;
-  private final Runnable unpin;
+  private final ImportSpace space;
 
   /** If the old replica's log changes, a leader sends it entries instead of this snapshot. */
   private final EntryId oldLastEntry;
@@ -66,9 +68,12 @@ final class SnapshotReceiver {
   private SnapshotChunk latestChunk;
   private int receivedCount;
   private int stalledTickCount;
-  private boolean hasUsedSpace;
-  private boolean lacksStoreSpace;
-  private boolean isPollingSpace;
+
+  /** The end of the log before the first part. An import that waits for its turn pins nothing. */
+  private long startPosition;
+
+  private @Nullable Runnable unpin;
+  private boolean hasRefusedChunk;
   private boolean isBusy;
   private boolean isDurable;
   private boolean isClosed;
@@ -76,7 +81,7 @@ final class SnapshotReceiver {
   private record Part(
       ByteBuf encoded, int byteCount, int lastSequence, boolean isLast, boolean needsRestore) {}
 
-  private record LoggedPart(Part part, long dataPosition) {}
+  private record LoggedPart(Part part, long dataPosition, SpaceLedger.Reservation reservation) {}
 
   SnapshotReceiver(HostServices host, GroupMember member, int leaderId, SnapshotChunk firstChunk) {
     this.host = host;
@@ -87,9 +92,8 @@ final class SnapshotReceiver {
     this.latestChunk = firstChunk;
     this.budget = host.node.importBudget.createChild(0);
     this.importer = host.factories.apply(groupId).openImporter(groupId);
-    this.startPosition = host.log.getEndPosition();
-    this.unpin = host.importPins.pinPosition(startPosition);
     this.oldLastEntry = group.state.raftLog.getLastEntry();
+    this.space = new ImportSpace(host, oldLastEntry.index() > 0, this::advanceImport);
     host.loop.schedule(TICK_NANOS, this::onTick);
   }
 
@@ -113,6 +117,7 @@ final class SnapshotReceiver {
     }
     if (!canAcceptChunk()) {
       host.counters.increment("replication.snapshot_part_refused");
+      hasRefusedChunk = true;
       sendProgress();
       return;
     }
@@ -156,30 +161,18 @@ final class SnapshotReceiver {
       }
     } else if (!parts.isEmpty() && parts.getFirst().needsRestore) {
       restoreRecords(parts.getFirst().encoded);
-    } else if (!parts.isEmpty() && group.writer.hasDiskSpace() && admitParts()) {
+    } else if (!parts.isEmpty() && group.writer.hasDiskSpace()) {
       importParts();
     }
   }
 
   void close() {
     isClosed = true;
-    unpin.run();
-    budget.releaseBytes(budget.getUsedBytes());
-  }
-
-  private boolean admitParts() {
-    if (isPollingSpace) {
-      return false;
+    if (unpin != null) {
+      unpin.run();
     }
-    lacksStoreSpace =
-        !host.admitPage(
-            SpaceLedger.Job.REPLICA_CREATION,
-            () -> {
-              isPollingSpace = false;
-              advanceImport();
-            });
-    isPollingSpace = lacksStoreSpace;
-    return !lacksStoreSpace;
+    space.close();
+    budget.releaseBytes(budget.getUsedBytes());
   }
 
   private boolean isObsolete() {
@@ -215,8 +208,13 @@ final class SnapshotReceiver {
   private void importParts() {
     List<LoggedPart> logged = new ArrayList<>();
     for (Part part : parts) {
-      if (part.needsRestore) {
+      SpaceLedger.Reservation reservation = part.needsRestore ? null : tryReserve(part);
+      if (reservation == null) {
         break;
+      }
+      if (unpin == null) {
+        startPosition = host.log.getEndPosition();
+        unpin = host.importPins.pinPosition(startPosition);
       }
       ByteBuf data = SnapshotPart.sliceLogData(part.encoded);
       ByteBuf header = host.headerBuffer.clear();
@@ -227,10 +225,10 @@ final class SnapshotReceiver {
       RaftCodec.writeFields(header, type, groupId);
       long position = data.isReadable() ? group.writer.append(header, data) : 0;
       if (position == SharedLog.BUFFER_FULL) {
+        reservation.close();
         break;
       }
-      hasUsedSpace = true;
-      logged.add(new LoggedPart(part, position + header.readableBytes()));
+      logged.add(new LoggedPart(part, position + header.readableBytes(), reservation));
     }
     if (!logged.isEmpty()) {
       isBusy = true;
@@ -239,15 +237,25 @@ final class SnapshotReceiver {
           host.loop,
           () -> {
             logged.forEach(this::writePart);
+            logged.forEach(each -> each.reservation.close());
             host.log.getSpaceLedger().sampleSpace();
           },
           () -> onPartsWritten(logged));
     }
   }
 
+  private SpaceLedger.@Nullable Reservation tryReserve(Part part) {
+    int logBytes = SnapshotPart.sliceLogData(part.encoded).readableBytes();
+    return space.tryReserve(
+        logBytes,
+        part.byteCount - logBytes + logBytes / LOG_BYTES_PER_INDEX_BYTE,
+        latestChunk.isNeededForQuorum());
+  }
+
   private void writePart(LoggedPart logged) {
     ByteBuf data = SnapshotPart.sliceLogData(logged.part.encoded);
     host.store.write(
+        logged.reservation,
         batch -> {
           KeyValueStore.Batch staged = StagedTables.redirectBatch(batch);
           SnapshotPart.storeValues(logged.part.encoded, staged);
@@ -275,7 +283,9 @@ final class SnapshotReceiver {
     }
     isBusy = false;
     logged.forEach(_ -> budget.releaseBytes(parts.removeFirst().byteCount));
-    sendProgress();
+    boolean requestsResend = hasRefusedChunk && canAcceptChunk();
+    hasRefusedChunk &= !requestsResend;
+    sendProgress(requestsResend ? receivedCount : SnapshotReply.NO_SEQUENCE);
     advanceImport();
   }
 
@@ -327,6 +337,7 @@ final class SnapshotReceiver {
     if (isClosed) {
       return;
     }
+    space.onTick();
     if (parts.isEmpty()
         && !fragments.isEmpty()
         && ++incompletePartTickCount >= INCOMPLETE_PART_TICK_COUNT) {
@@ -340,7 +351,9 @@ final class SnapshotReceiver {
     boolean mayDiscardReplica =
         oldLastEntry.index() > 0 && !hasLostSender && !latestChunk.isNeededForQuorum();
     boolean isWaitingForSpace =
-        (hasUsedSpace || mayDiscardReplica) && (host.log.isReserveLow() || lacksStoreSpace);
+        ((unpin != null || mayDiscardReplica)
+                && (host.log.isReserveLow() || space.lacksStoreSpace()))
+            || (mayDiscardReplica && space.isWaitingForCleaner());
     stalledTickCount = !isBusy && (hasLostSender || isWaitingForSpace) ? stalledTickCount + 1 : 0;
     if (stalledTickCount < ABANDON_TICK_COUNT && !isObsolete()) {
       host.loop.schedule(TICK_NANOS, this::onTick);
@@ -353,9 +366,15 @@ final class SnapshotReceiver {
     }
   }
 
-  /** A started part is always completed. */
+  /**
+   * A started part is always completed. Imports that wait must not starve the one with the turn.
+   */
   private boolean canAcceptChunk() {
-    return !fragments.isEmpty() || budget.getFreeBytes() > 0;
+    if (!fragments.isEmpty() || (parts.isEmpty() && space.hasTurn())) {
+      return true;
+    }
+    return budget.getFreeBytes() > 0
+        && (parts.isEmpty() || latestChunk.isNeededForQuorum() || !space.isWaitingForTurn());
   }
 
   private void sendProgress() {

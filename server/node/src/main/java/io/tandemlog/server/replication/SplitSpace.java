@@ -35,16 +35,21 @@ final class SplitSpace {
     isEstimating = true;
     int groupId = parent.group.state.groupId;
     host.loop.runInStoreOrder(
-        () ->
-            host.store.estimateBytes(
-                StoreKeys.getTableStart(groupId, StoreKeys.FIRST_STATE_MACHINE_TABLE),
-                StoreKeys.getTableStart(groupId + 1, 0)),
+        () -> {
+          host.log.getSpaceLedger().sampleSpace();
+          return host.store.estimateBytes(
+              StoreKeys.getTableStart(groupId, StoreKeys.FIRST_STATE_MACHINE_TABLE),
+              StoreKeys.getTableStart(groupId + 1, 0));
+        },
         tableBytes -> {
           isEstimating = false;
           if (parent.isClosed()) {
             return;
           }
-          reservation = host.log.getSpaceLedger().tryReserve(COPY_COUNT * tableBytes);
+          reservation =
+              host.log
+                  .getSpaceLedger()
+                  .tryReserve(SpaceLedger.Job.SPLIT_PREPARATION, COPY_COUNT * tableBytes);
           if (reservation == null) {
             host.counters.increment("split.waited_for_disk_space");
           } else {

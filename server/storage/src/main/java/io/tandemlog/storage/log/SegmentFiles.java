@@ -56,6 +56,7 @@ final class SegmentFiles {
   /** The size of the pooled files and the reserve files. */
   private volatile long deletableBytes;
 
+  private volatile long reserveFileBytes;
   private volatile boolean isStopping;
   private volatile boolean isClosed;
   private @Nullable UncheckedIOException changeFailure;
@@ -104,7 +105,9 @@ final class SegmentFiles {
 
   /** Returns the space for new segments if the store keeps only the size of one. */
   long getWritableBytes() {
-    return writableBytes;
+    // A job of the store can take much of it between two refreshes.
+    long diskBytes = ledger.getFreeBytes() - reserveFileBytes - manifest.segmentBytes();
+    return Math.clamp(diskBytes, 0, writableBytes);
   }
 
   SpaceLedger getSpaceLedger() {
@@ -242,7 +245,8 @@ final class SegmentFiles {
       reserveFiles.refill();
     }
     long pooledBytes = (long) pool.size() * manifest.segmentBytes();
-    deletableBytes = pooledBytes + reserveFiles.getAllocatedBytes();
+    reserveFileBytes = reserveFiles.getAllocatedBytes();
+    deletableBytes = pooledBytes + reserveFileBytes;
     ledger.sampleFreeSpace();
     long quotaBytes = Math.max(0, settings.maxLogBytes() - getAllocatedBytes());
     unallocatedBytes = Math.min(quotaBytes, getAvailableBytes() + pooledBytes);

@@ -503,6 +503,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
 
   @Override
   public double predictSpacePressure(long byteCount) {
+    if (getSpaceLedger().hasWaitingJob()) {
+      return 1;
+    }
     long targetBytes = Math.max(settings.reserveBytes(), files.getAllocatedBytes() / 8);
     return Math.max(
         0, 1 - (double) Math.max(0, getHeadroomBytes() - byteCount) / Math.max(1, targetBytes));
@@ -511,6 +514,13 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
   @Override
   public boolean isNearlyFull() {
     return files.getUnallocatedBytes() < settings.reserveBytes();
+  }
+
+  @Override
+  public boolean hasSpareSpace(long byteCount) {
+    long unallocatedEndBytes =
+        Math.max(0, getEndPosition() + byteCount - files.getManifest().getAllocatedEnd());
+    return getHeadroomBytes() - unallocatedEndBytes >= settings.reserveBytes() / 4;
   }
 
   @Override

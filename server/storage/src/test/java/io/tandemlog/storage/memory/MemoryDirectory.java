@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class MemoryDirectory implements BlockDirectory {
   private final TreeMap<String, MemoryFile> durableFiles = new TreeMap<>();
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private long capacityBytes = 1L << 40;
+  private LongSupplier otherBytes = () -> 0;
   private long operationsUntilFailure = Long.MAX_VALUE;
   private long readBytes;
   private long readCount;
@@ -153,6 +155,11 @@ public final class MemoryDirectory implements BlockDirectory {
     capacityBytes = bytes;
   }
 
+  /** Sets the source of the space that other files of the disk take. */
+  public synchronized void setOtherBytes(LongSupplier source) {
+    otherBytes = source;
+  }
+
   /** Makes the next sync of a file fail, and drop the file's unsynced writes as Linux may. */
   public synchronized void failNextSync() {
     failsNextSync = true;
@@ -236,12 +243,17 @@ public final class MemoryDirectory implements BlockDirectory {
   }
 
   @Override
-  public synchronized long getFreeBytes() {
-    long freeBytes = capacityBytes;
+  public long getFreeBytes() {
+    return Math.max(0, getRemainingBytes());
+  }
+
+  /** Returns the free space, which is negative if other files have outgrown the disk. */
+  synchronized long getRemainingBytes() {
+    long freeBytes = capacityBytes - otherBytes.getAsLong();
     for (MemoryFile file : files.values()) {
       freeBytes -= file.getSize();
     }
-    return Math.max(0, freeBytes);
+    return freeBytes;
   }
 
   private MemoryFile getFile(String name) {

@@ -35,6 +35,7 @@ public final class MemoryStorage implements NodeStorage {
   private boolean isLogCreated;
   private boolean isLogUnusable;
   private boolean hasInjectedLoss;
+  private boolean isStoreOnDisk;
   private long capacityBytes = 1L << 40;
   private long operationDelayNanos;
 
@@ -249,9 +250,43 @@ public final class MemoryStorage implements NodeStorage {
     }
   }
 
+  /** Makes the store take space on this disk. It must precede the first {@link #getLog}. */
+  public void putStoreOnDisk() {
+    isStoreOnDisk = true;
+  }
+
+  public boolean isStoreOnDisk() {
+    return isStoreOnDisk;
+  }
+
+  /** Returns the space that is free, or that the log's reserve files take. It can be negative. */
+  public long getFreeBytes() {
+    return directory.getRemainingBytes()
+        + directory.listFiles().subMap("reserve-", "reserve.").values().stream()
+            .mapToLong(Long::longValue)
+            .sum();
+  }
+
+  /** Measures the disk and the store, as a real log's maintenance thread does each second. */
+  public void sampleSpace() {
+    if (log != null) {
+      log.getSpaceLedger().sampleSpace();
+      log.refreshFreeSpace();
+    }
+  }
+
+  private long getStoreBytes() {
+    return isStoreOnDisk ? store.getFileBytes() : 0;
+  }
+
+  /** Takes all free space but {@code freeBytes}, as another program on the disk can. */
+  public void limitFreeBytes(long freeBytes) {
+    setCapacityBytes(capacityBytes - directory.getFreeBytes() + freeBytes);
+  }
+
   /** Takes all free space, as another program on the disk can. */
   public void fillDisk() {
-    setCapacityBytes(capacityBytes - directory.getFreeBytes());
+    limitFreeBytes(0);
   }
 
   /** Makes the next fsync throw {@link java.io.UncheckedIOException}. */
@@ -266,10 +301,12 @@ public final class MemoryStorage implements NodeStorage {
       isLogCreated = true;
     }
     if (log == null) {
+      directory.setOtherBytes(this::getStoreBytes);
       ReserveFiles.releaseForStart(directory, settings);
       ByteBuffer ringMemory = directory.allocateBuffer(settings.ringBytes());
       try {
         log = new SegmentedLog(directory, settings, ringMemory, () -> syncRequestListener.run());
+        log.getSpaceLedger().setCompactionSampler(this::getStoreBytes);
         isLogUnusable = false;
       } catch (CorruptionException e) {
         isLogUnusable = true;

@@ -40,6 +40,10 @@ public final class MemoryStore implements KeyValueStore {
   private final List<Damage> damages = new CopyOnWriteArrayList<>();
   private Map<byte[], byte[]> backup = Map.of();
   private long operationCount;
+  private long liveBytes;
+
+  /** What deleted and overwritten entries take until the next compaction. */
+  private long garbageBytes;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Damage(byte[] startKey, byte[] endKey, boolean isLatent) {}
@@ -67,6 +71,11 @@ public final class MemoryStore implements KeyValueStore {
     return operationCount;
   }
 
+  /** Returns the space that a store on disk would take. */
+  synchronized long getFileBytes() {
+    return liveBytes + garbageBytes;
+  }
+
   public boolean isDamaged() {
     return !damages.isEmpty();
   }
@@ -79,7 +88,7 @@ public final class MemoryStore implements KeyValueStore {
     damages.replaceAll(damage -> new Damage(damage.startKey, damage.endKey, false));
     MemoryStore target = new MemoryStore();
     target.backup = backup;
-    target.entries.putAll(backup);
+    backup.forEach(target::setValue);
     salvager.copyIntactParts(this, target);
     target.flush();
     return target;
@@ -91,6 +100,7 @@ public final class MemoryStore implements KeyValueStore {
     copy.entries = new TreeMap<>(entries);
     copy.damages.addAll(damages);
     copy.backup = backup;
+    copy.liveBytes = liveBytes;
     return copy;
   }
 
@@ -103,6 +113,10 @@ public final class MemoryStore implements KeyValueStore {
       batch.changes.forEach(Runnable::run);
       operationCount++;
       unflushedWrites.add(batch.undoLog);
+      // RocksDB compacts by itself after enough writes, and not after a deletion alone.
+      if (garbageBytes > liveBytes && batch.hasPut) {
+        garbageBytes = 0;
+      }
     }
   }
 
@@ -113,8 +127,9 @@ public final class MemoryStore implements KeyValueStore {
   }
 
   @Override
-  public Future<?> startCompaction() {
+  public synchronized Future<?> startCompaction() {
     flush();
+    garbageBytes = 0;
     return CompletableFuture.completedFuture(null);
   }
 
@@ -175,7 +190,11 @@ public final class MemoryStore implements KeyValueStore {
       entries = new TreeMap<>(entries);
       referenceCount = 0;
     }
-    return value == null ? entries.remove(key) : entries.put(key, value);
+    byte[] oldValue = value == null ? entries.remove(key) : entries.put(key, value);
+    long oldBytes = oldValue == null ? 0 : key.length + oldValue.length;
+    liveBytes += (value == null ? 0 : key.length + value.length) - oldBytes;
+    garbageBytes += oldBytes;
+    return oldValue;
   }
 
   private byte @Nullable [] readValue(NavigableMap<byte[], byte[]> source, byte[] key) {
@@ -207,9 +226,11 @@ public final class MemoryStore implements KeyValueStore {
   private final class PendingBatch implements Batch {
     final List<Runnable> changes = new ArrayList<>();
     final List<Undo> undoLog = new ArrayList<>();
+    boolean hasPut;
 
     @Override
     public void put(byte[] key, byte[] value) {
+      hasPut = true;
       addChange(key.clone(), value.clone());
     }
 

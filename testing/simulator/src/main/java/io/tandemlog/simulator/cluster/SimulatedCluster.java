@@ -70,6 +70,7 @@ public final class SimulatedCluster {
   private ClusterIdentity identity = ClusterIdentity.NONE;
   private int clientCount;
   private boolean hasArchive;
+  private boolean areStoresOnDisks;
 
   /** Creates the hosts, without starting anything. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -153,6 +154,12 @@ public final class SimulatedCluster {
     administrator.client().close();
   }
 
+  /** Makes the store of each present and future node take space on its disk. Precedes the start. */
+  public void putStoresOnDisks() {
+    areStoresOnDisks = true;
+    nodes.forEach(node -> node.getDisk().getStorage().putStoreOnDisk());
+  }
+
   /** Adds a host with an empty disk. Once started, its node joins the cluster. */
   public SimulatedNode addNode() {
     int index = nodes.size() + retiredNodes.size();
@@ -164,6 +171,9 @@ public final class SimulatedCluster {
         new SimulatedNode(
             scheduler, network.addHost(hostPrefix + "host" + index), settings, nodeSettings));
     nodes.getLast().setIntendedCluster(identity);
+    if (areStoresOnDisks) {
+      nodes.getLast().getDisk().getStorage().putStoreOnDisk();
+    }
     nodes.getLast().getHost().setArchive(hasArchive ? network.getArchive() : null);
     return nodes.getLast();
   }

@@ -67,6 +67,18 @@ public final class SimulatedDisk {
     writer = new Writer(process);
     storage.setSyncRequestListener(writer::requestCommit);
     process.setWorkersBlocked(isHung);
+    if (storage.isStoreOnDisk()) {
+      samplePeriodically(process);
+    }
+  }
+
+  private void samplePeriodically(SimulatedProcess process) {
+    process.schedule(
+        Scheduler.SECOND,
+        () -> {
+          storage.sampleSpace();
+          samplePeriodically(process);
+        });
   }
 
   private final class Writer {

@@ -85,6 +85,7 @@ public final class SeedRun {
       long poolBytes = 1L << random.nextInt(20, 23);
       cluster.getNodes().forEach(node -> node.setMemoryPoolBytes(poolBytes));
     }
+    cluster.putStoresOnDisks();
     administrator = new Administrator(cluster);
   }
 

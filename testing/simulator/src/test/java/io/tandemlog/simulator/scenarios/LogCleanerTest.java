@@ -58,6 +58,37 @@ class LogCleanerTest {
     assertRecordsOnEveryNode();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {12, 48})
+  void snapshotsWaitForTheCleanerInsteadOfUsingTheReserve(int partitionCount) {
+    ClusterSettings settings =
+        ClusterSettings.createDefault(3, partitionCount)
+            .withReplication(ReplicationSettings.createTiny());
+    // The cleaner copies whole batches. As on a real node, they are small beside the reserve.
+    startCluster(
+        3, Scenario.changeSettings(settings, 3, settings.storage().withSizes(64 << 10, 32 << 10)));
+    List<String> streams = listStreamsOfEqualPartitions(partitionCount);
+    appendRecords(streams, QUOTA_RECORD_COUNT * 65 / 100);
+    SimulatedNode node = cluster.getNode(2);
+    node.kill();
+    for (int round = 0; round < 2; round++) {
+      appendRecords(streams, streams.size());
+      appendAndTrim("temporary", QUOTA_RECORD_COUNT / 2);
+    }
+    long expectedCount = scenario.getCount("replication.snapshot_installed") + partitionCount;
+
+    node.start();
+    cluster.waitUntil("the start", node::isServing);
+    cluster.waitUntil(
+        "the snapshots",
+        () ->
+            isNearlyFull(node)
+                || scenario.getCount("replication.snapshot_installed") >= expectedCount);
+
+    assertThat(isNearlyFull(node)).isFalse();
+    assertRecordsOnEveryNode();
+  }
+
   @Test
   void retentionKeepsUpOnADiskThatHoldsLessThanTwoCheckpointIntervals() {
     startCluster(1, 1, 2, ClusterSettings.createDefault(1, 2).replication());

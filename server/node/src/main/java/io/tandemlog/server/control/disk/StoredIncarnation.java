@@ -9,6 +9,7 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public record StoredIncarnation(long id, String address, @Nullable List<String> 
     if (joinAddresses != null) {
       Welcome.writeAddresses(output, joinAddresses);
     }
-    store.write(batch -> batch.put(getKey(), ByteBufUtil.getBytes(output)));
+    store.write(Exemption.FIXED_SIZE, batch -> batch.put(getKey(), ByteBufUtil.getBytes(output)));
     StoreKeys.flushNodeValues(store);
   }
 

@@ -5,6 +5,7 @@ import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.NodeStorage;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import org.jspecify.annotations.Nullable;
 
 /** This node's durable copy of the cluster metadata. Its methods block. */
@@ -20,7 +21,7 @@ public final class StoredMetadata {
   public static ClusterMetadata writeMetadata(NodeStorage storage, ClusterMetadata metadata) {
     storage.raiseFormat(FormatLevel.getDataFormat(metadata.formatLevel()));
     KeyValueStore store = storage.getStore();
-    store.write(batch -> batch.put(getKey(), metadata.encodeDelta(0)));
+    store.write(Exemption.FIXED_SIZE, batch -> batch.put(getKey(), metadata.encodeDelta(0)));
     StoreKeys.flushNodeValues(store);
     return metadata;
   }

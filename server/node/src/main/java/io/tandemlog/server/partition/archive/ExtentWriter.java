@@ -7,6 +7,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.UploadTable;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,7 +58,9 @@ final class ExtentWriter {
       ObjectExtent next = extents.get(extentIndex);
       chunkCount += CHUNKS_PER_EXTENT + writeExtent(next.object, next.extent);
     }
-    store.write(batch -> new UploadTable(store, partitionId).deleteEntry(batch, entry));
+    store.write(
+        Exemption.REPLACEMENT,
+        batch -> new UploadTable(store, partitionId).deleteEntry(batch, entry));
     return false;
   }
 
@@ -88,6 +91,7 @@ final class ExtentWriter {
     IndexChunk archived =
         IndexChunk.createArchived(object, extent.getEndPosition(), chunks, startOffset, endOffset);
     store.write(
+        Exemption.REPLACEMENT,
         batch -> {
           for (IndexChunk chunk : chunks) {
             batch.delete(PartitionKeys.getChunkKey(partitionId, name, chunk.getEndOffset()));

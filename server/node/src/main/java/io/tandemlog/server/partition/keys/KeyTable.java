@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tandemlog.protocol.Names;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,7 @@ public final class KeyTable {
   public void storeKeys(KeyValueStore store, long nowMicros) {
     if (recent.getKeyCount() > 0) {
       KeyPolicy policy = new KeyPolicy(nowMicros, Long.MIN_VALUE, Long.MAX_VALUE, 0);
-      store.write(batch -> stored.write(recent, policy, batch));
+      store.write(Exemption.RECOVERY, batch -> stored.write(recent, policy, batch));
       recent = new RecentKeys(new BlockPool());
     }
   }

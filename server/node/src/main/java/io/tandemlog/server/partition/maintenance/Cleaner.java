@@ -100,6 +100,9 @@ public final class Cleaner {
      */
     void onLogCleaned();
 
+    /** Announces a run that has freed all that it can at the highest space pressure. */
+    void onGarbageExhausted();
+
     /** Returns how often a split has copied the tables of a partition on this node. */
     long getTableCopyCount();
 
@@ -244,10 +247,9 @@ public final class Cleaner {
     long uncheckpointedBytes = log.getEndPosition() - logOwner.getLowestNeededPosition();
     boolean needsCheckpoint =
         uncheckpointedBytes > log.getHeadroomBytes() / HEADROOM_BYTES_PER_UNCHECKPOINTED_BYTE;
-    if (needsCheckpoint && keepsWholeLog && !log.isNearlyFull() && erasureRequest == null) {
+    if (needsCheckpoint && keepsWholeLog && !isAwaited(log) && erasureRequest == null) {
       logOwner.checkpointNode(this::scheduleCheck);
-    } else if (erasureRequest != null
-        || ((needsCheckpoint || log.isNearlyFull()) && !isPausing())) {
+    } else if (erasureRequest != null || ((needsCheckpoint || isAwaited(log)) && !isPausing())) {
       logOwner.checkpointNode(this::run);
     } else if (isShortOfSpace
         || hasNewGarbage
@@ -281,6 +283,9 @@ public final class Cleaner {
   private void finishRun(CleanerRun.Result result) {
     damagedRecords = result.damagedRecords();
     hasNewGarbage |= result.needsRepeat() || result.hasMoreToFree();
+    if (result.isExhausted()) {
+      logOwner.onGarbageExhausted();
+    }
     SharedLog log = context.log();
     if (result.scannedChunkCount() > 0) {
       logOwner.onLogCleaned();
@@ -300,7 +305,12 @@ public final class Cleaner {
    * that lacks CPU would give a background thread almost none.
    */
   static Priority selectPriority(SharedLog log) {
-    return log.isNearlyFull() ? Priority.COMMIT : Priority.MAINTENANCE;
+    return isAwaited(log) ? Priority.COMMIT : Priority.MAINTENANCE;
+  }
+
+  /** Returns whether commits or an import wait for free space. */
+  private static boolean isAwaited(SharedLog log) {
+    return log.isNearlyFull() || log.getSpaceLedger().hasWaitingJob();
   }
 
   /** On a full disk the log does not grow by a segment, so idle runs keep their pauses. */

@@ -11,6 +11,8 @@ import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceLedger;
+import io.tandemlog.storage.SpaceLedger.Job;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -86,12 +88,14 @@ final class CleanerRun {
    *
    * @param needsRepeat whether garbage has stayed, and may be freed without another trim
    * @param hasMoreToFree whether the run has freed segments, and its copy limit has left others
+   * @param isExhausted whether the run has freed all that it can at the highest pressure
    * @param segmentsToErase what {@link Options#census} has selected, whether or not it was freed
    */
   record Result(
       long scannedChunkCount,
       boolean needsRepeat,
       boolean hasMoreToFree,
+      boolean isExhausted,
       List<RecordMove> damagedRecords,
       List<Long> segmentsToErase) {}
 
@@ -234,7 +238,13 @@ final class CleanerRun {
 
   private void planMoves(List<CleaningStep> steps) {
     context.counters().increment("cleaner.listed_moves");
-    MovePlan plan = new MovePlan(context.store(), steps, pageBytes);
+    MovePlan plan =
+        new MovePlan(
+            context.store(),
+            log.getSpaceLedger().getAccount(Job.LOG_RELEASE),
+            steps,
+            pageBytes,
+            log.getFreeBytes() / StepSelector.FREE_BYTES_PER_COPIED_BYTE);
     new IndexScan(
             context,
             context.store(),
@@ -253,15 +263,18 @@ final class CleanerRun {
   }
 
   private void runStep(List<CleaningStep> steps, MovePlan plan, int stepIndex) {
-    if (stepIndex == steps.size()
+    if (stepIndex == plan.getCompleteStepCount()
         || hasMissedTables()
         || (stepIndex > 0 && !shouldRunStep(steps.get(stepIndex)))) {
       needsRepeat |= stepIndex < steps.size();
+      hasMoreToFree |= stepIndex == plan.getCompleteStepCount() && stepIndex < steps.size();
       runJob(() -> MovePlan.deletePages(context.store()), () -> releaseRanges(this::finish));
       return;
     }
     denseEndPosition += steps.get(stepIndex).liveBytes();
     burstBytes += steps.get(stepIndex).liveBytes();
+    SpaceLedger.Reservation reservation =
+        log.getSpaceLedger().reserveForLogRelease(steps.get(stepIndex).liveBytes());
     new SegmentCompaction(
             context,
             steps.get(stepIndex),
@@ -270,6 +283,7 @@ final class CleanerRun {
             mover,
             maxBatchBytes,
             ranges -> {
+              reservation.close();
               needsRepeat |= ranges.isEmpty();
               forecast.recordCopies(steps.get(stepIndex).liveBytes());
               ranges.forEach(range -> unreleasedRanges.addRange(range.start(), range.end()));
@@ -346,6 +360,7 @@ final class CleanerRun {
                 || !damagedRecords.isEmpty()
                 || logOwner.getCountingStore().needsRecount(),
             hasMoreToFree && hasCompactedRange,
+            options.allowsScan && startPressure == 1 && !(hasMoreToFree && hasCompactedRange),
             damagedRecords,
             segmentsToErase));
   }

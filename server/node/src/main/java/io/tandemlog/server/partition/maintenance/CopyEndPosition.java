@@ -5,6 +5,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.nio.ByteBuffer;
 
 /**
@@ -43,6 +44,7 @@ public final class CopyEndPosition {
     byte[] value = store.get(getKey());
     if (value == null || ByteBuffer.wrap(value).getLong() < position) {
       store.write(
+          Exemption.FIXED_SIZE,
           batch -> batch.put(getKey(), ByteBuffer.allocate(Long.BYTES).putLong(position).array()));
     }
   }

@@ -7,6 +7,7 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.TrimQueue;
 import io.tandemlog.storage.ForwardingStore;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,7 +103,7 @@ public final class CountingStore extends ForwardingStore {
   /** Stores and returns the result of {@code change}. Blocks. */
   DeletionTimes changeDeletionTimes(UnaryOperator<DeletionTimes> change) {
     DeletionTimes times = change.apply(deletionTimes);
-    store.write(times::storeTimes);
+    store.write(Exemption.FIXED_SIZE, times::storeTimes);
     deletionTimes = times;
     return times;
   }

@@ -8,6 +8,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.TrimQueue;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +70,7 @@ final class IndexPruner {
     List<TrimQueue.Entry> remaining = nextEntries.stream().filter(Objects::nonNull).toList();
     if (!trimmedChunks.isEmpty() || !remaining.equals(page.entries())) {
       store.write(
+          Exemption.REPLACEMENT,
           batch -> {
             trimmedChunks.forEach(
                 each ->

@@ -4,6 +4,7 @@ import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.TrimQueue;
+import io.tandemlog.storage.SpaceLedger.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -68,6 +69,7 @@ final class IndexRecount implements IndexScan.Visitor {
     context
         .store()
         .write(
+            context.log().getSpaceLedger().getAccount(Job.LOG_RELEASE),
             batch ->
                 TrimQueue.addEntries(batch, partitionId, trimmedStreams, /* isRecount= */ true));
     trimmedStreams.clear();

@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,14 +21,30 @@ import java.util.TreeMap;
  */
 final class MovePlan {
   private final KeyValueStore store;
+  private final SpaceCharge charge;
   private final int pageBytes;
+  private final long maxStoredBytes;
   private final List<StepMoves> steps = new ArrayList<>();
   private final NavigableMap<Long, StepRange> rangesByStart = new TreeMap<>();
+  private long storedBytes;
+  private int completeStepCount;
 
   private record StepRange(long end, StepMoves moves) {}
 
-  MovePlan(KeyValueStore store, List<CleaningStep> cleaningSteps, int pageBytes) {
+  /**
+   * A move can be larger than its record, if the stream's name is long. So the plan gives up all
+   * steps but the first at half of {@code maxStoredBytes}, and that one at the limit.
+   */
+  MovePlan(
+      KeyValueStore store,
+      SpaceCharge charge,
+      List<CleaningStep> cleaningSteps,
+      int pageBytes,
+      long maxStoredBytes) {
+    this.maxStoredBytes = maxStoredBytes;
+    completeStepCount = cleaningSteps.size();
     this.store = store;
+    this.charge = charge;
     this.pageBytes = pageBytes;
     for (CleaningStep step : cleaningSteps) {
       StepMoves moves = new StepMoves(steps.size());
@@ -57,6 +74,11 @@ final class MovePlan {
     }
   }
 
+  /** Returns the number of leading steps that have all their records. No other one may run. */
+  int getCompleteStepCount() {
+    return completeStepCount;
+  }
+
   StepMoves getMoves(int stepIndex) {
     return steps.get(stepIndex);
   }
@@ -83,11 +105,20 @@ final class MovePlan {
     }
 
     private void addMove(RecordMove move) {
+      if (stepIndex >= completeStepCount) {
+        return;
+      }
       lastPage.addMove(move);
       if (lastPage.getByteCount() >= pageBytes) {
         byte[] key = getPageKey(storedPageCount++);
         byte[] page = lastPage.takeBytes();
-        store.write(batch -> batch.put(key, page));
+        storedBytes += key.length + page.length;
+        if (storedBytes > maxStoredBytes / 2) {
+          completeStepCount = storedBytes > maxStoredBytes ? 0 : 1;
+        }
+        if (stepIndex < completeStepCount) {
+          store.write(charge, batch -> batch.put(key, page));
+        }
       }
     }
 

@@ -9,6 +9,7 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -185,6 +186,7 @@ public final class RecordMover {
     context
         .store()
         .write(
+            Exemption.REPLACEMENT,
             batch ->
                 changed.forEach(
                     next ->

@@ -16,6 +16,8 @@ import io.tandemlog.server.messages.UpstreamRequest;
 import io.tandemlog.server.messages.UpstreamRequests;
 import io.tandemlog.server.partition.index.RecordLocation;
 import io.tandemlog.server.replication.api.Replica;
+import io.tandemlog.storage.SpaceLedger;
+import io.tandemlog.storage.SpaceLedger.Job;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -249,13 +251,19 @@ public final class RecordRepair {
             attempt.address.name,
             attempt.location.offset() + 1,
             attempt.location);
-    if (!attempt.location.matchesRecord(record)
-        || !context.log().getSpaceLedger().admitCleanup(record.readableBytes())
-        || !mover.appendCopies(List.of(move), record)) {
+    SpaceLedger.Reservation reservation =
+        attempt.location.matchesRecord(record)
+            ? context.log().getSpaceLedger().tryReserve(Job.CLEANUP, record.readableBytes())
+            : null;
+    if (reservation == null) {
+      return false;
+    } else if (!mover.appendCopies(List.of(move), record)) {
+      reservation.close();
       return false;
     }
     mover.commit(
         () -> {
+          reservation.close();
           context.counters().increment("record.repaired");
           attempt.finish();
         });

@@ -10,6 +10,7 @@ import io.tandemlog.server.replication.log.RecordType;
 import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import io.tandemlog.storage.Verifier;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
@@ -109,7 +110,7 @@ final class SegmentCensus {
           }
           return true;
         });
-    store.write(batch -> outdatedKeys.forEach(batch::delete));
+    store.write(Exemption.REPLACEMENT, batch -> outdatedKeys.forEach(batch::delete));
   }
 
   private void storeCount(long segment, long byteCount) {
@@ -119,7 +120,7 @@ final class SegmentCensus {
             .putLong(countStoredBytes(segment))
             .putLong(byteCount)
             .array();
-    store.write(batch -> batch.put(getKey(segment), value));
+    store.write(Exemption.FIXED_SIZE, batch -> batch.put(getKey(segment), value));
   }
 
   private long countStoredBytes(long segment) {

@@ -94,12 +94,20 @@ final class StoreCompactor {
   }
 
   private void startCompaction(StoreUsage usage, Consumer<Boolean> onDone) {
-    if (ledger.admitCleanup(usage.liveBytes())) {
+    SpaceLedger.Reservation reservation =
+        ledger.tryReserve(SpaceLedger.Job.CLEANUP, usage.liveBytes());
+    if (reservation != null) {
       context.counters().increment("store.compaction_started");
       loop.runBlocking(
           Priority.MAINTENANCE,
           context.store()::startCompaction,
-          compaction -> awaitCompaction(compaction, onDone));
+          compaction ->
+              awaitCompaction(
+                  compaction,
+                  hasSucceeded -> {
+                    reservation.close();
+                    onDone.accept(hasSucceeded);
+                  }));
     } else {
       context.counters().increment("store.compaction_lacked_space");
       onDone.accept(false);

@@ -11,6 +11,7 @@ import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.StreamValueCodec;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +68,8 @@ public final class IdleIndex {
   }
 
   /** Takes one bounded step, and returns whether the index now has exactly {@code ranges}. */
-  static boolean advanceIndex(KeyValueStore store, int partitionId, Set<NameRange> ranges) {
+  static boolean advanceIndex(
+      KeyValueStore store, SpaceCharge charge, int partitionId, Set<NameRange> ranges) {
     IdleIndex index = new IdleIndex(store, partitionId);
     Set<NameRange> missingRanges = new LinkedHashSet<>(ranges);
     List<IdleRange.Builder> obsolete = new ArrayList<>();
@@ -93,6 +95,7 @@ public final class IdleIndex {
     }
     if (!obsolete.isEmpty() || !unbuilt.isEmpty()) {
       store.write(
+          charge,
           batch -> {
             obsolete.forEach(range -> index.deleteRange(batch, range.getId()));
             int remainingCount = STREAMS_PER_BUILD_STEP;

@@ -3,6 +3,7 @@ package io.tandemlog.server.partition.retention;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +37,8 @@ final class IndexBuildStep {
   }
 
   /** Returns whether the index now has exactly {@code ranges}, all of them built. Blocks. */
-  static boolean advanceIndex(KeyValueStore store, int partitionId, Set<NameRange> ranges) {
+  static boolean advanceIndex(
+      KeyValueStore store, SpaceCharge charge, int partitionId, Set<NameRange> ranges) {
     IndexTable table = new IndexTable(store, partitionId);
     Set<NameRange> missingRanges = new LinkedHashSet<>(ranges);
     List<RangeSummary> obsolete = new ArrayList<>();
@@ -56,6 +58,7 @@ final class IndexBuildStep {
 
     if (!obsolete.isEmpty() || !unbuilt.isEmpty()) {
       store.write(
+          charge,
           batch -> {
             obsolete.forEach(summary -> table.deleteRange(batch, summary));
             unbuilt.stream()

@@ -2,6 +2,9 @@ package io.tandemlog.server.partition.retention;
 
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.RetentionPolicy;
+import io.tandemlog.storage.SpaceCharge;
+import io.tandemlog.storage.SpaceLedger.Job;
+import io.tandemlog.storage.SpaceRefusedException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -15,6 +18,12 @@ public final class IndexBuilder {
   private final LoopContext context;
   private final Supplier<List<RetentionIndex>> openIndexes;
   private final long intervalNanos;
+
+  private enum StepResult {
+    BUILT,
+    UNFINISHED,
+    LACKS_SPACE
+  }
 
   public IndexBuilder(
       LoopContext context, Supplier<List<RetentionIndex>> openIndexes, long intervalNanos) {
@@ -34,7 +43,7 @@ public final class IndexBuilder {
             .filter(candidate -> !candidate.isBuiltFor(policy))
             .max(Comparator.comparing(this::isLeader))
             .orElse(null);
-    if (index == null || !context.log().getSpaceLedger().admitCleanup(/* diskBytes= */ 0)) {
+    if (index == null) {
       context.loop().schedule(intervalNanos, this::runNextStep);
       return;
     }
@@ -42,21 +51,29 @@ public final class IndexBuilder {
         .loop()
         .runInStoreOrder(
             () -> advanceIndexes(index.partitionId, policy),
-            isBuilt -> {
-              index.onBuildStep(policy, isBuilt);
-              runNextStep();
+            result -> {
+              index.onBuildStep(policy, result == StepResult.BUILT);
+              if (result == StepResult.LACKS_SPACE) {
+                context.loop().schedule(intervalNanos, this::runNextStep);
+              } else {
+                runNextStep();
+              }
             });
   }
 
-  /** Returns whether both indexes are built. Blocks. */
-  private boolean advanceIndexes(int partitionId, RetentionPolicy policy) {
-    boolean isBuilt =
-        IndexBuildStep.advanceIndex(
-                context.store(), partitionId, NameRange.listRanges(policy).keySet())
-            && IdleIndex.advanceIndex(
-                context.store(), partitionId, NameRange.listIdleRanges(policy).keySet());
-    context.log().getSpaceLedger().sampleFreeSpace();
-    return isBuilt;
+  /** Blocks. */
+  private StepResult advanceIndexes(int partitionId, RetentionPolicy policy) {
+    SpaceCharge charge = context.log().getSpaceLedger().getAccount(Job.CLEANUP);
+    try {
+      return IndexBuildStep.advanceIndex(
+                  context.store(), charge, partitionId, NameRange.listRanges(policy).keySet())
+              && IdleIndex.advanceIndex(
+                  context.store(), charge, partitionId, NameRange.listIdleRanges(policy).keySet())
+          ? StepResult.BUILT
+          : StepResult.UNFINISHED;
+    } catch (SpaceRefusedException _) {
+      return StepResult.LACKS_SPACE;
+    }
   }
 
   private boolean isLeader(RetentionIndex index) {

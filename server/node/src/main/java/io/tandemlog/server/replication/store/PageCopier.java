@@ -2,6 +2,7 @@ package io.tandemlog.server.replication.store;
 
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,11 @@ final class PageCopier {
       byte[] startKey,
       byte[] endKey,
       KeyValueStore target,
+      SpaceCharge charge,
       Function<byte[], byte @Nullable []> mapKey) {
     PageCopier page = new PageCopier();
     target.write(
+        charge,
         batch ->
             source.scan(
                 startKey,

@@ -3,6 +3,8 @@ package io.tandemlog.server.replication.store;
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +62,14 @@ public final class StagedTables {
    * returns the next start key. After the last page it ends the import, and returns null. The mark
    * of {@link #isComplete} stays until then, so a restart moves the remaining pages.
    */
-  public static byte @Nullable [] installPage(KeyValueStore store, int groupId, byte[] startKey) {
+  public static byte @Nullable [] installPage(
+      KeyValueStore store, SpaceCharge charge, int groupId, byte[] startKey) {
     byte[] nextKey =
         PageCopier.copyPage(
-            store, startKey, getStartKey(groupId + 1), store, StagedTables::flipStagedBit);
+            store, startKey, getStartKey(groupId + 1), store, charge, StagedTables::flipStagedBit);
     if (nextKey == null) {
       store.write(
+          Exemption.REPLACEMENT,
           batch -> {
             deleteTables(batch, groupId);
             ReplicationTables.deleteImportPosition(batch, groupId);
@@ -74,7 +78,7 @@ public final class StagedTables {
       byte[] tablesKey =
           StoreKeys.getTableStart(getStagedId(groupId), StoreKeys.FIRST_STATE_MACHINE_TABLE);
       byte[] movedKey = Arrays.compareUnsigned(startKey, tablesKey) < 0 ? tablesKey : startKey;
-      store.write(batch -> batch.deleteRange(movedKey, nextKey));
+      store.write(Exemption.REPLACEMENT, batch -> batch.deleteRange(movedKey, nextKey));
     }
     return nextKey;
   }
@@ -82,7 +86,7 @@ public final class StagedTables {
   /** Deletes the remains of an unfinished import, if there are any. */
   public static void discardImport(KeyValueStore store, int groupId) {
     if (hasTables(store, groupId)) {
-      store.write(batch -> deleteTables(batch, groupId));
+      store.write(Exemption.REPLACEMENT, batch -> deleteTables(batch, groupId));
     }
   }
 

@@ -7,6 +7,7 @@ import io.tandemlog.server.replication.state.GroupCheckpoint;
 import io.tandemlog.server.replication.state.GroupState;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import io.tandemlog.storage.StoreDamageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,8 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
   public void copyGroups(int partitionIdLimit) {
     try {
       long replayPosition = ReplicationTables.readReplayPosition(source);
-      target.write(batch -> ReplicationTables.putReplayPosition(batch, replayPosition));
+      target.write(
+          Exemption.RECOVERY, batch -> ReplicationTables.putReplayPosition(batch, replayPosition));
     } catch (StoreDamageException e) {
       LOGGER.warn("The next start replays the whole log: {}", e.getMessage());
     }
@@ -49,6 +51,7 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
       LOGGER.debug("The tables of group {} are lost: {}", groupId, e.getMessage());
       boolean hasCheckpoint = target.get(ReplicationTables.getCheckpointKey(groupId)) != null;
       target.write(
+          Exemption.RECOVERY,
           batch -> {
             if (!hasCheckpoint) {
               ReplicationTables.putCheckpoint(batch, groupId, createRemovedCheckpoint(groupId));
@@ -70,7 +73,7 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
   private void copyValue(byte[] key) {
     byte[] value = source.get(key);
     if (value != null) {
-      target.write(batch -> batch.put(key, value));
+      target.write(Exemption.RECOVERY, batch -> batch.put(key, value));
     }
   }
 
@@ -80,7 +83,9 @@ public record StoreSalvage(KeyValueReader source, KeyValueStore target) {
 
   private void copyRange(byte[] startKey, byte[] endKey) {
     for (byte[] key = startKey; key != null; ) {
-      key = PageCopier.copyPage(source, key, endKey, target, copiedKey -> copiedKey);
+      key =
+          PageCopier.copyPage(
+              source, key, endKey, target, Exemption.RECOVERY, copiedKey -> copiedKey);
     }
   }
 }

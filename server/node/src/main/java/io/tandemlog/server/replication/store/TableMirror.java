@@ -2,6 +2,7 @@ package io.tandemlog.server.replication.store;
 
 import io.tandemlog.server.kernel.StoreKeys;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,11 @@ public final class TableMirror {
   }
 
   /** Copies one page from {@code startKey} on, and returns the next start key or null. Blocks. */
-  public byte @Nullable [] copyPage(KeyValueStore store, byte[] startKey) {
+  public byte @Nullable [] copyPage(KeyValueStore store, SpaceCharge charge, byte[] startKey) {
     return isCancelled
         ? null
         : PageCopier.copyPage(
-            store, startKey, StoreKeys.getTableStart(parentId + 1, 0), store, this::mapKey);
+            store, startKey, StoreKeys.getTableStart(parentId + 1, 0), store, charge, this::mapKey);
   }
 
   /** Returns the child's key for {@code key}, or null if the child does not get it. */

@@ -11,6 +11,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.StreamValueCodec;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,7 @@ class IdleIndexTest {
                     .filter(name -> name.matches("s[12].*") && exists(name))
                     .toList());
       } while (!IdleIndex.advanceIndex(
-          store, PARTITION_ID, NameRange.listIdleRanges(policy).keySet()));
+          store, Exemption.RECOVERY, PARTITION_ID, NameRange.listIdleRanges(policy).keySet()));
 
       long cutoff = clock - 3000;
       Set<String> expectedIdle = new TreeSet<>();
@@ -73,7 +74,7 @@ class IdleIndexTest {
           .isEqualTo(expectedListed);
     }
 
-    IdleIndex.advanceIndex(store, PARTITION_ID, Set.of());
+    IdleIndex.advanceIndex(store, Exemption.RECOVERY, PARTITION_ID, Set.of());
     assertThat(
             store.containsAny(
                 StoreKeys.getTableStart(PARTITION_ID, PartitionKeys.RETENTION_TABLE),

@@ -16,6 +16,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.storage.KeyValueReader;
 import io.tandemlog.storage.KeyValueStore;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import io.tandemlog.storage.memory.MemoryStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -396,7 +397,8 @@ class RetentionIndexTest {
   }
 
   private boolean advanceBuild(RetentionPolicy policy) {
-    return IndexBuildStep.advanceIndex(store, PARTITION_ID, NameRange.listRanges(policy).keySet());
+    return IndexBuildStep.advanceIndex(
+        store, Exemption.RECOVERY, PARTITION_ID, NameRange.listRanges(policy).keySet());
   }
 
   private static List<String> listPrefixes(RetentionPolicy policy) {

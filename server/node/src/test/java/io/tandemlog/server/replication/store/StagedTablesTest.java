@@ -3,6 +3,7 @@ package io.tandemlog.server.replication.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.server.kernel.StoreKeys;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import io.tandemlog.storage.memory.MemoryStore;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +29,9 @@ class StagedTablesTest {
         });
 
     int pageCount = 1;
-    while (StagedTables.installPage(store, GROUP_ID, StagedTables.getStartKey(GROUP_ID)) != null) {
+    while (StagedTables.installPage(
+            store, Exemption.RECOVERY, GROUP_ID, StagedTables.getStartKey(GROUP_ID))
+        != null) {
       assertThat(StagedTables.isComplete(store, GROUP_ID, IMPORT_POSITION)).isTrue();
       assertThat(countEntries(GROUP_ID) + countEntries(StagedTables.getStagedId(GROUP_ID)))
           .isEqualTo(ENTRY_COUNT);
