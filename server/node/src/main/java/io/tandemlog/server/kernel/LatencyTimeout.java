@@ -19,7 +19,10 @@ public final class LatencyTimeout {
   private static final int ZERO_SAMPLE_COUNT = 16;
 
   /** A sample counts for at most the timeout plus this. */
-  private static final long MAX_EXCESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A longer interval between two calls is a pause or an idle period, in which no queue grows. */
+  private static final long MAX_GROWTH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
    * The latency of a queue grows by at most the elapsed time, and so does this limit. The answers
@@ -49,7 +52,10 @@ public final class LatencyTimeout {
     totalNanos *= weight;
     sampleCount *= weight;
     long timeoutNanos = (long) (LATENCY_FACTOR * getMeanNanos());
-    maxSampleNanos = Math.min(maxSampleNanos + elapsedNanos, timeoutNanos + MAX_EXCESS_NANOS);
+    maxSampleNanos =
+        Math.min(
+            maxSampleNanos + Math.min(elapsedNanos, MAX_GROWTH_NANOS),
+            timeoutNanos + MAX_EXCESS_NANOS);
     return timeoutNanos;
   }
 

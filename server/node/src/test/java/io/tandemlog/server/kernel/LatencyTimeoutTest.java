@@ -29,6 +29,15 @@ class LatencyTimeoutTest {
     assertThat(runIdleTicks(300)).isLessThan(TICK_NANOS);
   }
 
+  @Test
+  void answersAfterAPauseOfItsOwnLoopRaiseItOnlyToSeconds() {
+    nowNanos += 60 * SECOND;
+
+    for (int tick = 0; tick < 3; tick++) {
+      assertThat(runTick(100, 60 * SECOND)).isLessThan(3 * SECOND);
+    }
+  }
+
   private long runIdleTicks(int tickCount) {
     for (int tick = 1; tick < tickCount; tick++) {
       runTick(0, 0);
