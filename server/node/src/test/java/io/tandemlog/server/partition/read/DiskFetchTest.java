@@ -103,7 +103,7 @@ class DiskFetchTest {
     long copyPosition = log.append(frame.slice(0, 1 + recordCount * length));
     storage.commitAll();
     IndexChunk records = new IndexChunk(0, recordCount);
-    for (int index = 0; index < recordCount; index++) {
+    for (long index = 0; index < recordCount; index++) {
       records.set(
           index, framePosition + 1 + index * length, length, StoredRecord.UNKNOWN_CHECKSUM, 1);
     }
@@ -114,7 +114,7 @@ class DiskFetchTest {
     long startCount = storage.getLogReadCount();
     records.getLocation(0).readRecord(log, Unpooled.buffer());
     long searchReadCount = storage.getLogReadCount() - startCount;
-    for (int index = 0; index < recordCount; index++) {
+    for (long index = 0; index < recordCount; index++) {
       records.setLocation(index, copyPosition + 1 + index * length, checksum);
     }
     storage.getStore().write(batch -> records.store(batch, 0, NAME));
