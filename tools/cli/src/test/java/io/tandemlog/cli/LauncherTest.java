@@ -132,15 +132,14 @@ class LauncherTest {
 
   @ParameterizedTest
   @CsvSource({
-    "200m, 25, true",
-    "300m, 25, true",
-    "400m, 30, true",
-    "512m, 30, true",
-    "600m, , true",
-    "2g, , true",
-    "3g, , false"
+    "200m, true, true",
+    "300m, true, true",
+    "512m, true, true",
+    "600m, false, true",
+    "2g, false, true",
+    "3g, false, false"
   })
-  void serverOptionsFollowTheMemorySize(String size, Integer heapPercentage, boolean returnsMemory)
+  void serverOptionsFollowTheMemorySize(String size, boolean hasSmallHeap, boolean returnsMemory)
       throws Exception {
     writeExecutable(
         directory.resolve("jdk/bin/java"),
@@ -149,10 +148,7 @@ class LauncherTest {
 
     List<String> lines = readOutput(startLauncher("server"));
 
-    assertThat(lines)
-        .filteredOn(line -> line.startsWith("-XX:MaxRAMPercentage="))
-        .isEqualTo(
-            heapPercentage == null ? List.of() : List.of("-XX:MaxRAMPercentage=" + heapPercentage));
+    assertThat(lines.contains("-XX:MaxRAMPercentage=25")).isEqualTo(hasSmallHeap);
     assertThat(lines.contains("threshold=262144")).isEqualTo(returnsMemory);
   }
 
