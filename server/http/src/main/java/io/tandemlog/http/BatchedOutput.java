@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.tandemlog.http.bridge.Quota;
+import io.tandemlog.server.node.runtime.DirectMemory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -131,13 +132,17 @@ final class BatchedOutput implements StalledBuffers.Holder {
     long startUnsentBytes = getUnsentBytes(channel);
     long startBatchCount = finishedBatchCount;
     long startRefusalCount = quota.getRefusalCount();
+    long startDirectRefusalCount = DirectMemory.getRefusalCount();
     Runnable check =
         () -> {
           isStallCheckScheduled = false;
+          boolean isMemoryAwaited =
+              (quota.getRefusalCount() > startRefusalCount
+                      && quota.getUsedAmount() >= quota.getLimit())
+                  || DirectMemory.getRefusalCount() > startDirectRefusalCount;
           if (finishedBatchCount == startBatchCount
               && getUnsentBytes(channel) == startUnsentBytes
-              && quota.getRefusalCount() > startRefusalCount
-              && quota.getUsedAmount() >= quota.getLimit()) {
+              && isMemoryAwaited) {
             abortConnection();
           } else {
             scheduleStallCheck();

@@ -8,6 +8,7 @@ import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.ConnectionHandler;
 import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.protocol.transport.FrameSplitter;
+import io.tandemlog.server.node.runtime.DirectMemory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -161,7 +162,7 @@ final class InProcessConnection implements Connection {
       if (quota == null || byteCount <= unchargedBytes) {
         unchargedBytes -= byteCount;
         feedFirstBuffer();
-      } else if (quota.tryAcquireBelowLimit(MAX_ENCODING_FACTOR * byteCount)) {
+      } else if (tryReserveEncoding(quota, (long) MAX_ENCODING_FACTOR * byteCount)) {
         feedFirstBuffer();
         // The handlers run before this task, and charge what they have written.
         loop.execute(() -> quota.release(MAX_ENCODING_FACTOR * byteCount));
@@ -171,6 +172,12 @@ final class InProcessConnection implements Connection {
         return;
       }
     }
+  }
+
+  /** One encoding always passes, because the input that waits for it is a large buffer too. */
+  private static boolean tryReserveEncoding(Quota quota, long bytes) {
+    return (quota.getUsedAmount() == 0 || DirectMemory.hasRoomFor(bytes))
+        && quota.tryAcquireBelowLimit(bytes);
   }
 
   private void feedFirstBuffer() {

@@ -78,4 +78,11 @@ public interface NodeLoop extends EventLoop {
   default @Nullable ObjectStore getArchive() {
     return null;
   }
+
+  /**
+   * Returns whether the process has room for a buffer of {@code bytes}. No event tells a change.
+   */
+  default boolean hasDirectMemoryFor(long bytes) {
+    return true;
+  }
 }

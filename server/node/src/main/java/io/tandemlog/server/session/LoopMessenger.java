@@ -136,7 +136,7 @@ final class LoopMessenger implements Messenger {
     Budget budget = shard.layer.largeOutput;
     if (bytes <= shard.layer.settings.laneWindowBytes()
         || budget.getUsedBytes() == 0
-        || bytes <= budget.getFreeBytes()) {
+        || (bytes <= budget.getFreeBytes() && shard.loop.hasDirectMemoryFor(bytes))) {
       return true;
     }
     waitingOutboxes.add(getOutbox(nodeId, lane));

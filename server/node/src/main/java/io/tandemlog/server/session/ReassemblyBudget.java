@@ -59,9 +59,13 @@ final class ReassemblyBudget {
     grantReservations();
   }
 
+  private boolean canGrant(int bytes) {
+    return budget.getUsedBytes() == 0
+        || (bytes <= budget.getFreeBytes() && layer.getShard(0).loop.hasDirectMemoryFor(bytes));
+  }
+
   private void grantReservations() {
-    while (!waiting.isEmpty()
-        && (budget.getUsedBytes() == 0 || waiting.element().bytes <= budget.getFreeBytes())) {
+    while (!waiting.isEmpty() && canGrant(waiting.element().bytes)) {
       Reservation next = waiting.remove();
       next.isGranted = true;
       budget.chargeBytes(next.bytes);

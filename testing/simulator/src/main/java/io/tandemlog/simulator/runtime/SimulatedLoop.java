@@ -78,6 +78,11 @@ final class SimulatedLoop implements NodeLoop, Iteration.Phases {
   }
 
   @Override
+  public boolean hasDirectMemoryFor(long bytes) {
+    return bytes <= process.getDirectRoomBytes();
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return process.getAllocator();
   }

@@ -30,6 +30,7 @@ public final class SimulatedProcess {
   private final TrackingAllocator allocator = new TrackingAllocator();
   private final ArrayDeque<Runnable> storeJobs = new ArrayDeque<>();
   private final WorkQueue<Runnable> workQueue;
+  private long directRoomBytes = Long.MAX_VALUE;
   private List<Runnable> pausedTasks = new ArrayList<>();
   private List<Runnable> blockedJobs = new ArrayList<>();
   private Predicate<RuntimeException> failureHandler = _ -> false;
@@ -72,6 +73,15 @@ public final class SimulatedProcess {
 
   public TrackingAllocator getAllocator() {
     return allocator;
+  }
+
+  /** Sets the size of the largest buffer for which the loops report room. */
+  public void setDirectRoomBytes(long directRoomBytes) {
+    this.directRoomBytes = directRoomBytes;
+  }
+
+  long getDirectRoomBytes() {
+    return directRoomBytes;
   }
 
   public boolean isAlive() {

@@ -46,6 +46,44 @@ class LargeTransactionMemoryTest {
   }
 
   @Test
+  void largeFrameWaitsInItsClientWhileDirectMemoryIsShort() {
+    leader.getProcess().setDirectRoomBytes(1 << 20);
+
+    var result = scenario.connectClient(leader).commit(createTransaction());
+    scenario.runFor(10 * SECOND);
+
+    assertThat(result).isNotDone();
+    assertThat(leader.getProcess().getAllocator().getLiveBytes()).isLessThan(1 << 20);
+    scenario.commit(scenario.connectClient(leader), Scenario.appendToAll("small", "stream"));
+    leader.getProcess().setDirectRoomBytes(Long.MAX_VALUE);
+    scenario.cluster.waitFor(result);
+  }
+
+  @Test
+  void leaderHoldsOneMessageInEachDirectionWhileDirectMemoryIsShort() {
+    int recordBytes = 2_000_000;
+    leader.getProcess().setDirectRoomBytes(1 << 20);
+    var results =
+        scenario.listOtherNodes(leader).stream().map(scenario::connectClient).toList().stream()
+            .map(
+                client ->
+                    client.commit(
+                        Transaction.builder().append("stream", new byte[recordBytes]).build()))
+            .toList();
+
+    scenario.cluster.waitUntil(
+        "all results",
+        () -> {
+          peakBytes = Math.max(peakBytes, leader.getProcess().getAllocator().getLiveBytes());
+          return results.stream().allMatch(CompletableFuture::isDone);
+        });
+
+    results.forEach(CompletableFuture::join);
+    assertThat(peakBytes).isLessThan(3L * recordBytes);
+    scenario.cluster.waitUntilReplicated();
+  }
+
+  @Test
   void partsOfAWideTransactionDoNotExcludeEachOther() {
     ClusterSettings defaults = ClusterSettings.createDefault(1, 24);
     Scenario wide = new Scenario(1, Scenario.changeSettings(defaults, 1, defaults.storage()));

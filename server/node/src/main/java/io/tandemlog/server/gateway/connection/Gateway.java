@@ -297,7 +297,7 @@ public final class Gateway {
         services == null ? 1 : services.context().cluster().getNodeCount(),
         nowNanos);
     current.forEach(client -> client.onTick(nowNanos));
-    partialFrames.evictStalledConnections();
+    partialFrames.onTick();
     if (mover != null) {
       mover.reportChanges();
       mover.shedClients();

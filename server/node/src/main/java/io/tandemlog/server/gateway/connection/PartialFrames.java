@@ -1,9 +1,9 @@
 package io.tandemlog.server.gateway.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.tandemlog.protocol.transport.EventLoop;
 import io.tandemlog.server.gateway.output.TransferProgress;
 import io.tandemlog.server.kernel.Budget;
+import io.tandemlog.server.kernel.NodeLoop;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,14 +22,14 @@ final class PartialFrames {
   /** The size of the largest socket read, which a waiting connection may hold. */
   private static final int MIN_UNRESERVED_LIMIT_BYTES = 1 << 20;
 
-  private final EventLoop loop;
+  private final NodeLoop loop;
   private final Budget reservedBudget;
   private final Budget unreservedBudget;
   private final ObjectLinkedOpenHashSet<Account> admitted = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenHashSet<Account> waiting = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenHashSet<Account> unreserved = new ObjectLinkedOpenHashSet<>();
 
-  PartialFrames(EventLoop loop, long budgetBytes) {
+  PartialFrames(NodeLoop loop, long budgetBytes) {
     this.loop = loop;
     reservedBudget = Budget.createRoot(budgetBytes, 0);
     unreservedBudget = Budget.createRoot(Math.max(budgetBytes, MIN_UNRESERVED_LIMIT_BYTES), 0);
@@ -39,8 +39,9 @@ final class PartialFrames {
     return new Account(client);
   }
 
-  /** Closes the connections whose stalled frames keep others waiting. */
-  void evictStalledConnections() {
+  /** Retries the waiting frames, and closes the connections whose stalled frames delay them. */
+  void onTick() {
+    admitWaitingFrames();
     for (Account account : List.copyOf(admitted)) {
       if (!waiting.isEmpty() && account.progress.isStalled(loop.getNanos())) {
         account.client.evict("input_stalled");
@@ -50,7 +51,8 @@ final class PartialFrames {
 
   private void admitWaitingFrames() {
     while (!waiting.isEmpty()
-        && (admitted.isEmpty() || waiting.first().frameBytes <= reservedBudget.getFreeBytes())) {
+        && (admitted.isEmpty() || waiting.first().frameBytes <= reservedBudget.getFreeBytes())
+        && loop.hasDirectMemoryFor(waiting.first().frameBytes)) {
       Account account = waiting.removeFirst();
       admitted.add(account);
       reservedBudget.chargeBytes(account.frameBytes);

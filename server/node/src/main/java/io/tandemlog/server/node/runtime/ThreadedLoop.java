@@ -53,6 +53,11 @@ final class ThreadedLoop extends MovableEventLoop implements NodeLoop, Iteration
   }
 
   @Override
+  public boolean hasDirectMemoryFor(long bytes) {
+    return DirectMemory.hasRoomFor(bytes);
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return ALLOCATOR;
   }

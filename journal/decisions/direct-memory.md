@@ -1,0 +1,1 @@
+# Large buffers wait for direct memory
