@@ -197,6 +197,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 | Decision | Status |
 |---|---|
 | [One plan and one pool for the heap](decisions/memory-plan.md) | Current |
+| [Large buffers wait for direct memory](decisions/direct-memory.md) | Current |
 | [One budget type, and bounds on follows and fetches](decisions/budgets.md) | Current |
 | [Budgets for client buffers](decisions/client-buffers.md) | Current |
 | [A partition's memory, in bytes](decisions/memory-in-bytes.md) | Current |

@@ -31,4 +31,4 @@ Afterwards `mixed_overload.py 3 200 300` had no exit and a peak of 180 MiB, in o
 ## Limits
 
 The sizes are estimates, and each budget still admits one item above what it is granted. Idle clients, the cleaner's steps, retention's histograms and connections are not counted; the eighth of the heap outside the pool is for them and for the collector.
-Direct memory has no pool. One simulator seed in six runs with a pool that has little or nothing to lend.
+Direct memory has [its own rule](direct-memory.md). One simulator seed in six runs with a pool that has little or nothing to lend.

@@ -8,7 +8,9 @@ The launcher's options for small nodes ended at 384 MiB. Just above that, the li
 
 ## Fix
 
-Up to 512 MiB a node has the serial collector, only the fast compiler, a heap of 30% and at most 160 MiB of direct memory. The same load then peaked at 379 MiB in 5 minutes.
+Up to 512 MiB a node has the serial collector, only the fast compiler, a heap of 25% and at most 160 MiB of direct memory.
+
+The first fix had a heap of 30%, and short runs peaked at 381 MiB. The first run of 20 minutes reached 419 MiB, and a node ran out of direct memory. [Large buffers now wait](../../decisions/direct-memory.md) for that.
 
 ## Tests
 
@@ -16,4 +18,4 @@ Up to 512 MiB a node has the serial collector, only the fast compiler, a heap of
 
 ## Cost
 
-Nodes of 385 to 512 MiB have a seventh less heap, and so smaller budgets, and slower code. That was not timed.
+Nodes of 385 to 512 MiB have two sevenths less heap, and so smaller budgets, and slower code. That was not timed.

@@ -23,8 +23,10 @@ The committed ones joined their streams in order of timestamp, while the partiti
 with about four of five inherited transactions deferred. But nodes still exited in 2 of 6 runs. One had led 37,000 transactions, whose attempts alone took 15 MB; another had 55,000 pending writes
 again, for a reason that we did not find. We removed it, because it added a second order of publication to the core and did not end the bug.
 
+Two further ideas were rejected by reading. Keeping the decoded transactions in their encoding would save about 8 MB, which moves the limit but does not remove it. A larger maximum heap with unchanged budgets would be used in normal operation too, because the serial collector fills its old generation before it collects it, and the node would then exceed its memory.
+
 A fix needs live transactions that stay encoded in the store, and a leader that answers their votes from there.
 
 ## Test
 
-`testing/faults/overload/old_overload_log_exit.py` is expected to fail. It failed in 3 of 4 runs, and a start with 2 GB then recovered each time. It needs a checkout of 8fe76806 in `OLD_RELEASE`.
+`testing/faults/overload/old_overload_log_exit.py` is expected to fail. It failed in 3 of 4 runs, and a start with 2 GB then recovered each time. It needs a checkout of 8fe76806 in `OLD_RELEASE`, and idle cores: on a saturated machine the old nodes did not crash.
