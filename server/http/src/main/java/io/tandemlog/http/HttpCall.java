@@ -357,7 +357,16 @@ final class HttpCall {
     }
   }
 
-  private boolean supportsChunks() {
+  /** Starts a response of JSON lines that has {@code contentLength} bytes. */
+  void beginMeasuredJsonLines(long contentLength) {
+    HttpResponse response =
+        new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
+    HttpUtil.setContentLength(response, contentLength);
+    beginResponse(response, JSON_LINES);
+    channel.write(response);
+  }
+
+  boolean supportsChunks() {
     return !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
   }
 
