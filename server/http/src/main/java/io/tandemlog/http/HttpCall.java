@@ -357,16 +357,7 @@ final class HttpCall {
     }
   }
 
-  /** Starts a response of JSON lines that has {@code contentLength} bytes. */
-  void beginMeasuredJsonLines(long contentLength) {
-    HttpResponse response =
-        new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
-    HttpUtil.setContentLength(response, contentLength);
-    beginResponse(response, JSON_LINES);
-    channel.write(response);
-  }
-
-  boolean supportsChunks() {
+  private boolean supportsChunks() {
     return !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
   }
 

@@ -79,17 +79,11 @@ final class StreamEndpoints {
             end.complete(e);
           }
         };
-    MeasuredRead.Pass pass =
-        (passEnd, passConsumer) ->
-            hasPrefix
-                ? call.getClient()
-                    .readPrefix(
-                        parameters.getString("prefix", ""), start, passEnd, limit, passConsumer)
-                : call.getClient().readRecords(streams, start, passEnd, limit, passConsumer);
     CompletableFuture<?> read =
-        call.supportsChunks()
-            ? pass.readRecords(endPosition, consumer)
-            : new MeasuredRead(call).readTwice(pass, endPosition, consumer);
+        hasPrefix
+            ? call.getClient()
+                .readPrefix(parameters.getString("prefix", ""), start, endPosition, limit, consumer)
+            : call.getClient().readRecords(streams, start, endPosition, limit, consumer);
     var _ =
         read.whenComplete(
             (_, failure) ->
