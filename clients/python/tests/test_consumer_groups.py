@@ -248,16 +248,24 @@ async def test_suspect_waits_for_an_owner_with_background_heartbeats(group):
 
 
 async def test_isolation_ends_after_its_period_without_a_count(group, monkeypatch):
-    monkeypatch.setattr(_attempt_scheduler, "_MIN_PERIOD_SECONDS", 0.2)
+    loop, skipped_seconds = asyncio.get_running_loop(), 0
+    read_time = loop.time
+    monkeypatch.setattr(loop, "time", lambda: read_time() + skipped_seconds)
+    monkeypatch.setattr(_attempt_scheduler, "_WITHDRAWAL_SECONDS", 40)
     group.add_gate("suspect")
     await group.send_input("suspect", "a")
-    await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 2})
+    await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 4})
     task = asyncio.create_task(group.join())
     await wait_until(lambda: group.calls)
     await group.send_input("other", "b")
+    # The period of level 5.
+    skipped_seconds += 40
+    async with asyncio.timeout(30):
+        while "hosts/isolated-attempts" in (cursors := await group.read_cursors("a")):
+            await asyncio.sleep(0.01)
+    assert (cursors["hosts/suspect-attempts"], group.calls["other"]) == (6, 0)
+    skipped_seconds += 40
     assert await group.take_replies(1) == ["other"]
-    cursors = await group.read_cursors("a")
-    assert (cursors["hosts/suspect-attempts"], cursors.get("hosts/isolated-attempts")) == (4, None)
     task.cancel()
     await asyncio.wait([task])
 
@@ -269,6 +277,17 @@ async def test_suspect_beside_a_running_attempt_is_not_isolated(monkeypatch):
     slot = scheduler.request_slot(3, lambda: None)
     await wait_until(lambda: slot.is_granted)
     assert not slot.is_isolated
+
+
+async def test_suspect_runs_before_lower_levels_that_have_prevented_its_isolation():
+    scheduler = _attempt_scheduler.AttemptScheduler(asyncio.get_running_loop())
+    others = [scheduler.request_slot(3, lambda: None) for _ in range(16)]
+    slot = scheduler.request_slot(5, lambda: None)
+    await wait_until(lambda: any(each.is_granted for each in [slot, *others]))
+    assert (slot.is_granted, slot.is_isolated) == (True, True)
+    scheduler.release_slot(slot)
+    await wait_until(lambda: others[-1].is_granted)
+    assert [other for other in others if other.is_granted] == others[-2:]
 
 
 async def test_counts_of_another_offset_or_an_earlier_release_are_ignored(group):

@@ -12,3 +12,17 @@ test("does not isolate a suspect that starts beside a running attempt", (context
   context.mock.timers.tick(slot.getPeriodMs());
   assert.deepEqual([slot.isGranted, slot.isIsolated], [true, false]);
 });
+
+test("isolates a suspect before lower levels that have kept it from running alone", (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const scheduler = new AttemptScheduler();
+  const others = Array.from({ length: 16 }, () => scheduler.requestSlot(3, () => {}));
+  const slot = scheduler.requestSlot(5, () => {});
+  context.mock.timers.tick(500);
+  assert.deepEqual([slot.isGranted, slot.isIsolated], [true, true]);
+  scheduler.releaseSlot(slot);
+  assert.deepEqual(
+    others.filter((other) => other.isGranted),
+    others.slice(-2),
+  );
+});

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 _MIN_QUEUED_LEVEL = 2
 _MIN_ISOLATED_LEVEL = 3
+MIN_PRIORITY_LEVEL = 5
 _SUSPECTS_PER_SLOT = 8
 _GATHER_SECONDS = 0.5
 _MIN_PERIOD_SECONDS = 10
@@ -18,11 +19,15 @@ _WITHDRAWAL_SECONDS = 2
 class _SuspectQueue:
     """The suspects of one level. It exists while one of them waits or has an unexpired slot."""
 
-    def __init__(self) -> None:
+    def __init__(self, level: int) -> None:
+        self.level = level
         self.waiters: deque[AttemptSlot] = deque()
         self.request_count = 0
         self.admitted_count = 0
         self.is_gathering = True
+
+    def is_isolating(self) -> bool:
+        return self.level >= _MIN_ISOLATED_LEVEL and self.request_count <= _SUSPECTS_PER_SLOT
 
 
 class AttemptSlot:
@@ -58,11 +63,11 @@ class AttemptScheduler:
             return slot
         queue = self._queues.get(level)
         if queue is None:
-            queue = self._queues[level] = _SuspectQueue()
+            queue = self._queues[level] = _SuspectQueue(level)
             self._loop.call_later(_GATHER_SECONDS, self._end_gathering, level)
         queue.waiters.append(slot)
         queue.request_count += 1
-        self._admit_suspects(level)
+        self._admit_suspects()
         return slot
 
     def release_slot(self, slot: AttemptSlot) -> None:
@@ -76,25 +81,38 @@ class AttemptScheduler:
 
     def _end_gathering(self, level: int) -> None:
         self._queues[level].is_gathering = False
-        self._admit_suspects(level)
+        self._admit_suspects()
 
-    def _admit_suspects(self, level: int) -> None:
-        queue = self._queues[level]
-        is_isolated = level >= _MIN_ISOLATED_LEVEL and queue.request_count <= _SUSPECTS_PER_SLOT
-        # The lower levels go first, because their inputs are less likely to kill the host.
-        if queue.is_gathering or (is_isolated and min(self._queues) < level):
-            return
+    def _admit_suspects(self) -> None:
+        """The end of one queue can give any other its turn."""
+        queue_count = None
+        while queue_count != len(self._queues):
+            queue_count = len(self._queues)
+            for _, queue in sorted(self._queues.items()):
+                if not queue.is_gathering and self._has_turn(queue):
+                    self._admit_waiters(queue)
+
+    def _has_turn(self, queue: _SuspectQueue) -> bool:
+        """The lower levels go first, because their inputs are less likely to kill the host.
+
+        From `MIN_PRIORITY_LEVEL` they have prevented an isolation, so isolated suspects go first.
+        """
+        isolating_levels = [level for level, each in self._queues.items() if each.is_isolating()]
+        if max(isolating_levels, default=0) >= MIN_PRIORITY_LEVEL:
+            return queue.level == min(isolating_levels)
+        return not queue.is_isolating() or queue.level == min(self._queues)
+
+    def _admit_waiters(self, queue: _SuspectQueue) -> None:
         while queue.waiters and queue.admitted_count * _SUSPECTS_PER_SLOT < queue.request_count:
-            slot = queue.waiters.popleft()
+            # A fatal input that was always the last would take all the others to each next level.
+            slot = queue.waiters.pop() if queue.level % 2 else queue.waiters.popleft()
             if not slot.is_released:
                 queue.admitted_count += 1
                 slot.queue = queue
-                slot.is_isolated = is_isolated
+                slot.is_isolated = queue.is_isolating()
                 self._admit_slot(slot)
         if queue.admitted_count == 0:
-            del self._queues[level]
-            if self._queues:
-                self._admit_suspects(min(self._queues))
+            del self._queues[queue.level]
 
     def _admit_slot(self, slot: AttemptSlot) -> None:
         if slot.is_released:
@@ -129,7 +147,7 @@ class AttemptScheduler:
         if queue := slot.queue:
             slot.queue = None
             queue.admitted_count -= 1
-            self._admit_suspects(slot.level)
+            self._admit_suspects()
 
 
 # A scheduler keeps its loop alive, so no other loop has that id while the entry exists.

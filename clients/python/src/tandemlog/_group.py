@@ -71,6 +71,8 @@ class GroupContext:
         self.host_id = secrets.randbelow((1 << 53) - 1) + 1
         # By host id, the heartbeat count in the latest round.
         self.members: dict[int, int] = {}
+        # Whether another member has been silent since this host's first round.
+        self.has_unconfirmed_member = False
         self.round_count = 0
         self.is_ended = False
         self.position_start = Position.cursor(settings.group)

@@ -88,6 +88,10 @@ class Membership:
             if is_silent and await self._remove_member(host_id, members[host_id]):
                 del members[host_id]
         context.members = members
+        context.has_unconfirmed_member = any(
+            host_id != context.host_id and self._silent_rounds[host_id] == context.round_count
+            for host_id in members
+        )
         context.round_count += 1
         self._on_round()
 

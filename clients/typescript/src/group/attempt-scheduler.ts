@@ -2,6 +2,7 @@ import { FifoQueue } from "./fifo-queue.js";
 
 const MIN_QUEUED_LEVEL = 2;
 const MIN_ISOLATED_LEVEL = 3;
+export const MIN_PRIORITY_LEVEL = 5;
 const SUSPECTS_PER_SLOT = 8;
 const GATHER_MS = 500;
 const MIN_PERIOD_MS = 10_000;
@@ -17,6 +18,10 @@ class SuspectQueue {
   isGathering = true;
 
   constructor(readonly level: number) {}
+
+  isIsolating(): boolean {
+    return this.level >= MIN_ISOLATED_LEVEL && this.requestCount <= SUSPECTS_PER_SLOT;
+  }
 }
 
 export class AttemptSlot {
@@ -56,7 +61,7 @@ export class AttemptScheduler {
       const queue = this.#queues.get(level) ?? this.#addQueue(level);
       queue.waiters.addItem(slot);
       queue.requestCount++;
-      this.#admitSuspects(queue);
+      this.#admitSuspects();
     }
     return slot;
   }
@@ -76,32 +81,46 @@ export class AttemptScheduler {
     this.#queues.set(level, queue);
     setTimeout(() => {
       queue.isGathering = false;
-      this.#admitSuspects(queue);
+      this.#admitSuspects();
     }, GATHER_MS);
     return queue;
   }
 
-  #admitSuspects(queue: SuspectQueue): void {
-    const isIsolated = queue.level >= MIN_ISOLATED_LEVEL && queue.requestCount <= SUSPECTS_PER_SLOT;
-    // The lower levels go first, because their inputs are less likely to kill the host.
-    if (queue.isGathering || (isIsolated && this.#findLowestQueue() !== queue)) return;
+  /** The end of one queue can give any other its turn. */
+  #admitSuspects(): void {
+    let queueCount: number;
+    do {
+      queueCount = this.#queues.size;
+      for (const queue of [...this.#queues.values()].sort((a, b) => a.level - b.level))
+        if (!queue.isGathering && this.#hasTurn(queue)) this.#admitWaiters(queue);
+    } while (this.#queues.size < queueCount);
+  }
+
+  /**
+   * The lower levels go first, because their inputs are less likely to kill the host. From
+   * `MIN_PRIORITY_LEVEL` they have prevented an isolation, so the isolated suspects go first.
+   */
+  #hasTurn(queue: SuspectQueue): boolean {
+    const isolatingLevels = [...this.#queues.values()]
+      .filter((each) => each.isIsolating())
+      .map((each) => each.level);
+    return Math.max(...isolatingLevels) >= MIN_PRIORITY_LEVEL
+      ? queue.level === Math.min(...isolatingLevels)
+      : !queue.isIsolating() || queue.level === Math.min(...this.#queues.keys());
+  }
+
+  #admitWaiters(queue: SuspectQueue): void {
     while (queue.admittedCount * SUSPECTS_PER_SLOT < queue.requestCount) {
-      const slot = queue.waiters.takeItem();
+      // A fatal input that was always the last would take all the others to each next level.
+      const slot = queue.level % 2 ? queue.waiters.takeNewestItem() : queue.waiters.takeItem();
       if (!slot) break;
       if (slot.isReleased) continue;
       queue.admittedCount++;
       slot.queue = queue;
-      slot.isIsolated = isIsolated;
+      slot.isIsolated = queue.isIsolating();
       this.#admitSlot(slot);
     }
-    if (queue.admittedCount > 0) return;
-    this.#queues.delete(queue.level);
-    const lowestQueue = this.#findLowestQueue();
-    if (lowestQueue) this.#admitSuspects(lowestQueue);
-  }
-
-  #findLowestQueue(): SuspectQueue | undefined {
-    return this.#queues.get(Math.min(...this.#queues.keys()));
+    if (queue.admittedCount === 0) this.#queues.delete(queue.level);
   }
 
   #admitSlot(slot: AttemptSlot): void {
@@ -140,7 +159,7 @@ export class AttemptScheduler {
     if (queue) {
       slot.queue = undefined;
       queue.admittedCount--;
-      this.#admitSuspects(queue);
+      this.#admitSuspects();
     }
   }
 }

@@ -4,7 +4,7 @@ import type { StreamRecord } from "../record.js";
 import { getBufferBytes, Transaction } from "../transaction.js";
 import { encodeUtf8 } from "../wire.js";
 import type { Reservation } from "./attempt-memory.js";
-import type { AttemptSlot } from "./attempt-scheduler.js";
+import { type AttemptSlot, MIN_PRIORITY_LEVEL } from "./attempt-scheduler.js";
 import { type BackgroundHeartbeat, getBackgroundId } from "./background-heartbeat.js";
 import {
   CALL_OPTIONS,
@@ -95,8 +95,9 @@ export class Attempt {
       if (this.#offset < inbox.skippedEndOffset) return undefined;
       const hasLiveOwner = stored.owner !== context.hostId && context.members.has(stored.owner);
       const isHandover = hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS;
-      if (isHandover || this.#isOwnerBlocked(stored)) {
-        await inbox.sleep(waitMs);
+      if (isHandover || this.#isOwnerBlocked(stored) || this.#awaitsOtherSuspects(stored)) {
+        // A suspect with priority must be taken over before the others' gathering ends.
+        await inbox.sleep(stored.suspectAttempts + 1 < MIN_PRIORITY_LEVEL ? waitMs : MIN_WAIT_MS);
         continue;
       }
       const claimed = await this.#commitClaim(stored, connectionNumber);
@@ -111,6 +112,15 @@ export class Attempt {
     const { hostId, members } = this.#context;
     const isSuspect = countedEndOffset === this.#offset + 1 && suspectAttempts > 0;
     return isSuspect && owner !== hostId && members.has(getBackgroundId(owner));
+  }
+
+  /** A silent member may be a dead predecessor, whose suspects must be scheduled with this one. */
+  #awaitsOtherSuspects(stored: Cursors): boolean {
+    const { hasUnconfirmedMember, members } = this.#context;
+    const isTakeover = stored.owner !== 0 && !members.has(stored.owner);
+    const isSuspect = stored.countedEndOffset === this.#offset + 1 && stored.suspectAttempts > 0;
+    const willRun = stored.isolatedAttempts < MAX_ISOLATED_ATTEMPTS;
+    return hasUnconfirmedMember && isTakeover && isSuspect && willRun;
   }
 
   /** Returns undefined if the inbox is stopped, or the input has become a dead letter. */

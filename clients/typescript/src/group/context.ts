@@ -46,6 +46,8 @@ export class GroupContext {
   readonly hostId = createHostId();
   /** By host id, the heartbeat count in the latest round. */
   members = new Map<number, bigint>();
+  /** Whether another member has been silent since this host's first round. */
+  hasUnconfirmedMember = false;
   roundCount = 0;
   openQueueCount = 0;
   isEnded = false;

@@ -11,6 +11,10 @@ export class FifoQueue<T> {
     this.#newItems.push(item);
   }
 
+  takeNewestItem(): T | undefined {
+    return this.#newItems.pop() ?? this.#oldItems.shift();
+  }
+
   takeItem(): T | undefined {
     if (this.#oldItems.length === 0)
       [this.#oldItems, this.#newItems] = [this.#newItems.reverse(), this.#oldItems];

@@ -94,6 +94,9 @@ export class Membership {
     }
     this.#silentRounds = silentRounds;
     context.members = members;
+    context.hasUnconfirmedMember = [...silentRounds].some(
+      ([hostId, count]) => hostId !== context.hostId && count === context.roundCount,
+    );
     context.roundCount++;
   }
 

@@ -19,6 +19,7 @@ final class AttemptScheduler {
 
   private static final int MIN_QUEUED_LEVEL = 2;
   private static final int MIN_ISOLATED_LEVEL = 3;
+  static final int MIN_PRIORITY_LEVEL = 5;
   private static final int SUSPECTS_PER_SLOT = 8;
   private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -46,6 +47,10 @@ final class AttemptScheduler {
 
     SuspectQueue(long level) {
       this.level = level;
+    }
+
+    boolean isIsolating() {
+      return level >= MIN_ISOLATED_LEVEL && requestCount <= SUSPECTS_PER_SLOT;
     }
   }
 
@@ -91,7 +96,7 @@ final class AttemptScheduler {
       SuspectQueue queue = queues.computeIfAbsent(level, this::createQueue);
       queue.waiters.add(slot);
       queue.requestCount++;
-      admitSuspects(queue);
+      admitSuspects();
     }
     slot.onGranted = onGranted;
     return slot;
@@ -125,33 +130,50 @@ final class AttemptScheduler {
         GATHER_NANOS,
         () -> {
           queue.isGathering = false;
-          admitSuspects(queue);
+          admitSuspects();
         });
     return queue;
   }
 
-  private void admitSuspects(SuspectQueue queue) {
-    boolean isIsolated =
-        queue.level >= MIN_ISOLATED_LEVEL && queue.requestCount <= SUSPECTS_PER_SLOT;
-    // The lower levels go first, because their inputs are less likely to kill the host.
-    if (queue.isGathering || (isIsolated && queues.firstKey() < queue.level)) {
-      return;
-    }
+  /** The end of one queue can give any other its turn. */
+  private void admitSuspects() {
+    int queueCount;
+    do {
+      queueCount = queues.size();
+      for (SuspectQueue queue : List.copyOf(queues.values())) {
+        if (!queue.isGathering && hasTurn(queue)) {
+          admitWaiters(queue);
+        }
+      }
+    } while (queues.size() < queueCount);
+  }
+
+  /**
+   * The lower levels go first, because their inputs are less likely to kill the host. From {@link
+   * #MIN_PRIORITY_LEVEL} they have prevented an isolation, so the isolated suspects go first.
+   */
+  private boolean hasTurn(SuspectQueue queue) {
+    List<SuspectQueue> isolating =
+        queues.values().stream().filter(SuspectQueue::isIsolating).toList();
+    return isolating.stream().anyMatch(each -> each.level >= MIN_PRIORITY_LEVEL)
+        ? queue.equals(isolating.get(0))
+        : !queue.isIsolating() || queue.level == queues.firstKey();
+  }
+
+  private void admitWaiters(SuspectQueue queue) {
     while (!queue.waiters.isEmpty()
         && queue.admittedCount * SUSPECTS_PER_SLOT < queue.requestCount) {
-      Slot slot = queue.waiters.remove();
+      // A fatal input that was always the last would take all the others to each next level.
+      Slot slot = queue.level % 2 == 0 ? queue.waiters.removeFirst() : queue.waiters.removeLast();
       if (!slot.isReleased) {
         queue.admittedCount++;
         slot.queue = queue;
-        slot.isIsolated = isIsolated;
+        slot.isIsolated = queue.isIsolating();
         admitSlot(slot);
       }
     }
     if (queue.admittedCount == 0) {
       queues.remove(queue.level);
-      if (!queues.isEmpty()) {
-        admitSuspects(queues.firstEntry().getValue());
-      }
     }
   }
 
@@ -196,7 +218,7 @@ final class AttemptScheduler {
     if (queue != null) {
       slot.queue = null;
       queue.admittedCount--;
-      admitSuspects(queue);
+      admitSuspects();
     }
   }
 }

@@ -114,12 +114,22 @@ final class GroupAttempt {
     // A Python or TypeScript host has a second member while an isolated attempt may block it.
     boolean isOwnerBlocked =
         !isOwner && counts.suspectAttempts() > 0 && context.members.containsKey(stored.owner() ^ 1);
+    // That member may be a dead predecessor, whose suspects must be scheduled with this one.
+    boolean awaitsOtherSuspects =
+        isTakeover
+            && counts.suspectAttempts() > 0
+            && counts.isolatedAttempts() < MAX_ISOLATED_ATTEMPTS
+            && context.hasUnconfirmedMember;
     if (offset < inbox.skippedEndOffset) {
       endAttempt(null);
     } else if (isOwnerBlocked
+        || awaitsOtherSuspects
         || (hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS)) {
       inbox.waitThen(waitNanos, this::readInbox);
-      waitNanos = Math.min(2 * waitNanos, MAX_WAIT_NANOS);
+      // A suspect with priority must be taken over before the others' gathering ends.
+      if (counts.suspectAttempts() + 1 < AttemptScheduler.MIN_PRIORITY_LEVEL) {
+        waitNanos = Math.min(2 * waitNanos, MAX_WAIT_NANOS);
+      }
     } else if (!isTakeover) {
       commitClaim(stored, null, connectionNumber);
     } else if (counts.isolatedAttempts() >= MAX_ISOLATED_ATTEMPTS) {

@@ -43,6 +43,9 @@ final class GroupContext {
   /** By host id, the heartbeat count in the latest round. */
   Map<Long, Long> members = Map.of();
 
+  /** Whether another member has been silent since this host's first round. */
+  boolean hasUnconfirmedMember;
+
   long roundCount;
   boolean isEnded;
   boolean hasDiscardedReply;

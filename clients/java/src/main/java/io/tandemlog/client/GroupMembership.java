@@ -168,6 +168,12 @@ final class GroupMembership {
         silentIds,
         () -> {
           context.members = members;
+          context.hasUnconfirmedMember =
+              members.keySet().stream()
+                  .anyMatch(
+                      id ->
+                          id != context.hostId
+                              && silentRounds.getOrDefault(id, 0L) == context.roundCount);
           context.roundCount++;
           roundListener.run();
           scheduleRound(isLeaving && sentValue > 0 ? 0 : ROUND_NANOS);

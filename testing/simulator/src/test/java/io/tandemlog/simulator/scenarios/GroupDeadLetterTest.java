@@ -166,6 +166,19 @@ class GroupDeadLetterTest {
   }
 
   @Test
+  void fatalInputIsFoundBesideManyHandlersThatHang() {
+    sendInput("sleep 86400000", listInboxes(16));
+    sendInput("crash 50", "inbox/fatal");
+    setSuspectAttempts(2, listInboxes(16));
+    setSuspectAttempts(4, "inbox/fatal");
+
+    restartHostsUntil(() -> !readDeadLetters().isEmpty(), 30);
+
+    assertThat(crashCount).isEqualTo(2);
+    assertThat(readDeadLetters()).containsExactly("crash 50");
+  }
+
+  @Test
   void orderlyClosesAndPausesAreNoDeaths() {
     sendInput("sleep 40000", "inbox/a");
     for (int index = 0; index < 4; index++) {
