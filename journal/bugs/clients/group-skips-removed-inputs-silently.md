@@ -20,6 +20,13 @@ A second review (a model) tried to close that, and built nothing. After an expir
 | The group records each answered inbox in a stream of its own | It still has to list every expired name, to find those that it never saw. |
 | Groups register their prefixes with the server, which keeps the names that expire unanswered | It is exact for a group that has run once, but is a new concept of the server. In the case, the group has never run. |
 
+A third review (a model) also built nothing, and found two more options. `expireStream` drops the cursors without loading them, and the index that listings use omits expired names. So each option needs a change of the expired row, a request that lists such rows, and code in three clients.
+
+| Option | Verdict |
+|---|---|
+| Mark an expired stream whose last change was an append | No group has answered that record, so it gives no false warning, and would pass the case. It misses an inbox whose host stopped within its backlog, or that was closed later. |
+| Keep the names of the cursors that were at the next offset, and let a group's first host list the expired streams without its cursor | It is exact, also for a group that has never run, and is the one to try. The host must record what it has reported, and the listing passes every expired name. |
+
 **Tests.** `ConsumerGroupTest.positionMovesToTheInputsThatExist`, `test_position_is_moved_to_the_inputs_that_exist`, `groups/removed_inputs_without_warning.py` and `leads/busy_inbox_expires.py`.
 
 **Cost.** The last warning also appears for an inbox that was fully answered before its expiry.
