@@ -4,7 +4,7 @@
 
 **Cause.** A drain needs about four replication rounds, here and at the peers, but its timeout was a fixed second. With rounds of 400 ms every attempt timed out, and refused writes for that second.
 
-**Fix.** The timeout is one second, plus eight of the leader's mean rounds, plus the loop's `LatencyTimeout`, which covers slow peers. A cluster with rounds of 5 ms gets about a tenth more.
+**Fix.** The timeout is one second, plus eight of the leader's recent rounds, plus the loop's `LatencyTimeout`, which covers slow peers. A cluster with rounds of 5 ms gets about a tenth more.
 
 Doubling the timeout after each attempt was rejected. A transaction in doubt would then make the partition refuse writes for ever longer, without any gain.
 

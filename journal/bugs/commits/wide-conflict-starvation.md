@@ -49,3 +49,13 @@ These are simulated runs with 500 streams on three nodes, half of them closes an
 **Fix.** A conflict on a key reserves nothing. Every final abort ends the turns, also if a peer's vote is the final one.
 
 **Tests.** `ConflictStarvationTest.repeatThatOverlapsItsOriginalReservesNothing` and `retryThatEndsAsADuplicateKeepsNoReservation` fail without it. On real processes: `commit/repeated_key_stalls_stream.py`.
+
+## A disk stall lengthened later reservations
+
+**Found by** the same tester, as FK3-2. Five seconds after all disks had stalled for 30 s, one unused reservation blocked a stream for 20 s.
+
+**Cause.** The estimate of an attempt's duration used the leader's mean round. That mean took the stall as one sample, and decays with entries and not with time. A split's drain had the same estimate.
+
+**Fix.** The estimate uses the lower of the last two rounds. One stall does not raise it, and one fast round ends it. The closes and broadcasts above took the same times in 12 of 12 runs with slow syncs.
+
+**Tests.** `ConflictStarvationTest.unusedReservationEndsSoonAfterADiskStall` fails without it. On real processes: `commit/reservation_after_disk_stall.py`.

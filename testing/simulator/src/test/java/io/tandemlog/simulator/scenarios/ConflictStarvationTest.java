@@ -189,6 +189,28 @@ class ConflictStarvationTest extends TwoPartitionFixture {
   }
 
   @Test
+  void unusedReservationEndsSoonAfterADiskStall() {
+    coordinator.getDisk().setHung(true);
+    var stalled = startCommit(client, appendToAll("stalled", sender));
+    scenario.runFor(900 * MILLISECOND);
+    coordinator.getDisk().setHung(false);
+    cluster.waitFor(stalled);
+    scenario.runFor(SECOND);
+
+    var open = client.commit(appendToAll("open", sender, receiver).build());
+    scenario.runFor(2 * MILLISECOND);
+    scenario.holdMessages(coordinator, gateway);
+    var _ = startCommit(otherClient, appendToAll("refused", sender).expectOffset(2));
+    otherClient.abort();
+    scenario.network.heal();
+    cluster.waitFor(open);
+
+    long startNanos = scenario.getNanos();
+    scenario.commit(client, appendToAll("next", sender));
+    assertThat(scenario.getNanos() - startNanos).isBetween(300 * MILLISECOND, 700 * MILLISECOND);
+  }
+
+  @Test
   void failedConditionDoesNotDelayTheAppendsOfItsOwnClient() {
     scenario.awaitError(client.commit(appendToAll("", sender).expectOffset(7).build()));
     long abortCount = getAbortCount();

@@ -101,7 +101,7 @@ final class Overlay {
 
   /** Returns how long a transaction may take without a fault, at the recent latencies. */
   long estimateLifetimeNanos() {
-    return LIFETIME_ROUND_COUNT * entries.getMeanLatencyNanos()
+    return LIFETIME_ROUND_COUNT * entries.getSustainedLatencyNanos()
         + voteTimeout.computeNanos(getNanos());
   }
 
