@@ -42,3 +42,5 @@ An import that no quorum needs now stops a quarter of the reserve's size above t
 | The same with batches of up to 48 KiB | Neither enters the reserve. They take 47 and 33 s, with one abandoned import. |
 
 So the cleaner's own copies can still touch the reserve briefly if single batches are large beside it. The first attempt above failed because the next import started anyway. Now an import with an old replica never does: after 10 s without progress it discards that replica, as before. One without enters the reserve only after two runs of the cleaner have freed all that they could, so a disk that really is that full still gets its replicas.
+
+On real processes, `snapshot_fills_disk.py` ran twice with this, at a load of about 100 on 32 cores. All 512 commits at its end succeeded both times, and no import was abandoned. But the first run had only 19 of 48 snapshots after its 60 s. The second was allowed more time, and was healthy after about 110 s, with 848 of 1,024 MiB in use. **So the case stays open, now for the rebuild's time.** The earlier code was not run at that load, so the cost of the turns is not known; it had taken 27 to 47 s at a load of 50 to 90. Discarding the old replicas of the waiting imports at once would save most of the cleaner's copies. It was not built, because it gives up copies earlier than necessary.

@@ -13,4 +13,6 @@ It was a known issue (KN41), from reading the code.
 | Move replicas off a full node, whatever the counts | [Rejected earlier](../../decisions/space-ledger.md). |
 | All nodes always report their sizes | Not built. It costs a scan of every index, and the ring decides most moves of a healthy cluster anyway. |
 
+It has run only in the simulator.
+
 **What remains.** The planner assumes disks of equal size. A node that is added before any disk is full gets its share by count, and so do the later moves of a growth once no disk is full any more. A later restoration of the ring ignores sizes too.

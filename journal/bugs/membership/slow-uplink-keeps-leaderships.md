@@ -15,4 +15,4 @@
 
 **Tests.** In `SlowUplinkTest`, the slowest commits took 2.1 to 3.2 s. The script is `testing/faults/history/slow_uplink_keeps_leaderships.py`.
 
-**What remains.** In a busy cluster, a link that stays just below a delay of 1 s still sets the latency. With 400 kB/s, a simulated commit took 7 s.
+**What remains.** Two runs on real processes had commits of 7.0 and 6.2 s, at a load of about 100 on 32 cores. That passes the script's 10 s, but not the promised 5 s, so the case with `--max-millis 5000` is open. In the traced run, the median delay had been high 3 s before the fault, which blocked the ordinary rule. The delay then stayed at 0.84 s for over a second, and the handover took another second. The other nodes had no route to those partitions for part of that time, and elected nobody. In a busy cluster, a link that stays just below a delay of 1 s still sets the latency. With 400 kB/s, a simulated commit took 7 s.

@@ -2,8 +2,8 @@
 """One of three nodes has a slow uplink. It keeps its leaderships, and commits wait for 12 to 39 s.
 
 The nodes carry 500 exchanges of 2 KB a second. One uplink is then limited to --link-rate (2mbit)
-with a queue of --queue-bytes (1m), for --seconds (30). No commit may take 10 s. --control drops all
-packets of that uplink instead, and --ingress limits the opposite direction.
+with a queue of --queue-bytes (1m), for --seconds (30). No commit may take --max-millis (10000).
+--control drops all packets of that uplink instead, and --ingress limits the opposite direction.
 """
 
 import glob
@@ -22,7 +22,7 @@ sys.path.append("testing/faults")
 from rigs.common import log_step, run_and_exit, wait_until
 from rigs.loopback import IS_CONTROL, get_option
 
-MAX_COMMIT_MILLIS = 10_000
+MAX_COMMIT_MILLIS = get_option("--max-millis", 10_000)
 NODE_COUNT = get_option("--nodes", 3)
 resources = []
 
