@@ -19,6 +19,8 @@ Neither was built.
 
 **Tests.** `GroupDeadLetterTest.fatalInputIsFoundBesideManyHandlersThatHang`, the tests of the scheduler in Python and TypeScript, and `groups/fatal_input_beside_waiting_handlers.py`.
 
+With Python, that case ended in the dead letter after seven exits. With Java it failed before the reads every 100 ms, and passed once with them, but only one of the two attempts at levels 5 and 6 ran alone. The likely cause, from reading, is that the other suspects are still read up to 1 s apart, so that 8 or fewer of them can count as a level to isolate. Gathering for longer than 1 s would close that, and was not tried.
+
 **Cost.** After a restart, those suspects wait for the host timeout like the others.
 
 **What remains.** Many hanging inputs of the fatal input's own level take several further deaths, and over 600 s in the simulator. No input can run alone on a host that already runs a handler which never returns. If every host has one at each takeover, the fatal input is not found, and the wait for those handlers doubles with each death. Only stopping a healthy handler could change that, which Java and TypeScript cannot do.
