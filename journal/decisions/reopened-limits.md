@@ -10,7 +10,7 @@ checked each against the code. Nothing was built for a row that says "checked ar
 | KN24 | A restore in place revives tokens. | **Fixed,** except for volume snapshots with a reboot | The argument was too wide: [the nodes had evidence](restore-detection.md). Files that are overwritten in place are detected too. What remains has the bytes, file times and memory of a power loss. | `restore_revives_token.py --unconfirmed --snapshot --reboot` |
 | KN7 | Disks from different times serve parts of transactions. | **Fixed,** with the same exception | The same. Data from before 0.2.0 has no dependencies to compare. | `unchecked_backup.py partial --in-place --snapshot` |
 | KN8 | A disk from a cluster's time with one node serves alone. | **Fixed,** with the same exception | The same | `old_disk_of_first_node.py --reboot --old-join-list --snapshot` |
-| KN1, W6 | A leader answers from a wrong store. | Checked argument | See below. | `inconsistent_replica.py --leader --strict` |
+| KN1, W6 | A leader answers from a wrong store. | Failed attempt | See below. | `inconsistent_replica.py --leader --strict` |
 | KN15 | A bare offset skips records after a restore. | Checked argument | Once the stream has grown, offset 20 of the lost history and of the new one are the same request. Refusing offsets beyond the restored tail would refuse the new readers for good. A consistent backup restores cursors with their records, so only a recovery can leave one ahead. | `restore_follow.py --bare-offset` |
 | KN2 | A machine is reverted with its memory. | Checked argument | The continuity file and the creation times revert with it, so the new detection adds nothing. | `machine_snapshot.py away --same-inode --strict` |
 | KN3 | Two of three disks lose their last entries, and reboot. | Checked argument | The rolled-back disk may now know that it is a copy. But one old disk beside two that report no loss must serve, and damage to both leaves no copy. | `vanished_tail.py --reboot --snapshot --strict` |
@@ -55,6 +55,8 @@ A third review (a model) checked both arguments against the code of 61197ada, an
 | A checksum over all rows, checked before a replica leads | It covers a store that was edited at rest, but a wrong row that a bug writes is summed too. Each write would have to read the old row. |
 | Compare a stream's row with its index | It finds the case's deleted row, and no wrong value. |
 | Replicas compare digests of their states | It shortens the time until the detection, and a leader answers between two comparisons. It may be worth building as a part of the scrub. |
+
+The comparison with the index was then built, in 41c7bccc, and reverted. A replica compared its streams' record counts with its index when it was loaded, and was rebuilt if they differed. A restarted leader then answered rightly after a deleted row or a wrong offset. It still gave a wrong answer after a deleted cursor, and after a row that was deleted with its index entries, because each of those stores is the right one of another history. The check also read the whole index before each start could serve.
 
 The argument stands: a replica cannot know that its own state is wrong, so only execution by a majority prevents a wrong answer.
 

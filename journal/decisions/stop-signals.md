@@ -57,6 +57,8 @@ At first neither the probe nor `healthy` considered the only relay of a broken l
 
 `LinkGraph` has the rule for all three signals. A node polls only while it has a relayed session, once a second or once in 10 ms for each member. Its probe fails from a change of those sessions until the next poll has ended, which is far below the chart's three failed probes.
 
+The fix's tester (a model) found its price (FL3-2). After a pause of 2.5 to 4 s, a session reopens through a relay until its direct probe succeeds. In 3 of 4 such pauses, a healthy node failed its probe for 0.56 to 0.73 s. A grace period would remove that, but a node that returns beside a broken link would pass during it, and a rollout acts at the first approval. We kept the rule.
+
 ## Who counts as a member
 
 The minority rule protects no data, because each group has its own majority. But it is a promise, so the change was modelled before it was built.
@@ -84,10 +86,10 @@ Two things showed only with the real programs. Server-side apply cannot remove t
 
 ## The simulated operator
 
-`bin/simulate --rollouts` picks one signal for each seed. It crashes, pauses, slows and isolates nodes, hangs disks, and adds, drains, removes and splits. After 5 s, in which the faults can be detected, they end at random times, and the operator acts at the first approval. The faults then stay as they are, and every group that had a leader must commit without the stopped node.
+`bin/simulate --rollouts` picks one signal for each seed. It crashes, stops, pauses, starves and isolates nodes, cuts and resets links, hangs disks, steps clocks, and adds, drains, removes and splits. The operator stops, kills or reboots the approved node, or replaces or rolls back its disk. After 5 s, in which the faults can be detected, they end at random times, and the operator acts at the first approval. The faults then stay as they are, and every group that had a leader must commit without the stopped node.
 
 Most of its first 9 failures in 500 seeds were mistakes of the test: its transactions spanned partitions, so one that the faults had stopped kept the other streams in doubt.
 
-It has no damaged, old or full disks and no wrong clocks. It reboots no other node while a replaced disk is rebuilt.
+It has no damaged or full disks, and no machine that is reverted with its memory. It reboots no other node while a replaced disk is rebuilt.
 
 Seeds 1 to 1,000 passed before the last fix, and seeds 1,001 to 2,500 ran after it, with the code of "Do not approve the stop of an earlier disk at the given address" before its rebase. None lost a record. Two failed, and neither was a fault of a signal: [an election that outran a slow voter](../bugs/membership/election-outruns-slow-voter.md), and [a new leader with a backlog](../bugs/membership/new-leader-with-apply-backlog.md).

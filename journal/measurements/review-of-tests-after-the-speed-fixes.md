@@ -8,7 +8,7 @@ No assertion about the loss, order or atomicity of records was loosened, but the
 
 | Test | Change | Verdict |
 |---|---|---|
-| `LogForkTest.forkWithinOneTerm…` | The holder commits a second round before it stops, and the other side commits six rounds instead of three. | **Weaker** than its first version, which is also new since 695038bc. That version fails in both cases: only 3 of 4 forked replicas are saved. A restarted holder has not published its last entry, so **a fork of only that entry is not saved**, although it was acknowledged. [The bug's entry](../bugs/recovery/split-hides-fork.md) names unpublished records as a limit, but the README does not, and no test shows it now. |
+| `LogForkTest.forkWithinOneTerm…` | The holder commits a second round before it stops, and the other side commits six rounds instead of three. | **Weaker** than its first version, which is also new since 695038bc. That version fails in both cases: only 3 of 4 forked replicas are saved. A restarted holder has not published its last entry, so **a fork of only that entry is not saved**, although it was acknowledged. [The bug's entry](../bugs/recovery/split-hides-fork.md) names unpublished records as a limit, but the README does not, and no test shows it now. It has since got its first workload back, and passes with the fix in that entry. |
 | `SlowNodeDetectorTest.fullNodeShedsOnly…` | A node at 90% among 19 at 60% must now keep its work. Two rows are new. | Equally exact, but **the expectation is inverted**: a full node with 3.5 times the others' delay now stays. |
 | `CpuWaitMeterTest.shareIsTheHigher…` | A wait of 500 ms for 400 ms of work counts as 0 instead of 0.5. Two other rows have longer waits. | Equally exact, but **the expectation is inverted**. A competing process that takes up to two thirds of a thread's processor no longer counts as a wait, so only the node's delay can reveal it. |
 | `OutageContainmentTest.slowSuccessorsDoNotShrinkTheBacklog` | Nine rounds instead of eight must reach 100 commits. | Slightly weaker. The former version fails with 93. The change came with the predecessor's submit time, which makes each successor larger. The assertion about shrinking is unchanged. |

@@ -43,7 +43,7 @@ data format 4 are still matched by time, for one retry window. `otherContentOfTh
 | The gateway adds the predecessor's digest | It would also cover released clients and the same microsecond. But a successor can cross its predecessor's refusal, so each connection would have to remember every refusal, which are most in an overload. |
 | **The client names its predecessor's submit time** | No node needs new state, because attempts and results have that time. |
 
-The value travels in the `PREPARE` message at format level 2, and is not logged. `successorCommitsOnlyAfterItsOwnPredecessor` fails without the check. A transaction with a predecessor grows by 3 to 6 bytes from its client, and by 8 between nodes. The time for that was not measured.
+The value travels in the `PREPARE` message at format level 2, and is not logged. Without the two checks in `Admission`, both cases of `successorCommitsOnlyAfterItsOwnPredecessor` with a clone fail, and the two without one pass. A transaction with a predecessor grows by 3 to 6 bytes from its client, and by 8 between nodes. The time for that was not measured.
 
 ## Successors of the same microsecond
 

@@ -8,6 +8,8 @@ import io.tandemlog.simulator.cluster.ReplicaStatuses;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.simulator.runtime.Scheduler;
+import io.tandemlog.storage.memory.MemoryStorage;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -37,7 +39,9 @@ final class RolloutRun {
     STOP,
     KILL,
     REBOOT,
-    REPLACE_DISK
+    REPLACE_DISK,
+    /** The machine reboots with its disk as it was before the last faults. */
+    ROLL_BACK_DISK
   }
 
   private final Scheduler scheduler;
@@ -45,10 +49,12 @@ final class RolloutRun {
   private final SimulatedCluster cluster;
   private final Administrator administrator;
   private final TransientFaults faults;
+  private final ClockFaults clockFaults;
   private final MembershipChanges membershipChanges;
   private final RolloutLoad load;
   private final Signal signal;
   private final Map<String, Long> counts = new TreeMap<>();
+  private final Map<SimulatedNode, MemoryStorage> backups = new HashMap<>();
   private boolean isRebuildPending;
 
   private RolloutRun(Scheduler scheduler, OptionalInt nodeCount) {
@@ -60,6 +66,7 @@ final class RolloutRun {
             ClusterSettings.createRandom(random, nodeCount.orElseGet(() -> random.nextInt(3, 7))));
     administrator = new Administrator(cluster);
     faults = new TransientFaults(cluster, random);
+    clockFaults = new ClockFaults(cluster, random, faults);
     membershipChanges = new MembershipChanges(cluster, random, administrator);
     load = new RolloutLoad(cluster);
     signal = pickItem(List.of(Signal.values()));
@@ -91,6 +98,8 @@ final class RolloutRun {
     cluster.waitUntilReplicated();
     load.start();
     for (int index = 0; index < STEP_COUNT; index++) {
+      backups.clear();
+      cluster.getNodes().forEach(node -> backups.put(node, node.getDisk().getStorage().copy()));
       if (random.nextBoolean()) {
         injectFaults();
       }
@@ -111,7 +120,7 @@ final class RolloutRun {
     isRebuildPending &= new ReplicaStatuses(cluster).findReplicationProblem() != null;
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       SimulatedNode node = pickItem(cluster.getNodes());
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(15)) {
         case 0 -> faults.crash(node, /* isPowerLoss= */ false);
         case 1 -> faults.crash(node, /* isPowerLoss= */ !isRebuildPending);
         case 2 -> faults.pause(node.getProcess());
@@ -120,6 +129,11 @@ final class RolloutRun {
         case 5 -> faults.slowReads(node);
         case 6 -> faults.delayNetwork(node.getHost());
         case 7 -> faults.partition(List.of(node));
+        case 8 -> faults.stopGracefully(node);
+        case 9 -> faults.starve(node.getProcess());
+        case 10 -> clockFaults.skewClocks();
+        case 11 -> clockFaults.stepRandomClocks();
+        case 12 -> cluster.getNetwork().resetRandomConnection();
         default -> cutLink(node);
       }
     }
@@ -192,6 +206,13 @@ final class RolloutRun {
       case REPLACE_DISK -> {
         node.powerOff();
         node.wipe();
+        isRebuildPending = true;
+      }
+      case ROLL_BACK_DISK -> {
+        node.powerOff();
+        if (backups.containsKey(node)) {
+          node.getDisk().getStorage().restore(backups.get(node));
+        }
         isRebuildPending = true;
       }
     }
