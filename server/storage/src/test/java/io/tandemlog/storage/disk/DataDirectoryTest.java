@@ -63,7 +63,8 @@ class DataDirectoryTest extends StorageContract {
   void fileCopyIsDetectedUntilItIsAccepted() throws IOException {
     var _ = storage.getLog();
     assertThat(storage.isFileCopy()).isFalse();
-    storage.acceptFileCopy();
+    // Unlike acceptFileCopy, this starts no periodic renewal that could replace the copy.
+    CreationTimeFile.renewFile(path.resolve("tandem"));
     Path file = path.resolve("tandem").resolve(CreationTimeFile.NAME);
     Path original = Files.move(file, path.resolve("original"));
     Files.move(original, file);
