@@ -16,6 +16,8 @@
 | The signals refuse while a follower waits | That repairs nothing, and blocks all rollouts. |
 | **It stores a substitute, from which the leader copies** | `ObjectSearch` already copies verified records from unreferenced objects. The substitute's id names the unreadable object, so the leader also learns of damage, without a message. |
 
+The fix's tester (a model) found that `status` then called an intact object missing, and advised a trim, if only a follower's reads had failed (FL3-3). A listed object with a substitute now has a report of its own, without that advice. `statusAdvisesNoTrimOfAnObjectThatOnlyAFollowerCannotRead` and `outside/intact_object_counts_as_missing.py` show it.
+
 **Tests.** `UnreadableObjectTest.followerWithTheLastCopyRestoresTheRecords` for a lost object, a damaged one and one whose reads fail, and `outside/last_copy_on_follower.py`.
 
 **Cost.** The records are uploaded twice more. A follower stores a substitute after it has waited for about 16 s, and the signals do not cover that time. A leader of release 0.3.0 deletes substitutes, and the follower then stores them again.

@@ -39,6 +39,6 @@ The review had blamed the first cause for the failure of `forkWithinOneTerm…`,
 
 A holder that crashed before it logged a publication shows nothing either. A forked replica that its own group rebuilds still saves only the entries after the last shared term, because saving all would copy the whole log after every `trust-disk`. At format level 1 only local descendants can be asked.
 
-**Tests.** Nine tests in `LogForkTest`, and `recovery/split_hides_fork.py`. In 200 seeds, 21 comparisons raised no false alarm.
+**Tests.** The tests of forks in `LogForkTest`, and `recovery/split_hides_fork.py`. In 200 seeds without recoveries, restores and inconsistent leaders, no replica reported a fork.
 
 **Cost.** Five messages in version 11. A replica that has missed its split stays for a few more ticks, and each of its streams costs one lookup. The comparison reads its unapplied entries once.

@@ -53,6 +53,24 @@ class UnreadableObjectTest extends ArchiveFixture {
     assertThat(readStatus(scenario)).doesNotContain("archive lacks", "keeps old records");
   }
 
+  @Test
+  void statusAdvisesNoTrimOfAnObjectThatOnlyAFollowerCannotRead() {
+    SimulatedNode follower = cluster.getNode(2);
+    String node = "{\"node\":" + follower.readNodeId();
+    cluster.waitFor(client.admin("drain", node + ",\"leaders_only\":true}"));
+    restartWithArchive(follower, failReads(name -> ArchiveNames.parseName(name) != null));
+    appendRounds(1);
+    startArchiving();
+
+    cluster.waitUntil(
+        "the report of the substitute",
+        () -> {
+          String status = readStatus(scenario);
+          assertThat(status).doesNotContain("trim");
+          return status.contains("that a follower could not read");
+        });
+  }
+
   /** The first {@code readCount} reads of the first object are those that precede its row. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3})

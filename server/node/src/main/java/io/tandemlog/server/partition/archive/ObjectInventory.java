@@ -10,6 +10,7 @@ import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,10 @@ final class ObjectInventory {
   private final Map<ArchivedObject, Sample> referencedObjects = new LinkedHashMap<>();
 
   private final Map<ArchivedObject, Sample> missingObjects = new LinkedHashMap<>();
+
+  /** The listed objects that have a substitute, because a follower cannot read them. */
+  private final Set<ArchivedObject> substitutedObjects = new LinkedHashSet<>();
+
   private final SortedMap<String, Long> unreferencedSizes = new TreeMap<>();
   private long chunkCount;
   private long foreignCount;
@@ -72,11 +77,13 @@ final class ObjectInventory {
     Set<Long> substituteIds = listSubstituteIds();
     referencedObjects.forEach(
         (object, sample) -> {
-          // A substitute shows that a follower cannot read the object.
-          if (unreferencedSizes.remove(ArchiveNames.getName(cluster, object)) == null
-              || substituteIds.contains(SubstituteIds.computeFirstPartId(object.getId()))) {
+          if (unreferencedSizes.remove(ArchiveNames.getName(cluster, object)) == null) {
             missingObjects.put(object, sample);
-          } else if (object.getIncarnationId() != cluster.incarnationId()) {
+          } else if (substituteIds.contains(SubstituteIds.computeFirstPartId(object.getId()))) {
+            substitutedObjects.add(object);
+          }
+          if (!missingObjects.containsKey(object)
+              && object.getIncarnationId() != cluster.incarnationId()) {
             foreignCount++;
           }
         });
@@ -92,7 +99,11 @@ final class ObjectInventory {
                         hash -> otherDirectories.add(ArchiveNames.getDirectory(uploader, hash))));
     otherDirectories.removeAll(directories);
     otherDirectories.forEach(directory -> unreferencedSizes.putAll(store.listObjects(directory)));
-    unreferencedSizes.keySet().removeIf(name -> missingObjects.isEmpty() || !overlapsRange(name));
+    unreferencedSizes
+        .keySet()
+        .removeIf(
+            name ->
+                (missingObjects.isEmpty() && substitutedObjects.isEmpty()) || !overlapsRange(name));
     return this;
   }
 
@@ -107,8 +118,11 @@ final class ObjectInventory {
     return foreignCount > 0;
   }
 
+  /** Includes the objects that are listed, but have a substitute. */
   Set<ArchivedObject> getMissingObjects() {
-    return missingObjects.keySet();
+    Set<ArchivedObject> objects = new LinkedHashSet<>(missingObjects.keySet());
+    objects.addAll(substitutedObjects);
+    return objects;
   }
 
   /** Returns the sizes of the objects that may have records of the missing ones, by name. */
@@ -131,10 +145,20 @@ final class ObjectInventory {
                             first.getValue().offset,
                             first.getValue().stream));
     return foreignCount == 0
-        ? missingProblem
+        ? missingProblem.or(this::describeSubstitutedObjects)
         : Optional.of(
             "still needs %d objects of the original cluster; keep its subdirectory in the archive"
                 .formatted(foreignCount));
+  }
+
+  /** They may be intact, so this advises no trim. */
+  private Optional<String> describeSubstitutedObjects() {
+    return substitutedObjects.stream()
+        .findFirst()
+        .map(
+            first ->
+                "copies the records of %d objects that a follower could not read, such as %s"
+                    .formatted(substitutedObjects.size(), ArchiveNames.getName(cluster, first)));
   }
 
   private boolean visitChunk(StreamName name, IndexChunk chunk, long liveOffset) {
