@@ -53,12 +53,6 @@ public final class SlowNodeDetector {
   /** The gateways' windows keep the delay of a full node below this, unless it has a fault. */
   private static final int BOTTLENECK_DELAY_MICROS = 400_000;
 
-  /**
-   * An exchange takes several round trips, so this delay of one node stalls commits for longer than
-   * any overload of the others would. Saturated links without a fault have stayed below it.
-   */
-  private static final int EXCESSIVE_DELAY_MICROS = 1_000_000;
-
   /** A node that is starved for this long is slow at any delay, which omits its longest stalls. */
   private static final int STARVED_TICK_COUNT = 25;
 
@@ -354,15 +348,10 @@ public final class SlowNodeDetector {
 
   /** Returns whether this node limits the cluster's rate more than its absence would. */
   private boolean isBottleneck() {
-    return hasExcessiveDelay()
-        || (isStarved && getExcessCpuWaitPercent() > BOTTLENECK_MARGIN_PERCENT)
+    return (isStarved && getExcessCpuWaitPercent() > BOTTLENECK_MARGIN_PERCENT)
         || (isFull()
             && getOwnDelay().delayMicros() > BOTTLENECK_DELAY_MICROS
             && medianUtilizationPercent <= MAX_UTILIZATION_PERCENT);
-  }
-
-  private boolean hasExcessiveDelay() {
-    return getOwnDelay().delayMicros() > EXCESSIVE_DELAY_MICROS;
   }
 
   /** The utilization of a starved node includes its waits, so it is no sign of a higher demand. */
@@ -379,8 +368,7 @@ public final class SlowNodeDetector {
                 entry ->
                     entry.getKey() != localNodeId
                         && entry.getValue().isAvailable()
-                        // Such a delay makes this node's own probes time out.
-                        && (hasExcessiveDelay() || reachabilityTest.test(entry.getKey())))
+                        && reachabilityTest.test(entry.getKey()))
             .count();
   }
 
