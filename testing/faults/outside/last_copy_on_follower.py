@@ -3,6 +3,9 @@
 A follower is down while an object is uploaded, and the store then loses that object. The follower
 returns, and keeps its records. The operator replaces its volume a while later, if `safe-to-stop`
 approves. --damage changes a byte of the object instead, and --control keeps it intact.
+
+--missed-split splits the partition before the follower returns, which then gets snapshots. That is
+expected to fail.
 """
 
 import shutil
@@ -25,6 +28,7 @@ STREAMS = [f"agent-{index}" for index in range(8)]
 ARCHIVE = ROOT / "archive"
 FOLLOWER = 2
 OTHER_NODES = (0, 1)
+MISSES_SPLIT = "--missed-split" in sys.argv
 
 
 def break_object(path):
@@ -35,7 +39,8 @@ def break_object(path):
 
 
 def check_records_survive():
-    cluster = Cluster("cluster", 12000, options=["--archive-url", ARCHIVE]).form_cluster(1)
+    options = ["--archive-url", ARCHIVE, *(["--rebuild-delay", "5s"] if MISSES_SPLIT else [])]
+    cluster = Cluster("cluster", 12000, options=options).form_cluster(1)
     follower_address = cluster.get_addresses([FOLLOWER])
     cluster.check_command("node", "drain", follower_address, "--leaders-only")
     cluster.commit_transactions(create_appends(STREAMS))
@@ -48,6 +53,8 @@ def check_records_survive():
     ), "the records were not archived"
     if not IS_CONTROL:
         break_object(list_objects(ARCHIVE)[0])
+    if MISSES_SPLIT:
+        cluster.check_command("partition", "split", "0")
     cluster.start_nodes(FOLLOWER)
     assert cluster.wait_healthy(), "the cluster is not healthy after the follower's return"
     time.sleep(70)
