@@ -93,3 +93,7 @@ Most of its first 9 failures in 500 seeds were mistakes of the test: its transac
 It has no damaged or full disks, and no machine that is reverted with its memory. It reboots no other node while a replaced disk is rebuilt.
 
 Seeds 1 to 1,000 passed before the last fix, and seeds 1,001 to 2,500 ran after it, with the code of "Do not approve the stop of an earlier disk at the given address" before its rebase. None lost a record. Two failed, and neither was a fault of a signal: [an election that outran a slow voter](../bugs/membership/election-outruns-slow-voter.md), and [a new leader with a backlog](../bugs/membership/new-leader-with-apply-backlog.md).
+
+After the rule for relays, with links cut for every signal, seeds 100,501 to 103,750 ran on the code of that time, in four builds. Only the last 1,000 of those 3,250 had stopped and starved nodes, resets, wrong clocks and rolled-back disks, and so had seeds 1 to 120. None lost a record. **The aim of 20,000 seeds was not reached,** because 250 seeds took 2 to 11 minutes on a busy machine.
+
+One seed failed, 103,663, and its trace shows a mistake of the test that is not corrected yet. One voter was paused and one had rebooted, so the faults alone had taken the majority with proof. The third had resumed from a pause 0.1 s earlier and still took itself for the leader, so the test expected commits. The approved node had no replica.
