@@ -6,4 +6,4 @@
 
 **Fix.** `SegmentedLog.isReserveLow` subtracts those records.
 
-**Test.** Seed 2 of `FullLeaderDiskTest` fails without it.
+**Test.** Seed 2 of `FullLeaderDiskTest` fails without it. With it only seed 70 of the 80 failed, soon after the former leader had started to receive a snapshot. That was not traced, and all 80 passed after later changes, among them some to snapshots.
