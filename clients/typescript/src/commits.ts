@@ -253,7 +253,7 @@ export class CommitPipeline implements ConnectionListener {
   ): void {
     const { sender, appendLocations } = commit.content;
     this.#gateway.raiseSeenTimestamp(timestamp);
-    this.#outageShare.recordAnswer(commit.chain);
+    this.#outageShare.recordAnswer(commit);
     if (status === KEY_MISMATCH) {
       this.#finishCommit(
         commit,
@@ -279,7 +279,7 @@ export class CommitPipeline implements ConnectionListener {
 
   #onAborted(commit: PendingCommit, error: TandemError): void {
     const chain = commit.chain;
-    this.#outageShare.recordError(chain, error, performance.now());
+    this.#outageShare.recordError(commit, error, performance.now());
     if (!error.isRetryable) {
       const isKeyUnchecked = commit.content.isKeyed && KEY_UNCHECKED_CODES.includes(error.code);
       this.#finishCommit(
@@ -369,7 +369,7 @@ export class CommitPipeline implements ConnectionListener {
     } else if (commit.isRetransmitted) {
       // A successor's refusal must not hide its cause.
       if (error.code !== "ABORTED") commit.chain.lastError = error;
-      this.#outageShare.recordError(commit.chain, error, performance.now());
+      this.#outageShare.recordError(commit, error, performance.now());
       commit.chain.window = 1;
       this.#scheduleResend(commit);
       if (this.#shouldFailFast(error)) this.#failWaitingCalls(commit.chain, error);

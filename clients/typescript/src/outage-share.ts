@@ -18,15 +18,16 @@ export class OutageShare {
   readonly #limitBytes: number;
   readonly #errorTimes = new Map<bigint, { firstMs: number; lastMs: number }>();
   readonly #failedPartitions = new WeakMap<SenderChain, bigint>();
+  readonly #refusingPartitions = new WeakMap<PendingCommit, bigint>();
   #nextScanMs = 0;
 
   constructor(limitBytes: number) {
     this.#limitBytes = limitBytes;
   }
 
-  /** Records why a transaction of `chain` must be sent again. */
+  /** Records why `commit` must be sent again. */
   recordError(
-    chain: SenderChain,
+    commit: PendingCommit,
     { code, actualValue: partition }: TandemError,
     nowMs: number,
   ): void {
@@ -34,14 +35,17 @@ export class OutageShare {
       const times = this.#errorTimes.get(partition);
       const firstMs = times && nowMs - times.lastMs <= MAX_ERROR_GAP_MS ? times.firstMs : nowMs;
       this.#errorTimes.set(partition, { firstMs, lastMs: nowMs });
-      this.#failedPartitions.set(chain, partition);
+      this.#failedPartitions.set(commit.chain, partition);
+      this.#refusingPartitions.set(commit, partition);
     } else if (code !== "ABORTED") {
-      this.#failedPartitions.delete(chain);
+      this.#failedPartitions.delete(commit.chain);
     }
   }
 
-  recordAnswer(chain: SenderChain): void {
-    this.#failedPartitions.delete(chain);
+  /** A result ends the outage of a partition that has refused `commit`, for all chains. */
+  recordAnswer(commit: PendingCommit): void {
+    this.#errorTimes.delete(this.#refusingPartitions.get(commit) ?? -1n);
+    this.#failedPartitions.delete(commit.chain);
     this.hasOtherDemand = true;
   }
 
