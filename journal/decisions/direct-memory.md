@@ -46,12 +46,17 @@ Three nodes and the load shared about four cores with other work, at a load aver
 | 400 | A heap of 35%, G1 | 180; 120 | 0; 0 | **453**; **418** |
 | 400 | A heap of 30%, serial | 300; 420 | 0; 0 | 379; 381 |
 | 400 | The same | 1,200 | **1** | **419** |
+| 400 | Final, seed 1 | 1,200 | 0 | 354 |
 | 300 | Before | 400 | 0 | **316** |
 | 300 | Only frames wait | 400 | 0 | 271 |
+| 300 | Final | 240 | 0 | 264 |
 | 200 | Before | 240 | **5** | **224** |
 | 200 | Only frames wait | 240 | **1** | **236** |
 | 200 | The first version of the chosen option | 240 | 0 | **218** |
 | 2,048 | Before | 300 | 0 | 1,248 |
+| 2,048 | Final, seed 2 | 1,200 | 0 | 1,480 |
+
+In the two full runs, every kind of request succeeded at times: 732 of 1,439 rounds at 400 MB, and 1,763 of 2,131 at 2 GB. Each had 11 splits and 12 filled disks, and they had 2 and 3 rebuilds. The clusters were healthy and committed again within 24 s of the load's end. Nodes of 513 MB to 2 GB were not measured, and the limits of those just above 512 MiB add up to more than their memory.
 
 The runs of 120, 300 and 420 s, and that of 300 MB before the change, had native memory tracking.
 
