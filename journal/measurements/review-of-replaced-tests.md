@@ -1,6 +1,6 @@
 # Review of the tests that release 0.3.1 replaced
 
-These verdicts are model-labelled, by a model that had written none of the changes. They come from reading, unless a row gives a count. **The last reviewed commit is 17ab0a01.**
+These verdicts are model-labelled, by a model that had written none of the changes. They come from reading, unless a row gives a count. **The first review ends at commit 17ab0a01, and the [second review](#second-review) covers later commits.**
 
 The review covers the fault cases of release 0.3.0 (da2b78bd), three earlier repairs that nobody had checked, and every test that changed or was deleted after 61197ada. It also looked for dependence on speed in the tests that were added after 695038bc. No change accepts a lost, repeated or reordered record that the former test refused.
 
@@ -25,7 +25,7 @@ The review covers the fault cases of release 0.3.0 (da2b78bd), three earlier rep
 | The scenarios with TypeScript | That client has no abort, so it went on dialing a port that a later scenario could get. | Each fake cluster keeps its ports until the run ends, and refuses the client. |
 | `RejoinedProbeTest.replacedVolume…` | **The test was wrong**, and failed with 14 of 40 seeds. When the probe passed, the leader had to have every follower's acknowledgement of its last committed entry. In all 14, a voter with proof was still syncing one entry, as any voter does after a commit. | Every voter must have proof, and every committed entry in its log. The staging and the check of all records are unchanged. It passes with all 40 seeds, and runs three, of which two had failed. |
 
-Nobody else has reviewed these repairs.
+The [second review](#second-review) covers these repairs.
 
 ## Fault cases of release 0.3.0
 
@@ -69,3 +69,28 @@ Nobody else has reviewed these repairs.
 Python's `test_isolation_ends_after_its_period_without_a_count`, whose period is 0.2 s, failed once under load, and was not repaired at that commit. Reading found no other dependence in the added tests of Java, Python and TypeScript, or in `packaging/test_examples.py`. They wait for a condition for at least 30 s, or sleep only to exceed a minimum.
 
 One small window remains. Four scenarios need the client to send a commit before its timeout of 0.3 or 0.5 s ends, so a stall between the call and the write would fail them. No injected stall did.
+
+## Second review
+
+These verdicts are model-labelled, by another model that had written none of the tests or repairs. They come from reading alone, and no test was run. **The last reviewed commit is fbef52cc.**
+
+It covers every test and fault case that changed after 17ab0a01, including the repairs above (b8470cd4 and b45855b7). No change accepts a lost, repeated or reordered record that the former test refused.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LauncherTest.serverOptionsFollow…` | It only checks whether `-XX:MaxRAMPercentage=25` is present, and has no row for 400 MB. | **Weaker, without need.** Above 512 MB it had refused any such option, and now accepts every other percentage. It also misses a second option that overrides the first. The rows for 300 and 512 MB still enclose 400 MB. |
+| `RejoinedProbeTest.replacedVolume…` | It reads each voter's own state instead of the leader's view of its followers. | **Weaker, with reason.** A committed entry may be unsynced, and the leader need not know of a voter's proof. Followers that do not vote are unchecked. It still requires all voters, their proof and every record, and runs three seeds. |
+| Three scenarios of quotas | They repeat a call that ends with `TIMEOUT`. | **Slightly weaker, and needed.** A client that only sometimes reports `TIMEOUT` between two attempts now passes. One that always does still fails. |
+| `RolloutRun` | It has five more kinds of faults, more cut links, and a step that rolls a disk back. | Broader, with the same checks. It still has 20 seeds, so **eight former kinds of faults are each drawn 40% less often**, and each former step 20% less often. |
+| Python's `test_isolation_ends_after_its_period…` | It steps the loop's clock, at level 5 instead of 3, and allows 40 s instead of 2 s for the withdrawal. | Stricter about the order: the count must be withdrawn before another handler starts. It no longer covers the default time for the withdrawal. |
+| `BusyInboxTest.fastSenderStopsWaitingForResults`, against 695038bc | An overdue coordinator causes the first holds. | As strict in its rate, total time and assertions. The holds now end because the coordinator answers again, so the test shows that none remain, and not that the rate ends them. `fastSenderWaitsForFewRoundTrips` bounds the latency at that rate. |
+| `SpaceLedgerTest` | It follows the new interface, and has three more tests. | As strict. Every former limit has its assertion. Only the new job that releases the log is always admitted. |
+| `DataDirectoryTest.fileCopyIsDetected…` | It writes its first marker without the periodic renewal. | As strict. The assertions are the same, and it still ends with `acceptFileCopy`. |
+| `InDoubtExpiryTest`, `StreamChangesTest` | Two tests moved. | As strict. Their bodies and settings are the same. |
+| `test_leaves_a_silent_gateway` | Its gateway answers from the start. | As strict. It requires a resend with the same sequence number. |
+| The scenarios' Python driver and fixtures, and the scenario of failing fast | The driver exits if a callback raises, the ports stay bound, and the sender commits again. | Stricter. The driver ignores the same errors as the Python tests' fixture. |
+| `SeedRun`, `MemoryStore`, `MemoryStorage` | The store takes disk space in the seeds. | Stricter. No check changed. |
+| `cases.txt`, `last_copy_on_follower` | `old_frame_damage --all-replicas` is `fixed`, and `--missed-split` adds an open case. | Stricter. The former lines keep their arguments and steps. |
+| `EntryReaderTest`, `DiskFetchTest`, `IdleIndexTest`, `RetentionIndexTest`, `StagedTablesTest` and all others | They suppress a lint warning, follow a signature, or only gain tests. | Unchanged. |
+
+Reading found no dependence on speed or luck in the added tests. The Python test of an isolation's end no longer races its period. The new Python test of the scheduler passes in either order of its two timers, and the other added tests use virtual time or none.
