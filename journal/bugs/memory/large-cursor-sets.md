@@ -12,7 +12,7 @@ A node of 200 MB exited, as it does in release 0.3.0.
 
 **A wrong plan.** The first note proposed to drop the tombstones whose names the store lacks. That would bring back a removed cursor, because a running checkpoint can still write a name that the load has not seen. It was not built.
 
-**Tests.** `StreamCacheTest.replacementOfTombstonesNeverRaisesTheHeap` and `limits/tombstone_load_exit.py`. On a saturated machine that case did not show the exit before the fix either, in two runs, so only the unit test was seen to fail.
+**Tests.** `StreamCacheTest.replacementOfTombstonesNeverRaisesTheHeap` and `limits/tombstone_load_exit.py`. On a saturated machine that case showed no exit before the fix either, in two runs, so only the unit test was seen to fail. Its last commit timed out in both, and succeeded in both runs after the fix.
 
 ## A delete by prefix (FM3)
 
