@@ -326,6 +326,23 @@ async def test_changed_history_is_a_failure_only_from_a_follow(group, is_outcome
         assert await group.take_replies(len(expected)) == expected
 
 
+async def test_handler_that_raises_a_base_exception_gets_a_dead_letter(group):
+    class PanicException(BaseException):
+        pass
+
+    async def raise_panic(record, reply):
+        if record.text == "invalid":
+            raise PanicException("the tokenizer panicked")
+        await group.echo_input(record, reply)
+
+    for text in "invalid", "next":
+        await group.send_input(text, "a")
+    async with group.join(handler=raise_panic, max_attempts=1):
+        assert await group.take_replies(1) == ["next"]
+    (letter,) = await group.take_records(group.dead_letters, 1)
+    assert "the tokenizer panicked" in letter.headers["dead-letter-error"]
+
+
 async def test_handler_that_cancels_its_own_task_fails_one_attempt(group):
     async def cancel_once(record, reply):
         await group.echo_input(record, reply)

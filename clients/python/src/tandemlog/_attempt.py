@@ -295,7 +295,10 @@ class Attempt:
         """
         try:
             reply = await asyncio.create_task(self._handle_batch(cursors, answered))
-        except (Exception, asyncio.CancelledError) as error:
+        except (SystemExit, KeyboardInterrupt, GeneratorExit):
+            # These end the process or this coroutine, and so are no failure of the attempt.
+            raise
+        except BaseException as error:
             _raise_if_cancelling()
             return error
         _raise_if_cancelling()
