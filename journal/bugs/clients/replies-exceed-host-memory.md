@@ -27,4 +27,4 @@ Each figure is one run.
 
 **Tests.** `GroupDeadLetterTest.repliesBeyondTheMemoryAreComputedOnceMore`, its counterparts in Python and TypeScript, and `groups/replies_exceed_host_memory.py` in three languages.
 
-**Cost.** While over 40 MiB of replies of one size class wait for their commits, a handler can run twice without any fault. Replies that wait for an outage hold the budget for 5 s, and can so delay the others of their class. Second attempts that hang with 32 MiB stop the other second attempts, with a warning.
+**Cost.** While over 40 MiB of replies of one size class wait for their commits, a handler can run twice without any fault. Replies that wait for an outage hold the budget for 5 s, and can so [delay the others](stalled-replies-delay-healthy-replies.md) of their class. Second attempts that hang with 32 MiB stop the other second attempts, with a warning.

@@ -77,7 +77,8 @@ class Attempt:
         is_consumed = self._offset < inbox.skipped_end_offset
         if is_consumed:
             inbox.unanswered_offset = inbox.exhausted_input = None
-            inbox.postponement_count = 0
+            inbox.postponement_count = inbox.discarded_reply_bytes = 0
+            inbox.has_reply_stalled = False
         return is_consumed
 
     async def _claim_inbox(self) -> InboxCursors | None:
@@ -263,9 +264,9 @@ class Attempt:
 
     async def _reserve_reply_memory(self) -> None:
         """Returns once there is room for the reply that was discarded, or the inbox is stopped."""
-        inbox = self._inbox
+        inbox, context = self._inbox, self._context
         self._reserved_reply_bytes, inbox.discarded_reply_bytes = inbox.discarded_reply_bytes, 0
-        memory = self._context.reply_memory
+        memory = context.retry_memory if inbox.has_reply_stalled else context.reply_memory
         reservation = memory.request_reservation(self._reserved_reply_bytes, inbox.end_sleep)
         self._reservations.append(reservation)
         while not (reservation.is_granted or inbox.is_stopped):
@@ -396,6 +397,8 @@ class Attempt:
                         has_room = context.free_stalled_bytes > 0
                         context.free_stalled_bytes -= stalled_bytes
                         if not has_room:
+                            inbox.discarded_reply_bytes = stalled_bytes
+                            inbox.has_reply_stalled = True
                             inbox.retry_delay_seconds = _DISCARDED_REPLY_DELAY_SECONDS
                             raise
                     elif error.code != ErrorCode.EXPIRED and (

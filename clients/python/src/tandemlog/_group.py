@@ -82,6 +82,8 @@ class GroupContext:
         self.removal_event: asyncio.Event | None = None
         self.input_memory = AttemptMemory(core.settings.delivery_budget_bytes)
         self.reply_memory = AttemptMemory(max(1, core.settings.submission_buffer_bytes // 2))
+        # For the retries of replies that have stalled, so that no other reply waits behind them.
+        self.retry_memory = AttemptMemory(max(1, core.settings.submission_buffer_bytes // 4))
         self.has_discarded_reply = False
         # What the replies that wait for an outage or a quota may still take.
         self.free_stalled_bytes = core.settings.submission_buffer_bytes // 2

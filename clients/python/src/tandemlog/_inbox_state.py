@@ -29,6 +29,7 @@ class InboxState:
         "cursors",
         "discarded_reply_bytes",
         "exhausted_input",
+        "has_reply_stalled",
         "is_stale",
         "is_stopped",
         "last_submitted",
@@ -51,6 +52,8 @@ class InboxState:
         self.may_be_owner = False
         # The size of a reply for which there was no memory. The next attempt reserves it first.
         self.discarded_reply_bytes = 0
+        # Whether that reply was discarded after it had stalled.
+        self.has_reply_stalled = False
         # As of this host's latest reply as the owner. None if they must be read.
         self.cursors: InboxCursors | None = None
         # The inputs below this offset have been consumed.

@@ -184,7 +184,7 @@ class GroupMember:
                 "inputs have waited for a minute, because running handlers hold"
                 " delivery_budget_bytes"
             )
-        if context.reply_memory.check_blocked():
+        if context.reply_memory.check_blocked() | context.retry_memory.check_blocked():
             logger.warning(
                 "inputs have waited for a minute, because replies hold half of"
                 " submission_buffer_bytes"

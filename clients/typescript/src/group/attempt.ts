@@ -75,7 +75,8 @@ export class Attempt {
     const isConsumed = this.#offset < inbox.skippedEndOffset;
     if (isConsumed) {
       inbox.unansweredOffset = inbox.exhaustedInput = undefined;
-      inbox.postponementCount = 0;
+      inbox.postponementCount = inbox.discardedReplyBytes = 0;
+      inbox.hasReplyStalled = false;
     }
     return isConsumed;
   }
@@ -253,7 +254,8 @@ export class Attempt {
     const inbox = this.#inbox;
     this.#reservedReplyBytes = inbox.discardedReplyBytes;
     inbox.discardedReplyBytes = 0;
-    const reservation = this.#context.replyMemory.requestReservation(this.#reservedReplyBytes, () =>
+    const memory = inbox.hasReplyStalled ? this.#context.retryMemory : this.#context.replyMemory;
+    const reservation = memory.requestReservation(this.#reservedReplyBytes, () =>
       inbox.changed.notifyAll(),
     );
     this.#reservations.push(reservation);
@@ -388,6 +390,8 @@ export class Attempt {
             stalledBytes = transaction.encodeContent().body.length;
             context.freeStalledBytes -= stalledBytes;
             if (!hasRoom) {
+              inbox.discardedReplyBytes = getBufferBytes(transaction.encodeContent());
+              inbox.hasReplyStalled = true;
               inbox.retryDelayMs = DISCARDED_REPLY_DELAY_MS;
               throw error;
             }

@@ -58,6 +58,8 @@ export class GroupContext {
   onRemoved: (() => void) | undefined;
   readonly inputMemory: AttemptMemory;
   readonly replyMemory: AttemptMemory;
+  /** For the retries of replies that have stalled, so that no other reply waits behind them. */
+  readonly retryMemory: AttemptMemory;
   hasDiscardedReply = false;
   #lastHandlerStart = Promise.resolve();
   /** What the inputs that wait behind another input of their inbox may still take. */
@@ -114,6 +116,7 @@ export class GroupContext {
     this.subscriptions = subscriptions;
     this.inputMemory = new AttemptMemory(2 * bufferLimitBytes);
     this.replyMemory = new AttemptMemory(commits.getBufferLimitBytes() / 2);
+    this.retryMemory = new AttemptMemory(commits.getBufferLimitBytes() / 4);
     this.freeQueueBytes = bufferLimitBytes;
     this.freeStalledBytes = commits.getBufferLimitBytes() / 2;
   }

@@ -39,6 +39,8 @@ export class InboxState {
   postponementCount = 0;
   /** The size of a reply for which there was no memory. The next attempt reserves it first. */
   discardedReplyBytes = 0;
+  /** Whether that reply was discarded after it had stalled. */
+  hasReplyStalled = false;
   /** That of the running attempt, for which other hosts of the process may wait. */
   slot: AttemptSlot | undefined;
   /** The wait before the next follow. */

@@ -136,13 +136,13 @@ export class GroupMember {
   }
 
   #onRound(): void {
-    const { members, hostId, inputMemory, replyMemory, options } = this.#context;
+    const { members, hostId, inputMemory, replyMemory, retryMemory, options } = this.#context;
     if (inputMemory.checkBlocked()) {
       options.logger.warn(
         "inputs have waited for a minute, because running handlers hold twice followBufferBytes",
       );
     }
-    if (replyMemory.checkBlocked()) {
+    if ([replyMemory.checkBlocked(), retryMemory.checkBlocked()].includes(true)) {
       options.logger.warn(
         "inputs have waited for a minute, because replies hold half of submissionBufferBytes",
       );

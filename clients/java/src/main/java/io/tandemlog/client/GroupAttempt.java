@@ -238,8 +238,8 @@ final class GroupAttempt {
     } else if (inbox.discardedReplyBytes > 0) {
       reservedReplyBytes = inbox.discardedReplyBytes;
       inbox.discardedReplyBytes = 0;
-      Reservation requested =
-          context.replyMemory.requestReservation(reservedReplyBytes, inbox::notifyChange);
+      AttemptMemory memory = inbox.hasReplyStalled ? context.retryMemory : context.replyMemory;
+      Reservation requested = memory.requestReservation(reservedReplyBytes, inbox::notifyChange);
       reservations.add(requested);
       inbox.waitUntil(requested::isGranted, () -> runAsOwner(cursors));
     } else if (slot == null) {
@@ -473,6 +473,8 @@ final class GroupAttempt {
       inbox.unansweredOffset = InboxState.NO_OFFSET;
       inbox.exhaustedInput = null;
       inbox.postponementCount = 0;
+      inbox.discardedReplyBytes = 0;
+      inbox.hasReplyStalled = false;
     }
     listener.onAttemptEnded(isConsumed, error);
   }

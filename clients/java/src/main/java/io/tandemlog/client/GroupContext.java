@@ -35,6 +35,10 @@ final class GroupContext {
   final AttemptScheduler attempts;
   final AttemptMemory inputMemory;
   final AttemptMemory replyMemory;
+
+  /** For the retries of replies that have stalled, so that no other reply waits behind them. */
+  final AttemptMemory retryMemory;
+
   private final CommitSubmitter commits;
 
   /** Chosen on the loop, when the host starts. */
@@ -80,6 +84,7 @@ final class GroupContext {
     cursorNames = new InboxCursors.Names(options.group());
     inputMemory = new AttemptMemory(core.follows.budget.getLimitBytes());
     replyMemory = new AttemptMemory(Math.max(1, commits.getOutageShareBytes()));
+    retryMemory = new AttemptMemory(Math.max(1, commits.getOutageShareBytes() / 2));
     freeStalledBytes = commits.getOutageShareBytes();
   }
 

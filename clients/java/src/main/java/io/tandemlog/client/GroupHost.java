@@ -121,7 +121,8 @@ final class GroupHost implements GroupMember, NameWatch.Listener, GroupInbox.Lis
       GroupContext.LOG.warn(
           "inputs have waited for a minute, because running handlers hold deliveryBudgetBytes");
     }
-    if (context.replyMemory.checkBlocked()) {
+    boolean isRetryBlocked = context.retryMemory.checkBlocked();
+    if (context.replyMemory.checkBlocked() || isRetryBlocked) {
       GroupContext.LOG.warn(
           "inputs have waited for a minute, because replies hold half of submissionBufferBytes");
     }

@@ -54,6 +54,9 @@ final class InboxState {
   /** The size of a reply for which there was no memory. The next attempt reserves it first. */
   int discardedReplyBytes;
 
+  /** Whether that reply was discarded after it had stalled. */
+  boolean hasReplyStalled;
+
   /** That of the running attempt, for which other hosts of the process may wait. */
   AttemptScheduler.@Nullable Slot slot;
 

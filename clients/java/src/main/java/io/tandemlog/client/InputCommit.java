@@ -68,6 +68,10 @@ final class InputCommit {
       inbox.retryDelayNanos = canRetry ? 0 : DISCARDED_REPLY_DELAY_NANOS;
       stalledBytes = transaction.content.getBufferBytes();
       inbox.context.freeStalledBytes -= stalledBytes;
+      if (!canRetry) {
+        inbox.discardedReplyBytes = stalledBytes;
+        inbox.hasReplyStalled = true;
+      }
     }
     if (canRetry) {
       inbox.waitThen(InboxState.MIN_WAIT_NANOS, () -> start(InputFollow.NO_CONNECTION));
