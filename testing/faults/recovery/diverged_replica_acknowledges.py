@@ -5,6 +5,7 @@ them.
 A and B commit while C is down. A is rolled back, B is down, and the operator trusts A, which
 accepts the loss of those records. B then returns, and the cluster is healthy. Later records are
 acknowledged with one copy, and are lost with one disk. --control reboots A without the rollback.
+The rollback is that of a volume snapshot, because `trust-disk` refuses a copy of files.
 """
 
 from rig import (
@@ -21,6 +22,8 @@ from rig import (
     tandemlog,
     wait_until,
 )
+
+from rigs.common import restore_directory  # isort: skip
 
 A, B, C = range(3)
 LATER_RECORD_COUNT = 20
@@ -48,8 +51,7 @@ async def run():
     cluster.kill_nodes(A, B)
     cluster.clear_continuity(A)
     if not IS_CONTROL:
-        shutil.rmtree(directory)
-        copy.rename(directory)
+        restore_directory(copy, directory, is_snapshot=True)
     cluster.start_nodes(A, C)
     assert cluster.wait_ready(A)
     assert cluster.wait_ready(C)
