@@ -28,9 +28,9 @@ A moved replica is compared only if its leader no longer has the hash, so an ord
 
 The review had blamed the first cause for the failure of `forkWithinOneTerm…`, and so did we. It was the third: the file existed, with one entry and no record. The test has its first workload again.
 
-**A false report** followed from that fix, as its tester (a model) found (FL3-1). The expiry of a stream without records had seemed to leave no trace, so the comparison asked whether a rule could have caused it. After the rule's removal, a node that had only been down reported a fork. But an expiry keeps the stream's row, and the comparison now relies on that. `expiryOfStreamsWithCursorsIsNoFork` and `recovery/false_fork_after_rule_change.py` show it.
+**A false report** followed from that fix, as its tester (a model) found (FL3-1). The expiry of a stream without records had seemed to leave no trace, so the comparison asked whether a rule could have caused it. After the rule's removal, a node that had only been down reported a fork. But an expiry keeps the stream's row, and the comparison now relies on that. Its first version took every change without a record for that of an empty stream, and so missed cursors in unapplied entries again, which `forkOfUnappliedPublications…` showed. It now compares the holder's next offset with that of the last expiry. `expiryOfStreamsWithCursorsIsNoFork` and `recovery/false_fork_after_rule_change.py` show it.
 
-**What remains.** A later change of a stream's cursors or metadata on the other side hides a lost one, because the state is then one that the holder's history could have reached. `LogForkTest.laterChangeOfAnotherCursorHidesAForkOfCursors` shows it. In a stream without records on the holder, a later append hides it too.
+**What remains.** A later change of a stream's cursors or metadata on the other side hides a lost one, because the state is then one that the holder's history could have reached. `LogForkTest.laterChangeOfAnotherCursorHidesAForkOfCursors` shows it. In a stream that has never had a record on the holder, a later append hides it too.
 
 | Way to close it | Why it was not built |
 |---|---|

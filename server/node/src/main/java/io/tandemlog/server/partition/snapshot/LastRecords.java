@@ -49,6 +49,7 @@ public final class LastRecords {
               record
                   .setStream(ByteString.copyFrom(name.getBytes()))
                   .setFirstOffset(stream.getFirstOffset())
+                  .setNextOffset(stream.getNextOffset())
                   .setIsDeleted(stream.getIsDeleted())
                   .setActivityTimestamp(stream.getLastActivityTimestamp())
                   .setCursorDigest(computeCursorDigest(stream))
@@ -95,7 +96,7 @@ public final class LastRecords {
   /** An expiry keeps the stream's row, but leaves no other trace if it has never had a record. */
   private static boolean mayHaveExpired(StreamValue stream, LastRecord expected) {
     return stream.getLastActivityTimestamp() == 0
-        && (!expected.hasOffset() || stream.getStartOffset() > expected.getOffset());
+        && stream.getStartOffset() >= expected.getNextOffset();
   }
 
   private static boolean isUnpublished(KeyValueReader store, int groupId, LastRecord expected) {

@@ -37,6 +37,7 @@ public final class PublishedWrites {
     input.readVarint(); // Its index in the payload.
     long firstOffset = input.readVarint();
     long timestamp = input.readLong();
+    result.setNextOffset(firstOffset + write.getRecordCount());
     WriteConditions conditions = write.getConditions();
     if (conditions != null && conditions.changesState()) {
       result.setActivityTimestamp(timestamp);
