@@ -72,6 +72,9 @@ public final class Agent {
   /** The senders that were deleted or closed. A restore or an expiry can undo that. */
   private final Set<String> endedSenders = ConcurrentHashMap.newKeySet();
 
+  /** The last input whose reply was refused because its sender was deleted or closed. */
+  private volatile InputId refusedInput = InputId.NONE;
+
   private Agent(TandemClient client, String inbox, UnaryOperator<String> responder) {
     this.client = client;
     claimBase = client.getClientId();
@@ -89,6 +92,15 @@ public final class Agent {
   /** Completes when the agent finds that it was replaced, and fails on any other error. */
   public CompletableFuture<Void> whenFenced() {
     return fenced.copy();
+  }
+
+  /** A restore can give an offset to another input, which then has another timestamp. */
+  private record InputId(long offset, long timestamp) {
+    static final InputId NONE = new InputId(-1, 0);
+
+    static InputId of(StreamRecord input) {
+      return new InputId(input.getOffset(), input.getTimestamp());
+    }
   }
 
   private record Reply(StreamRecord input, Transaction.Builder builder, boolean isSenderEnded) {}
@@ -130,7 +142,7 @@ public final class Agent {
               .setCursor(inbox, POSITION_CURSOR, input.getOffset() + 1);
       // A reply gets no reply, or two agents would answer each other forever.
       boolean needsAnswer = !input.getHeaders().containsKey(IN_REPLY_TO_HEADER);
-      boolean isSenderEnded = needsAnswer && endedSenders.contains(sender);
+      boolean isSenderEnded = needsAnswer && (endedSenders.contains(sender) || wasRefused(input));
       if (needsAnswer && !isSenderEnded) {
         appendAnswer(reply, input);
       }
@@ -162,17 +174,23 @@ public final class Agent {
 
     /** Starts another epoch if a sender whose answers {@code batch} omits accepts them again. */
     private CompletableFuture<Void> confirmEndedSenders(List<Reply> batch) {
+      Map<String, CompletableFuture<Boolean>> checks = new HashMap<>();
       return CompletableFuture.allOf(
           batch.stream()
               .filter(Reply::isSenderEnded)
-              .map(reply -> reply.input().getSender())
-              .distinct()
-              .map(sender -> checkSenderEnded(sender).thenAccept(this::restartUnlessEnded))
+              .map(Reply::input)
+              .map(
+                  input ->
+                      checks
+                          .computeIfAbsent(input.getSender(), Agent.this::checkSenderEnded)
+                          .exceptionallyCompose(error -> checkRefusalIfDenied(input, error))
+                          .thenAccept(this::restartUnlessEnded))
               .toArray(CompletableFuture<?>[]::new));
     }
 
     private void restartUnlessEnded(boolean isSenderEnded) {
       if (!isSenderEnded) {
+        refusedInput = InputId.NONE;
         endEpoch(() -> renewEpoch(epoch, UNCHANGED_POSITION));
         throw new CancellationException("epoch " + epoch + " has ended");
       }
@@ -194,7 +212,6 @@ public final class Agent {
     }
 
     private void handleResult(CompletableFuture<?> step, Reply reply, Runnable onSuccess) {
-      String sender = reply.input().getSender();
       lastResult =
           lastResult
               .thenCompose(unused -> step)
@@ -203,21 +220,20 @@ public final class Agent {
                     if (error == null) {
                       onSuccess.run();
                     } else if (!hasEnded.get()) {
-                      onReplyFailed(sender, TandemException.unwrap(error));
+                      onReplyFailed(reply.input(), TandemException.unwrap(error));
                     }
                   });
     }
 
-    private void onReplyFailed(String sender, TandemException error) {
+    private void onReplyFailed(StreamRecord input, TandemException error) {
       boolean isSenderEnded =
           (error.getCode() == ErrorCode.STREAM_DELETED && !error.getStream().equals(inbox))
               || error.getCode() == ErrorCode.STREAM_CLOSED;
       if (isSenderEnded) {
-        endedSenders.add(sender);
-      } else {
-        // A reply that always times out before it is refused would otherwise be repeated forever.
-        var unused = checkSenderEnded(sender);
+        refusedInput = InputId.of(input);
       }
+      // A reply that always times out before it is refused would otherwise be repeated forever.
+      var unused = checkSenderEnded(input.getSender());
       boolean canRestart =
           isSenderEnded
               || error.isRetryable()
@@ -304,6 +320,19 @@ public final class Agent {
               }
               return isEnded;
             });
+  }
+
+  /** Without the read right on its sender, only a refused reply shows that it has ended. */
+  private CompletableFuture<Boolean> checkRefusalIfDenied(StreamRecord input, Throwable error) {
+    if (!hasCode(error, ErrorCode.PERMISSION_DENIED)) {
+      return CompletableFuture.failedFuture(error);
+    }
+    endedSenders.remove(input.getSender());
+    return CompletableFuture.completedFuture(wasRefused(input));
+  }
+
+  private boolean wasRefused(StreamRecord input) {
+    return refusedInput.equals(InputId.of(input));
   }
 
   private void finishAgent(Throwable error) {

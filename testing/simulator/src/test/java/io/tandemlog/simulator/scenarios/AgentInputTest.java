@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.examples.Agent;
 import io.tandemlog.protocol.Limits;
+import io.tandemlog.server.kernel.security.Tokens;
+import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -16,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** The example agent, with inputs that it cannot answer as usual. */
 class AgentInputTest {
-  private final Scenario scenario = Scenario.startCluster(3, 3);
+  private final Scenario scenario =
+      Scenario.startWithSecret(1, ClusterSettings.createDefault(3, 3));
   private final SimulatedCluster cluster = scenario.cluster;
   private final TandemClient client = scenario.connectClient();
 
@@ -45,6 +48,29 @@ class AgentInputTest {
     cluster.waitFor(Agent.start(client, "inbox", text -> text));
     scenario.runFor(5 * SECOND);
 
+    assertThat(scenario.readTexts("sender")).containsExactly("last");
+  }
+
+  @Test
+  void continuesAfterEndedSendersThatItCannotRead() {
+    scenario.commit(client, appendToAll("input", "deleted", "inbox"));
+    sendInput("deleted", "second input");
+    scenario.commit(client, appendToAll("input", "inbox").sender("closed").close("closed"));
+    sendInput("sender", "last");
+    cluster.waitFor(client.delete("deleted"));
+    cluster.waitFor(
+        client.admin(
+            "token.create",
+            """
+            {"name":"agent","sha256":"%s","grants":
+             ["read,sender:inbox","append:deleted","append:closed","append:sender"]}"""
+                .formatted(Tokens.hashToken("tdm_agent"))));
+    TandemClient host = scenario.connectClient(cluster.getNode(0), "tdm_agent");
+
+    Agent agent = cluster.waitFor(Agent.start(host, "inbox", text -> text));
+    scenario.runFor(5 * SECOND);
+
+    assertThat(agent.whenFenced()).isNotDone();
     assertThat(scenario.readTexts("sender")).containsExactly("last");
   }
 
