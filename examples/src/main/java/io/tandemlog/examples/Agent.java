@@ -19,12 +19,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -75,6 +77,9 @@ public final class Agent {
   /** The last input whose reply was refused because its sender was deleted or closed. */
   private volatile InputId refusedInput = InputId.NONE;
 
+  /** The answers that have not committed, by input offset. A later epoch reuses them. */
+  private final NavigableMap<Long, Answer> pendingAnswers = new ConcurrentSkipListMap<>();
+
   private Agent(TandemClient client, String inbox, UnaryOperator<String> responder) {
     this.client = client;
     claimBase = client.getClientId();
@@ -102,6 +107,8 @@ public final class Agent {
       return new InputId(input.getOffset(), input.getTimestamp());
     }
   }
+
+  private record Answer(InputId inputId, String text) {}
 
   private record Reply(StreamRecord input, Transaction.Builder builder, boolean isSenderEnded) {}
 
@@ -208,6 +215,7 @@ public final class Agent {
             Long.toString(reply.input().getOffset()),
             inbox);
       }
+      pendingAnswers.headMap(reply.input().getOffset(), true).clear();
       follow.join().request(1);
     }
 
@@ -291,8 +299,18 @@ public final class Agent {
     }
   }
 
+  private String getOrComputeAnswer(StreamRecord input) {
+    InputId inputId = InputId.of(input);
+    Answer answer = pendingAnswers.get(inputId.offset());
+    if (answer == null || !answer.inputId().equals(inputId)) {
+      answer = new Answer(inputId, responder.apply(input.getText()));
+      pendingAnswers.put(inputId.offset(), answer);
+    }
+    return answer.text();
+  }
+
   private void appendAnswer(Transaction.Builder reply, StreamRecord input) {
-    String text = responder.apply(input.getText());
+    String text = getOrComputeAnswer(input);
     byte[] answer = text.getBytes(UTF_8);
     Map<String, String> headers = new HashMap<>();
     headers.put(IN_REPLY_TO_HEADER, Long.toString(input.getOffset()));

@@ -12,8 +12,11 @@ import io.tandemlog.simulator.cluster.ClusterSettings;
 import io.tandemlog.simulator.cluster.SimulatedCluster;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The example agent, with inputs that it cannot answer as usual. */
@@ -72,6 +75,27 @@ class AgentInputTest {
 
     assertThat(agent.whenFenced()).isNotDone();
     assertThat(scenario.readTexts("sender")).containsExactly("last");
+  }
+
+  @Test
+  void computesEachAnswerOnceDespiteClosedSenders() {
+    List<String> inputs = IntStream.range(0, 10).mapToObj(index -> "job-" + index).toList();
+    for (String input : inputs) {
+      scenario.commit(client, appendToAll(input, "inbox").sender(input).close(input));
+    }
+    sendInput("sender", "last");
+    List<String> calls = new ArrayList<>();
+    UnaryOperator<String> responder =
+        text -> {
+          calls.add(text);
+          return text;
+        };
+
+    cluster.waitFor(Agent.start(client, "inbox", responder));
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.readTexts("sender")).containsExactly("last");
+    assertThat(calls).doesNotHaveDuplicates();
   }
 
   @Test
