@@ -72,7 +72,7 @@ One small window remains. Four scenarios need the client to send a commit before
 
 ## Second review
 
-These verdicts are model-labelled, by another model that had written none of the tests or repairs. They come from reading alone, and no test was run. **The last reviewed commit is fbef52cc.**
+These verdicts are model-labelled, by another model that had written none of the tests or repairs. They come from reading alone, and no test was run. **The last reviewed commit is 9838bc78.**
 
 It covers every test and fault case that changed after 17ab0a01, including the repairs above (b8470cd4 and b45855b7). No change accepts a lost, repeated or reordered record that the former test refused.
 
@@ -91,6 +91,8 @@ It covers every test and fault case that changed after 17ab0a01, including the r
 | The scenarios' Python driver and fixtures, and the scenario of failing fast | The driver exits if a callback raises, the ports stay bound, and the sender commits again. | Stricter. The driver ignores the same errors as the Python tests' fixture. |
 | `SeedRun`, `MemoryStore`, `MemoryStorage` | The store takes disk space in the seeds. | Stricter. No check changed. |
 | `cases.txt`, `last_copy_on_follower` | `old_frame_damage --all-replicas` is `fixed`, and `--missed-split` adds an open case. | Stricter. The former lines keep their arguments and steps. |
+| `diverged_replica_acknowledges` | It rolls the disk back as a volume snapshot does, because `trust-disk` refuses a copy of files. | As strict. The disk loses the same records, and the checks and the verdict are the same. |
+| `AgentInputTest` | Its cluster has a secret, for one of two new tests. | As strict. The former tests keep their steps and assertions. |
 | `EntryReaderTest`, `DiskFetchTest`, `IdleIndexTest`, `RetentionIndexTest`, `StagedTablesTest` and all others | They suppress a lint warning, follow a signature, or only gain tests. | Unchanged. |
 
-Reading found no dependence on speed or luck in the added tests. The Python test of an isolation's end no longer races its period. The new Python test of the scheduler passes in either order of its two timers, and the other added tests use virtual time or none.
+Reading found no dependence on speed or luck in the added tests. The Python test of an isolation's end no longer races its period. The new Python test of the scheduler passes in either order of its two timers, and that of a `BaseException` waits for its records for 30 s. The other added tests use virtual time or none.
