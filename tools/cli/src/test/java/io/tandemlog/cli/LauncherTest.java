@@ -134,6 +134,7 @@ class LauncherTest {
   @CsvSource({
     "200m, true, true",
     "300m, true, true",
+    "400m, true, true",
     "512m, true, true",
     "600m, false, true",
     "2g, false, true",
