@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.tandemlog</groupId>
     <artifactId>tandem-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>tandem-examples</artifactId>
 

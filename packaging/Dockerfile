@@ -1,7 +1,7 @@
-# Builds an image from the release archive: docker build -f packaging/Dockerfile -t tandem:0.3.0 dist
+# Builds an image from the release archive: docker build -f packaging/Dockerfile -t tandem:0.3.1 dist
 FROM eclipse-temurin:25-jre-noble
 ARG ARCHITECTURE=x86_64
-ARG VERSION=0.3.0
+ARG VERSION=0.3.1
 ADD tandem-${VERSION}-linux-${ARCHITECTURE}.tar.gz /opt/
 # The first command creates the AOT cache, which the user tandem cannot write.
 RUN ln -s "/opt/tandem-${VERSION}/bin/tandem" /usr/local/bin/tandem \

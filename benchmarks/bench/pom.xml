@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.tandemlog</groupId>
     <artifactId>tandem-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tandem-bench</artifactId>
