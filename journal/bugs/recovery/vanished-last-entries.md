@@ -30,6 +30,8 @@ A sceptical check of that argument (by a model) found a gap. A node [knows that 
 
 An unconfirmed copy now reports an old disk with its votes until it has caught up. `ReplayDamageTest.lastEntriesThatTwoRebootedFileCopiesLackAreGivenUpOnlyByTheOperator` fails without that.
 
-We had expected no change for one copy beside a damaged entry. But `vanished_tail.py --reboot` now waits too, because the damage counts beside an old disk. The case therefore got `--snapshot`, with which it still loses the record.
+We had expected no change for one copy beside a damaged entry. But `vanished_tail.py --reboot` waited too when this fix was written, which we attributed to the damage counting beside an old disk. The case therefore got `--snapshot`, with which it still loses the record.
+
+**One copy beside a damaged entry is still open.** We marked `--reboot --strict` as fixed too early: on abdb16f2 it lost the record in 5 of 5 runs. In the one log that we read, the damaged node reported no damage. It and the node that was behind would then be a majority without the copy. Whether the earlier pass was a race, or a later commit undid it, is not traced. Run the case on 9da768b4 first.
 
 If the files of two replicas are moved to other machines at once without `disk set-cluster`, their partitions wait for `trust-disk`, although nothing is lost. `trust-disk` also no longer vouches for one such copy while another replica is down, so that takes `partition recover`.
