@@ -86,7 +86,7 @@ Two things showed only with the real programs. Server-side apply cannot remove t
 
 ## The simulated operator
 
-`bin/simulate --rollouts` picks one signal for each seed. It crashes, stops, pauses, starves and isolates nodes, cuts and resets links, hangs disks, steps clocks, and adds, drains, removes and splits. The operator stops, kills or reboots the approved node, or replaces or rolls back its disk. After 5 s, in which the faults can be detected, they end at random times, and the operator acts at the first approval. The faults then stay as they are, and every group that had a leader must commit without the stopped node.
+`bin/simulate --rollouts` picks one signal for each seed. It crashes, stops, pauses, starves and isolates nodes, cuts and resets links, hangs disks, steps clocks, and adds, drains, removes and splits. The operator stops, kills or reboots the approved node, or replaces or rolls back its disk. After 5 s, in which the faults can be detected, they end at random times, and the operator acts at the first approval. The faults then stay as they are, and every group that had a leader and a quorum must commit without the stopped node.
 
 Most of its first 9 failures in 500 seeds were mistakes of the test: its transactions spanned partitions, so one that the faults had stopped kept the other streams in doubt.
 
@@ -96,4 +96,6 @@ Seeds 1 to 1,000 passed before the last fix, and seeds 1,001 to 2,500 ran after 
 
 After the rule for relays, with links cut for every signal, seeds 100,501 to 103,750 ran on the code of that time, in four builds. Only the last 1,000 of those 3,250 had stopped and starved nodes, resets, wrong clocks and rolled-back disks, and so had seeds 1 to 120. None lost a record. **The aim of 20,000 seeds was not reached,** because 250 seeds took 2 to 11 minutes on a busy machine.
 
-One seed failed, 103,663, and its trace shows a mistake of the test that is not corrected yet. One voter was paused and one had rebooted, so the faults alone had taken the majority with proof. The third had resumed from a pause 0.1 s earlier and still took itself for the leader, so the test expected commits. The approved node had no replica.
+One seed failed, 103,663, and its trace shows a mistake of the test. One voter was paused and one had rebooted, so the faults alone had taken the majority with proof. The third had resumed from a pause 0.1 s earlier and still took itself for the leader, so the test expected commits. The approved node had no replica. A second reading of the trace confirmed that: the rebooted voter had no proof, and the leader resigned 0.28 s after the step.
+
+A group now counts as available before a step only if its leader has a majority of responsive voters with proof, or all of its voters. No other group can commit, whatever the operator does. The seed passes with that.

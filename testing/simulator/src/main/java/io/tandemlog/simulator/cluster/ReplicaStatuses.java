@@ -2,6 +2,7 @@ package io.tandemlog.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.Raft;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.node.DataPlane;
@@ -135,6 +136,24 @@ public final class ReplicaStatuses {
                     .allMatch(member -> member.status.leaderId() == Raft.NO_MEMBER))
         .map(group -> new LeaderlessGroup(group.getKey(), group.getValue()))
         .toList();
+  }
+
+  /**
+   * Returns whether the group has a leader that can commit, or be elected again, with only the
+   * nodes that match {@code isResponsive}. A leader that has just resumed from a pause still has
+   * its role without such voters.
+   */
+  public boolean hasLeaderWithQuorum(int groupId, Predicate<SimulatedNode> isResponsive) {
+    Member leader = findLeaderMember(groupId);
+    if (leader == null || !isResponsive.test(leader.node)) {
+      return false;
+    }
+    List<Member> voters =
+        getVoters(leader).stream().filter(voter -> isResponsive.test(voter.node)).toList();
+    Configuration configuration = leader.status.configuration();
+    return voters.size() == configuration.voters().size()
+        || configuration.hasQuorum(
+            id -> voters.stream().anyMatch(voter -> voter.nodeId == id && voter.status.hasProof()));
   }
 
   @Override

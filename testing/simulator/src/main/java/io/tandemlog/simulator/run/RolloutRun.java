@@ -18,9 +18,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * One seed of an operator who stops, reboots and replaces nodes as soon as one signal approves.
- * While that node is down, the faults of that moment last, and every group that had a leader must
- * go on. No acknowledged record may be lost, and the signal must approve once the faults have
- * ended.
+ * While that node is down, the faults of that moment last, and every group that had a leader and a
+ * quorum must go on. No acknowledged record may be lost, and the signal must approve once the
+ * faults have ended.
  */
 final class RolloutRun {
   private static final int STEP_COUNT = 5;
@@ -226,8 +226,7 @@ final class RolloutRun {
   }
 
   private boolean hasLeader(int groupId) {
-    SimulatedNode leader = cluster.findLeader(groupId);
-    return leader != null && isResponsive(leader);
+    return new ReplicaStatuses(cluster).hasLeaderWithQuorum(groupId, RolloutRun::isResponsive);
   }
 
   private static boolean isResponsive(SimulatedNode node) {
