@@ -51,7 +51,7 @@ Only the command knows a backup's total. It now states its progress in every req
 
 ## Names and tokens
 
-`monitor` is the right of a scraper or a dashboard, so the activity hides a name unless the token has `read` on it or `admin`. The rate stays visible. `/v1/node` still names its slowest follows to `monitor`, as released, and the page no longer uses it.
+`monitor` is the right of a scraper or a dashboard, so the activity hides a name unless the token has `read` on it or `admin`. The rate stays visible. `/v1/node` went on naming its slowest follows to `monitor` [until 0.3.1](../bugs/security/monitor-token-sees-names.md).
 
 A node that is cut off refuses every token, because it cannot know of revocations. The page does not weaken that. It asks `/ready`, which needs no token, and reports that writes are unavailable.
 

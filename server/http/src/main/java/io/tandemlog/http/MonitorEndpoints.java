@@ -11,6 +11,7 @@ import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.kernel.security.Authenticator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The endpoints for load balancers, Prometheus and the status page. */
@@ -42,7 +43,7 @@ final class MonitorEndpoints {
   static void sendStatus(HttpCall call) {
     respondIfPermitted(
         call,
-        () ->
+        _ ->
             call.sendJsonWhenDone(
                 call.getBridgedClient()
                     .getClient()
@@ -61,13 +62,13 @@ final class MonitorEndpoints {
   }
 
   static void sendNode(HttpCall call) {
-    respondWithSample(call, sample -> call.sendJson(HttpResponseStatus.OK, sample::writeFields));
+    respondWithSample(call, (sample, access) -> call.sendJson(HttpResponseStatus.OK, json -> sample.writeFields(json, access)));
   }
 
   static void sendMetrics(HttpCall call) {
     respondWithSample(
         call,
-        sample -> {
+        (sample, _) -> {
           ByteBuf text = Unpooled.buffer(16 << 10);
           PrometheusExport.writeMetrics(
               sample,
@@ -78,16 +79,16 @@ final class MonitorEndpoints {
         });
   }
 
-  private static void respondWithSample(HttpCall call, Consumer<NodeSample> responder) {
+  private static void respondWithSample(HttpCall call, BiConsumer<NodeSample, Access> responder) {
     respondIfPermitted(
-        call, () -> call.respondWhenDone(call.services.sampler().collectSample(), responder));
+        call, access -> call.respondWhenDone(call.services.sampler().collectSample(), sample -> responder.accept(sample, access)));
   }
 
   /**
    * Checks the right that status needs. A sample does not pass through the gateway, and a bridged
    * client would repeat a retryable refusal until its timeout.
    */
-  private static void respondIfPermitted(HttpCall call, Runnable responder) {
+  private static void respondIfPermitted(HttpCall call, Consumer<Access> responder) {
     String credential = RequestChecks.findCredential(call.request.headers());
     Authenticator authenticator = call.services.server().getNode().getAuthenticator();
     Access access = authenticator.authenticate(credential, false);
@@ -106,6 +107,6 @@ final class MonitorEndpoints {
     if (error != null) {
       throw new HttpError(error);
     }
-    responder.run();
+    responder.accept(access);
   }
 }

@@ -80,6 +80,25 @@ class CredentialTest {
   }
 
   @Test
+  void nodeReportHidesUnreadableNames() throws Exception {
+    String monitorToken = createToken("scraper", "monitor");
+    cluster.append("a/stalled", "0", "1");
+    try (JsonSocket socket = openSocket(validToken)) {
+      socket.send("{'type':'follow','streams':['a/stalled'],'credit':1}");
+      waitUntil(
+          () ->
+              cluster
+                  .send("/v1/node", null, "Authorization", "Bearer " + validToken)
+                  .body()
+                  .contains("{\"stream\":\"a/stalled\",\"lag\":1,"));
+
+      assertThat(cluster.send("/v1/node", null, "Authorization", "Bearer " + monitorToken).body())
+          .contains("{\"stream\":null,\"lag\":1,")
+          .doesNotContain("a/stalled");
+    }
+  }
+
+  @Test
   void listingOmitsUnreadableStreams() throws Exception {
     assertThat(cluster.send("/v1/streams", null, "Authorization", "Bearer " + validToken).body())
         .contains("a/1");

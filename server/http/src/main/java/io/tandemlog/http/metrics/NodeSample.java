@@ -1,5 +1,8 @@
 package io.tandemlog.http.metrics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.gateway.commit.LatencyHistogram;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.gateway.follow.FollowSummary;
@@ -54,8 +57,8 @@ public record NodeSample(
     return partitions.stream().filter(Partition::isLeader).mapToInt(Partition::inDoubtCount).sum();
   }
 
-  /** Writes the fields of the response to {@code GET /v1/node}. */
-  public void writeFields(JsonGenerator json) {
+  /** Writes the fields of the response to {@code GET /v1/node}, for {@code access}. */
+  public void writeFields(JsonGenerator json, Access access) {
     json.writeNumberProperty("node_id", nodeId);
     json.writeBooleanProperty("ready", isReady);
     json.writeNumberProperty("client_connections", gateway.connectionCount());
@@ -74,7 +77,8 @@ public record NodeSample(
     json.writeArrayPropertyStart("slowest");
     for (FollowSummary.SlowFollow follow : follows.slowest()) {
       json.writeStartObject();
-      json.writeStringProperty("stream", follow.stream());
+      boolean isVisible = access.isNameVisible(follow.stream().getBytes(UTF_8));
+      json.writeStringProperty("stream", isVisible ? follow.stream() : null);
       json.writeNumberProperty("lag", follow.lag());
       json.writeBooleanProperty("stalled", follow.isStalled());
       json.writeEndObject();

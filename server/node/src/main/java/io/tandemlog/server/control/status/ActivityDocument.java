@@ -167,11 +167,8 @@ public final class ActivityDocument {
         .put("node", follow.getNodeId());
   }
 
-  /** The admin right permits a backup, which has every name. */
   private @Nullable String findVisibleName(ByteString name) {
-    return access.permits(Right.ADMIN) || access.permits(Right.READ, name.toByteArray())
-        ? name.toStringUtf8()
-        : null;
+    return access.isNameVisible(name.toByteArray()) ? name.toStringUtf8() : null;
   }
 
   private JsonObject describeSplit(PartitionSplit split) {

@@ -168,6 +168,14 @@ public final class Access {
     return index >= 0 && startsWith(name, candidates[index]);
   }
 
+  /**
+   * Returns whether a report may name the stream {@code name}. The admin right permits a backup,
+   * which has every name.
+   */
+  public boolean isNameVisible(byte[] name) {
+    return permits(Right.ADMIN) || permits(Right.READ, name);
+  }
+
   /** Returns the error for a missing {@code right} on the stream {@code name}, or null. */
   public @Nullable ErrorDetail checkStream(Right right, byte[] name) {
     if (token == null || permits(right, name)) {
