@@ -17,7 +17,7 @@ secretName: ""
 # Otherwise a node with an empty volume gets the id from the first three nodes.
 clusterId: ""
 
-# Further keys of docs/reference/configuration.md, with strings as values, such as key-window: 48h.
+# Further keys of docs/reference/configuration.md, with strings as values, such as rebuild-delay: 30m.
 settings: {}
 # JVM options of the nodes. Other commands in their pods do not get them.
 javaOptions: ""
