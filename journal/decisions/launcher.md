@@ -79,3 +79,25 @@ arguments in `/proc` include the main class and that node's data directory. `Pro
 avoided because it truncates long command lines. A killed node counts as gone once it is reaped or is a
 zombie with one thread: a container's first process may never reap, and a zombie's other threads still
 hold the port and the directory lock.
+
+## Sizes that add up
+
+A heap of 35% and as much direct memory leave 30% for the rest, but much of that rest does not shrink with the node. Native memory tracking had shown about 150 MiB for G1, the two compilers and the classes. The test adds a sixteenth of the heap to that, and assumes 70 MiB with the serial collector and the fast compiler alone. The log's buffer takes at least 32 MiB, and the store a sixth of the heap.
+
+| Memory, MiB | Sum of the limits before | Heap now | Sum now |
+|---|---|---|---|
+| 400 | 378 | 25% | 378 |
+| 520 | **587** | 25% | 501 |
+| 768 | **809** | 31% | 711 |
+| 1,024 | 1,011 | 35% | 1,011 |
+| 2,048 | 1,873 | 35% | 1,873 |
+
+| Option | Verdict |
+|---|---|
+| The options of the smallest nodes up to 1 GiB | Not built. A node of 1,000 MiB would lose the optimizing compiler and two sevenths of its budgets, and leave a third of its memory unused. |
+| Less direct memory | Not built. Large messages need [160 MiB](direct-memory.md) on a node of any size. |
+| A heap of 4/9 of what exceeds 218 MiB (chosen) | It is 25% at 513 MiB and 35% at 1 GiB, so no other node changes. |
+
+The launcher also missed three ways to be small, in which a node got none of its options: a machine without a control group, a `-XX:MaxRAM` in bytes or kilobytes, and a second `-XX:MaxRAM`, which the JVM prefers.
+
+`overload/requests_at_limits.py --megabytes 520` peaked at 478 MiB before and 413 MiB afterwards, without an exit. Each is one run of 240 s on a saturated machine, so the excess itself was only computed. `LauncherTest.limitsAddUpToAtMostTheMemoryAtEverySize` adds the limits for each size from 400 MiB to 8 GiB.

@@ -3,12 +3,15 @@ package io.tandemlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +30,9 @@ class LauncherTest {
       touch benchmarks/bench/target/tandem-bench-1.jar benchmarks/bench/target/lib/tandem-cli-1.jar benchmarks/bench/target/lib/tandem-cli-0.jar
       mkdir -p tools/testkit/target && touch tools/testkit/target/tandem-testkit-1.jar
       """;
+
+  private static final String SERVER_OPTIONS_FILE =
+      "tools/local-cluster/src/main/resources/io/tandemlog/localcluster/server-jvm.options";
 
   @TempDir Path directory;
   private Path project;
@@ -48,7 +54,7 @@ class LauncherTest {
             "examples/src/main/java/io/tandemlog/examples/Agent.java",
             "tools/cli/pom.xml",
             "tools/cli/src/main/jvm/client-jvm.options",
-            "tools/local-cluster/src/main/resources/io/tandemlog/localcluster/server-jvm.options")) {
+            SERVER_OPTIONS_FILE)) {
       writeExecutable(project.resolve(file), Files.readString(Path.of("../..", file)));
     }
     Files.writeString(project.resolve("pom.xml"), "  <version>1</version>\n");
@@ -120,14 +126,62 @@ class LauncherTest {
     writeExecutable(directory.resolve("cgroup"), "1:cpu:/other\n" + group + "\n");
     writeExecutable(directory.resolve("groups/memory.max"), "max\n");
     writeExecutable(directory.resolve("groups").resolve(limitFile), "209715200\n");
-    String script = "set -euo pipefail; source \"$0\"; list_cgroup_limits cgroup groups";
 
-    Process process =
-        new ProcessBuilder("bash", "-c", script, project.resolve("bin/memory-limit.sh").toString())
-            .directory(directory.toFile())
-            .start();
+    assertThat(runMemoryScript("list_cgroup_limits cgroup groups")).containsExactly("209715200");
+  }
 
-    assertThat(readOutput(process)).containsExactly("209715200");
+  @ParameterizedTest
+  @CsvSource({
+    "'', max, 976",
+    "'', 629145600, 600",
+    "'', 4294967296, 976",
+    "'', 18446744073709551615, 976",
+    "-XX:MaxRAM=2G, 629145600, 2048",
+    "-XX:MaxRAM=629145600, max, 600",
+    "-XX:MaxRAM=614400k -XX:MaxRAMPercentage=20, max, 600",
+    "-XX:MaxRAM=200m -XX:MaxRAM=4g, max, 4096"
+  })
+  void findsTheMemorySizeThatTheJvmUses(String options, String groupLimit, String mebibytes)
+      throws Exception {
+    writeExecutable(directory.resolve("proc/meminfo"), "MemTotal:  1000000 kB\nMemFree: 1 kB\n");
+    writeExecutable(directory.resolve("proc/self/cgroup"), "0::/\n");
+    writeExecutable(directory.resolve("groups/memory.max"), groupLimit + "\n");
+
+    assertThat(runMemoryScript("get_memory_mebibytes '" + options + "' proc groups"))
+        .containsExactly(mebibytes);
+  }
+
+  @Test
+  void limitsAddUpToAtMostTheMemoryAtEverySize() throws Exception {
+    String defaultOptions = Files.readString(project.resolve(SERVER_OPTIONS_FILE));
+    List<String> lines =
+        runMemoryScript(
+            """
+            for size in {400..8192}; do
+              jvm_options=()
+              append_size_options $size
+              echo $size "${jvm_options[@]}"
+            done
+            """);
+
+    assertThat(lines).hasSize(8192 - 399);
+    long defaultPercent = findOption(defaultOptions, "MaxRAMPercentage", -1);
+    for (String line : lines) {
+      long memoryMebibytes = Long.parseLong(line.split(" ", -1)[0]);
+      long percent = findOption(line, "MaxRAMPercentage", defaultPercent);
+      long heapMebibytes = memoryMebibytes * percent / 100;
+      long directMebibytes = findOption(line, "MaxDirectMemorySize", heapMebibytes);
+      StorageSettings storage = StorageSettings.forMemory(2 * heapMebibytes << 20);
+      long storageMebibytes = (storage.ringBytes() + storage.storeMemoryBytes()) >> 20;
+      // See journal/decisions/launcher.md for the JVM's own memory.
+      long jvmMebibytes = memoryMebibytes <= 512 ? 70 : 150 + heapMebibytes / 16;
+
+      assertThat(heapMebibytes + directMebibytes + storageMebibytes + jvmMebibytes)
+          .as(line)
+          .isLessThanOrEqualTo(memoryMebibytes);
+      assertThat(directMebibytes).as(line).isGreaterThanOrEqualTo(160);
+      assertThat(percent).as(line).isBetween(memoryMebibytes < 1024 ? 25L : 35L, 35L);
+    }
   }
 
   @ParameterizedTest
@@ -180,6 +234,19 @@ class LauncherTest {
     writeExecutable(directory.resolve("jdk/bin/java"), "#!/bin/sh\nreadlink /proc/self/fd/0\n");
 
     assertThat(readOutput(startLauncher("commit"))).containsExactly("/dev/null");
+  }
+
+  private List<String> runMemoryScript(String commands) throws Exception {
+    String script = "set -euo pipefail; source \"$0\"; " + commands;
+    return readOutput(
+        new ProcessBuilder("bash", "-c", script, project.resolve("bin/memory-limit.sh").toString())
+            .directory(directory.toFile())
+            .start());
+  }
+
+  private static long findOption(String options, String name, long defaultValue) {
+    Matcher matcher = Pattern.compile("-XX:" + name + "=(\\d+)").matcher(options);
+    return matcher.find() ? Long.parseLong(matcher.group(1)) : defaultValue;
   }
 
   private Process startLauncher(String... arguments) throws IOException {
