@@ -4,6 +4,8 @@ import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.FollowHandler;
+import io.tandemlog.client.FollowOptions;
+import io.tandemlog.client.Position;
 import io.tandemlog.client.StreamRecord;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
@@ -70,6 +72,33 @@ class MemoryPlanTest {
     follower.close();
     scenario.runFor(5 * SECOND);
     assertThat(pool.isShort()).isFalse();
+  }
+
+  @Test
+  void followsThatWaitForALeaderLeaveRoomInThePool() {
+    MemoryPlan plan = new MemoryPlan(48 << 20);
+    Scenario scenario =
+        new Scenario(
+            1,
+            ClusterSettings.createDefault(3, 1)
+                .withData(DataSettings.createDefault(plan.heapBytes())));
+    SimulatedNode gateway = scenario.cluster.getNode(0);
+    gateway.setMemoryPoolBytes(plan.getPoolBytes());
+    scenario.restartNode(gateway);
+    scenario.cluster.waitUntilReplicated();
+    TandemClient follower = scenario.connectClient(gateway);
+    scenario.cluster.getNode(1).kill();
+    scenario.cluster.getNode(2).kill();
+    MemoryPool pool = getPool(scenario);
+
+    FollowOptions options = FollowOptions.from(Position.cursor(NAME_PADDING));
+    for (int i = 0; i < 50_000; i++) {
+      follower.follow("waiting-" + i, options, _ -> {});
+    }
+    scenario.runFor(SECOND);
+
+    assertThat(scenario.getCount("follow.refused")).isPositive();
+    assertThat(pool.getUsedBytes()).isLessThan(pool.getCapacityBytes() / 16 * 13);
   }
 
   private static void writeStreams(

@@ -24,19 +24,22 @@ public final class FollowMemory {
   private static final int MIN_SHARE_BYTES = 64 << 10;
   private static final int SHARE_DIVISOR = 1024;
   private static final int RESERVE_DIVISOR = 8;
+  private static final int MIN_OPENING_DIVISOR = 32;
 
   /** The pool counts the other half at the leaders. */
   private static final double GATEWAY_FRACTION = 0.5;
 
   final ErrorDetail refusal;
 
-  /** Only the pool limits it, so that a connection can open all of its follows at once. */
+  /** See {@link #areOpeningsAtLimit}. */
   final Budget openingBudget;
 
+  private final MemoryPool pool;
   private final Budget budget;
   private final Budget leaderBudget;
 
   public FollowMemory(MemoryPool pool, long limitBytes) {
+    this.pool = pool;
     budget =
         Budget.createSharedRoot(limitBytes, limitBytes / RESERVE_DIVISOR)
             .joinPool(pool, GATEWAY_FRACTION);
@@ -63,7 +66,7 @@ public final class FollowMemory {
 
   /** May be called on any thread. */
   public long getFreeBytes() {
-    return Math.max(0, budget.getFreeBytes());
+    return areOpeningsAtLimit() ? 0 : Math.max(0, budget.getFreeBytes());
   }
 
   Budget createConnectionBudget() {
@@ -71,7 +74,10 @@ public final class FollowMemory {
   }
 
   boolean tryChargeBytes(Budget connectionBudget, long bytes) {
-    boolean isAdmitted = connectionBudget.canAdmit(bytes);
+    boolean isAdmitted =
+        areOpeningsAtLimit()
+            ? bytes <= connectionBudget.getGuaranteedBytes()
+            : connectionBudget.canAdmit(bytes);
     if (isAdmitted) {
       connectionBudget.chargeBytes(bytes);
     }
@@ -80,5 +86,20 @@ public final class FollowMemory {
 
   void releaseBytes(Budget connectionBudget, long bytes) {
     connectionBudget.releaseBytes(bytes);
+  }
+
+  /**
+   * An opening lasts as long as its partition is unavailable. While the pool is short, the openings
+   * therefore get only the part of the limit that the follows and the leaders do not use.
+   */
+  private boolean areOpeningsAtLimit() {
+    if (!pool.isShort()) {
+      return false;
+    }
+    long limitBytes = budget.getLimitBytes();
+    long usedBytes =
+        (long) (budget.getUsedBytes() * GATEWAY_FRACTION) + leaderBudget.getUsedBytes();
+    return openingBudget.getUsedBytes()
+        > Math.max(limitBytes - usedBytes, limitBytes / MIN_OPENING_DIVISOR);
   }
 }
