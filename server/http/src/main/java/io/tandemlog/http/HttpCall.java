@@ -150,11 +150,13 @@ final class HttpCall {
     if (isViewer()) {
       countCall(services.viewers(), caller.credential());
       client = connection.pool.acquireForViewer(caller);
+    } else if (isRead) {
+      client = connection.pool.acquireForRead(caller);
     } else {
-      client = connection.pool.acquire(caller, isRead);
+      client = connection.pool.acquireShared(caller);
     }
     if (client == null) {
-      throw new HttpError(connection.pool.getQuota(isRead).createError());
+      throw new HttpError(services.clients().createError());
     }
     client.whenAdmitted(
         error ->

@@ -205,6 +205,7 @@ public final class HttpServer implements AutoCloseable {
                       thread,
                       services.clients(),
                       services.sharedClients(),
+                      services.settings().getMaxUnusedClientsPerThread(),
                       services.largeRecordBytes(),
                       services.seenTimestamp().micros,
                       services.commitShares().quota,

@@ -33,8 +33,8 @@ record HttpServices(
   /** The estimated heap of an HTTP follow, beside what the gateway counts for it. */
   private static final int FOLLOW_HEAP_BYTES = 512;
 
-  /** The heap of an idle event stream or WebSocket, in this server and in the gateway. */
-  private static final int VIEWER_HEAP_BYTES = 16 << 10;
+  /** The heap of an idle viewer or shared client, in this server and in the gateway. */
+  private static final int CLIENT_HEAP_BYTES = 16 << 10;
 
   /** The connections that requests and viewers cannot take, so that probes and scrapes get one. */
   private static final int PROBE_CONNECTION_COUNT = 16;
@@ -64,12 +64,16 @@ record HttpServices(
         new TokenShares(
             new Quota("requests", settings.getMaxConnectionCount() - PROBE_CONNECTION_COUNT),
             isToken),
-        new TokenShares(new Quota("viewers", viewerLimit, pool, VIEWER_HEAP_BYTES), isToken),
+        new TokenShares(new Quota("viewers", viewerLimit, pool, CLIENT_HEAP_BYTES), isToken),
         new StalledBuffers(new Quota("viewer_output_bytes", settings.getViewerBufferBudgetBytes())),
         new StalledBuffers(new Quota("tunnel_input_bytes", settings.getViewerBufferBudgetBytes())),
         new Quota("clients", settings.maxClientCount()),
         new TokenShares(new Quota("reads", settings.maxClientCount()), isToken),
-        new Quota("shared_clients", settings.maxClientCount()),
+        new Quota(
+            "shared_clients",
+            settings.getMaxConnectionCount() + settings.maxClientCount(),
+            pool,
+            CLIENT_HEAP_BYTES),
         new Quota("request_bytes", settings.getRequestBudgetBytes(), pool, 1),
         new TokenShares(
             new Quota("commit_bytes", settings.getRequestBudgetBytes(), pool, 2), isToken),

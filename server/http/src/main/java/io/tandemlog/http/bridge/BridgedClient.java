@@ -50,7 +50,7 @@ public final class BridgedClient {
   private final boolean isExclusive;
   private final long pageBufferBytes;
   private IntConsumer responseListener = _ -> {};
-  private boolean isClusterInitialized;
+  boolean isClusterInitialized;
 
   /** Set while a refusal, or the lack of a WELCOME, closes the client. */
   private @Nullable Future<?> welcomeTimeout;

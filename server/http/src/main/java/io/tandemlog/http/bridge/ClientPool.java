@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,7 @@ public final class ClientPool {
   private final ScheduledExecutorService executor;
   private final Quota exclusiveQuota;
   private final Quota sharedQuota;
+  private final int maxUnusedCount;
   private final Quota recordQuota;
   private final AtomicLong seenTimestamp;
   private final Quota commitQuota;
@@ -37,6 +39,9 @@ public final class ClientPool {
 
   /** The clients of reads whose response has not started, oldest first. */
   private final Set<BridgedClient> preemptibleClients = new LinkedHashSet<>();
+
+  /** The shared clients without a running request, in the order of their last use. */
+  private final SequencedSet<BridgedClient> unusedClients = new LinkedHashSet<>();
 
   private boolean isIdleCheckScheduled;
 
@@ -48,6 +53,7 @@ public final class ClientPool {
       ScheduledExecutorService executor,
       Quota exclusiveQuota,
       Quota sharedQuota,
+      int maxUnusedCount,
       Quota recordQuota,
       AtomicLong seenTimestamp,
       Quota commitQuota,
@@ -57,29 +63,41 @@ public final class ClientPool {
     this.executor = executor;
     this.exclusiveQuota = exclusiveQuota;
     this.sharedQuota = sharedQuota;
+    this.maxUnusedCount = maxUnusedCount;
     this.recordQuota = recordQuota;
     this.seenTimestamp = seenTimestamp;
     this.commitQuota = commitQuota;
   }
 
-  /** Returns a client for a later {@link #release} call, or null if the quota is used up. */
-  public @Nullable BridgedClient acquire(Caller caller, boolean isExclusive) {
-    BridgedClient client = isExclusive ? null : sharedClients.get(caller);
+  /**
+   * Returns the shared client of {@code caller}, for a later {@link #release} call. Only the limit
+   * on connections bounds those in use, because their requests can wait for a whole outage.
+   */
+  public BridgedClient acquireShared(Caller caller) {
+    BridgedClient client = sharedClients.get(caller);
     if (client == null) {
-      Quota quota = getQuota(isExclusive);
-      if (quota.getUsedAmount() >= quota.getLimit()) {
-        if (isExclusive) {
-          preemptClient();
-        } else {
-          reclaimSharedClient();
-        }
-      }
-      if (!quota.tryAcquire(1)) {
-        return null;
-      }
-      client = createClient(caller, isExclusive);
-      registerClient(client, caller);
+      client = createSharedClient(caller);
     }
+    unusedClients.remove(client);
+    client.userCount++;
+    return client;
+  }
+
+  /** Returns a client for a later {@link #release} call, or null if the quota is used up. */
+  public @Nullable BridgedClient acquireForRead(Caller caller) {
+    if (exclusiveQuota.getUsedAmount() >= exclusiveQuota.getLimit()) {
+      preemptClient();
+    }
+    if (!exclusiveQuota.tryAcquire(1)) {
+      return null;
+    }
+    BridgedClient client = createClient(caller, /* isExclusive= */ true);
+    preemptibleClients.add(client);
+    client.whenClosed(
+        _ -> {
+          preemptibleClients.remove(client);
+          exclusiveQuota.release(1);
+        });
     client.userCount++;
     return client;
   }
@@ -91,11 +109,6 @@ public final class ClientPool {
     return client;
   }
 
-  /** The quotas are separate, so that reads cannot lock out commits. */
-  public Quota getQuota(boolean isExclusive) {
-    return isExclusive ? exclusiveQuota : sharedQuota;
-  }
-
   public void release(BridgedClient client) {
     client.userCount--;
     client.lastUseNanos = System.nanoTime();
@@ -103,7 +116,11 @@ public final class ClientPool {
     // one.
     if (client.isExclusive() || (client.userCount == 0 && !client.isClusterInitialized())) {
       client.close(UNUSED);
-    } else {
+    } else if (client.userCount == 0 && openClients.contains(client)) {
+      unusedClients.add(client);
+      if (unusedClients.size() > maxUnusedCount) {
+        closeUnusedClient();
+      }
       scheduleIdleCheck();
     }
   }
@@ -123,18 +140,13 @@ public final class ClientPool {
         .ifPresent(client -> client.close(exclusiveQuota.createError()));
   }
 
-  /**
-   * Gives up timed-out commits only if no client is idle, so that an outage cannot stop the commits
-   * of other callers.
-   */
-  private void reclaimSharedClient() {
-    closeIdleClients(0);
-    if (sharedQuota.getUsedAmount() >= sharedQuota.getLimit()) {
-      sharedClients.values().stream()
-          .filter(client -> client.userCount == 0)
-          .min((left, right) -> Long.signum(left.lastUseNanos - right.lastUseNanos))
-          .ifPresent(client -> client.close(UNUSED));
-    }
+  /** Gives up timed-out commits only if every unused client has some. */
+  private void closeUnusedClient() {
+    unusedClients.stream()
+        .filter(client -> client.getPendingCommitCount().get() == 0)
+        .findFirst()
+        .orElseGet(unusedClients::getFirst)
+        .close(UNUSED);
   }
 
   public void closeAll(ErrorDetail reason) {
@@ -157,29 +169,27 @@ public final class ClientPool {
     return client;
   }
 
-  private void registerClient(BridgedClient client, Caller caller) {
-    boolean isExclusive = client.isExclusive();
-    if (isExclusive) {
-      preemptibleClients.add(client);
-    } else {
-      sharedClients.put(caller, client);
-    }
+  private BridgedClient createSharedClient(Caller caller) {
+    BridgedClient client = createClient(caller, /* isExclusive= */ false);
+    sharedClients.put(caller, client);
+    sharedQuota.forceAcquire(1);
     client.whenClosed(
         _ -> {
-          preemptibleClients.remove(client);
           sharedClients.remove(caller, client);
-          getQuota(isExclusive).release(1);
+          unusedClients.remove(client);
+          sharedQuota.release(1);
         });
+    return client;
   }
 
   private void scheduleIdleCheck() {
-    if (!isIdleCheckScheduled && !sharedClients.isEmpty()) {
+    if (!isIdleCheckScheduled && !unusedClients.isEmpty()) {
       isIdleCheckScheduled = true;
       var _ =
           executor.schedule(
               () -> {
                 isIdleCheckScheduled = false;
-                closeIdleClients(IDLE_TIMEOUT_NANOS);
+                closeIdleClients();
                 scheduleIdleCheck();
               },
               IDLE_TIMEOUT_NANOS,
@@ -187,12 +197,11 @@ public final class ClientPool {
     }
   }
 
-  private void closeIdleClients(long minIdleNanos) {
+  private void closeIdleClients() {
     long nowNanos = System.nanoTime();
-    for (BridgedClient client : List.copyOf(sharedClients.values())) {
-      if (client.userCount == 0
-          && client.getPendingCommitCount().get() == 0
-          && nowNanos - client.lastUseNanos >= minIdleNanos) {
+    for (BridgedClient client : List.copyOf(unusedClients)) {
+      if (client.getPendingCommitCount().get() == 0
+          && nowNanos - client.lastUseNanos >= IDLE_TIMEOUT_NANOS) {
         client.close(UNUSED);
       }
     }

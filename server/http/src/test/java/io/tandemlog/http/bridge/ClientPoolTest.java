@@ -12,12 +12,14 @@ import org.junit.jupiter.api.Test;
 /** The event loop never runs, so the clients need no server. */
 class ClientPoolTest {
   private final List<String> closedCredentials = new ArrayList<>();
+  private final Quota sharedQuota = new Quota("shared_clients", 10);
   private final ClientPool pool =
       new ClientPool(
           null,
           new EmbeddedChannel().eventLoop(),
           new Quota("clients", 1),
-          new Quota("shared_clients", 2),
+          sharedQuota,
+          /* maxUnusedCount= */ 2,
           new Quota("large_record_bytes", 1 << 20),
           new AtomicLong(),
           new Quota("commit_bytes", 1 << 20),
@@ -25,19 +27,36 @@ class ClientPoolTest {
 
   @Test
   void idleClientWithPendingCommitsIsClosedOnlyIfNoOtherCanBe() {
-    BridgedClient pending = acquireClient("pending");
-    pending.getPendingCommitCount().incrementAndGet();
-    pending.userCount = 0;
-    acquireClient("idle").userCount = 0;
+    releaseWithPendingCommit("pending");
+    pool.release(acquireClient("idle"));
 
-    acquireClient("first");
+    releaseWithPendingCommit("first");
     assertThat(closedCredentials).containsExactly("idle");
-    acquireClient("second");
+    releaseWithPendingCommit("second");
     assertThat(closedCredentials).containsExactly("idle", "pending");
+    assertThat(sharedQuota.getUsedAmount()).isEqualTo(2);
+  }
+
+  @Test
+  void clientWithARunningRequestIsNeverClosed() {
+    releaseWithPendingCommit("running");
+    acquireClient("running");
+    pool.release(acquireClient("running"));
+
+    List.of("first", "second", "third").forEach(this::releaseWithPendingCommit);
+
+    assertThat(closedCredentials).containsExactly("first");
+  }
+
+  private void releaseWithPendingCommit(String credential) {
+    BridgedClient client = acquireClient(credential);
+    client.getPendingCommitCount().incrementAndGet();
+    pool.release(client);
   }
 
   private BridgedClient acquireClient(String credential) {
-    BridgedClient client = pool.acquire(new ClientPool.Caller(credential, false), false);
+    BridgedClient client = pool.acquireShared(new ClientPool.Caller(credential, false));
+    client.isClusterInitialized = true;
     client.whenClosed(_ -> closedCredentials.add(credential));
     return client;
   }
