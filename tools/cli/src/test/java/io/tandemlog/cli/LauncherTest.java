@@ -171,7 +171,7 @@ class LauncherTest {
       long percent = findOption(line, "MaxRAMPercentage", defaultPercent);
       long heapMebibytes = memoryMebibytes * percent / 100;
       long directMebibytes = findOption(line, "MaxDirectMemorySize", heapMebibytes);
-      StorageSettings storage = StorageSettings.forMemory(2 * heapMebibytes << 20);
+      StorageSettings storage = StorageSettings.forMemory((2 * heapMebibytes) << 20);
       long storageMebibytes = (storage.ringBytes() + storage.storeMemoryBytes()) >> 20;
       // See journal/decisions/launcher.md for the JVM's own memory.
       long jvmMebibytes = memoryMebibytes <= 512 ? 70 : 150 + heapMebibytes / 16;
