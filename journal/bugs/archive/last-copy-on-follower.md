@@ -22,4 +22,4 @@ The fix's tester (a model) found that `status` then called an intact object miss
 
 **Cost.** The records are uploaded twice more. A follower stores a substitute after it has waited for about 16 s, and the signals do not cover that time. A leader of release 0.3.0 deletes substitutes, and the follower then stores them again.
 
-A follower that gets a snapshot instead, or is replaced by a move, gives up its records without reading their objects. The fix's tester showed that with a missed split (FL3-4), and `last_copy_on_follower.py --missed-split` is expected to fail. No attempt was built. A fix is left to try: before a replica is replaced, it would verify the objects that the current index has for its local records, and store substitutes for the unreadable ones. That would make each such catch-up depend on the store.
+A follower that got a snapshot instead, or was replaced by a move, [still gave up its records](replaced-replica-discards-last-copy.md).

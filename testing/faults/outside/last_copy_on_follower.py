@@ -4,8 +4,7 @@ A follower is down while an object is uploaded, and the store then loses that ob
 returns, and keeps its records. The operator replaces its volume a while later, if `safe-to-stop`
 approves. --damage changes a byte of the object instead, and --control keeps it intact.
 
---missed-split splits the partition before the follower returns, which then gets snapshots. That is
-expected to fail.
+--missed-split splits the partition before the follower returns, which then gets snapshots.
 """
 
 import shutil

@@ -49,6 +49,7 @@ import io.tandemlog.server.partition.state.PublishedWrites;
 import io.tandemlog.server.partition.state.StreamCache;
 import io.tandemlog.server.partition.timeline.TimelineVerifier;
 import io.tandemlog.server.partition.upgrade.PartitionUpgrade;
+import io.tandemlog.server.replication.api.DiscardCheck;
 import io.tandemlog.server.replication.api.Replica;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.storage.KeyValueReader;
@@ -255,6 +256,11 @@ public final class PartitionHost
   @Override
   public StateMachine.SnapshotImporter openImporter(int groupId) {
     return new PartitionImporter(groupId);
+  }
+
+  @Override
+  public DiscardCheck createDiscardCheck(DiscardCheck.Subject replica) {
+    return archive.createDiscardCheck(replica, this::reportDamageFromWorker);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tandemlog.server.replication;
 
 import io.tandemlog.server.kernel.schema.LastRecord;
+import io.tandemlog.server.replication.api.DiscardCheck;
 import io.tandemlog.server.replication.api.ReplicaStatus;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.EntryLocations;
@@ -39,6 +40,17 @@ public final class ReplicaRecords {
     ReplicaStatus status = member.getStatus();
     boolean isApplied = status.appliedIndex() >= status.commitIndex() || status.lacksEntries();
     return member.integrity.isHalted() || (member.replica.isLoaded() && isApplied) ? member : null;
+  }
+
+  /**
+   * Returns whether the replica, if any, has no data that the other replicas may have given up, and
+   * otherwise continues its {@link DiscardCheck}. The caller repeats the call.
+   */
+  public boolean allowsRemoval(int groupId) {
+    GroupMember member = findMember(groupId);
+    return member == null
+        || member.discardGuard.allowsDiscard(
+            /* isUrgent= */ new ReplicaSplits(host).mustFreeTables());
   }
 
   /** Reads a page of the replica's last changes. A null {@code startKey} selects the first. */

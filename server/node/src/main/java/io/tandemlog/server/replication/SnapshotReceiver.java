@@ -39,6 +39,11 @@ final class SnapshotReceiver {
   /** An incomplete part holds its memory for this long without a new chunk. */
   private static final int INCOMPLETE_PART_TICK_COUNT = 60;
 
+  /** Commits wait for a snapshot that a quorum needs, so it waits only this long for its check. */
+  private static final long MAX_QUORUM_WAIT_NANOS = 3 * TICK_NANOS;
+
+  private static final long DISCARD_POLL_NANOS = TICK_NANOS / 50;
+
   /** A record takes at least this multiple of its index entry in the log. */
   private static final int LOG_BYTES_PER_INDEX_BYTE = 2;
 
@@ -172,6 +177,7 @@ final class SnapshotReceiver {
       unpin.run();
     }
     space.close();
+    member.discardGuard.onImportEnded();
     budget.releaseBytes(budget.getUsedBytes());
   }
 
@@ -324,13 +330,24 @@ final class SnapshotReceiver {
 
   private void flushTables() {
     HostServices.runMaintenance(
-        host.loop,
-        host.store::flush,
-        () -> {
-          isBusy = false;
-          isDurable = true;
-          advanceImport();
-        });
+        host.loop, host.store::flush, () -> awaitDiscardCheck(host.loop.getNanos()));
+  }
+
+  private void awaitDiscardCheck(long startNanos) {
+    if (isClosed) {
+      return;
+    }
+    member.discardGuard.onSnapshotComplete();
+    if (isObsolete()
+        || member.discardGuard.allowsDiscard(/* isUrgent= */ true)
+        || (latestChunk.isNeededForQuorum()
+            && host.loop.getNanos() - startNanos >= MAX_QUORUM_WAIT_NANOS)) {
+      isBusy = false;
+      isDurable = true;
+      advanceImport();
+    } else {
+      host.loop.schedule(DISCARD_POLL_NANOS, () -> awaitDiscardCheck(startNanos));
+    }
   }
 
   private void onTick() {
@@ -354,10 +371,13 @@ final class SnapshotReceiver {
         ((unpin != null || mayDiscardReplica)
                 && (host.log.isReserveLow() || space.lacksStoreSpace()))
             || (mayDiscardReplica && space.isWaitingForCleaner());
+    // The check runs beside the transfer.
+    boolean allowsDiscard =
+        !isObsolete() && member.discardGuard.allowsDiscard(/* isUrgent= */ true);
     stalledTickCount = !isBusy && (hasLostSender || isWaitingForSpace) ? stalledTickCount + 1 : 0;
     if (stalledTickCount < ABANDON_TICK_COUNT && !isObsolete()) {
       host.loop.schedule(TICK_NANOS, this::onTick);
-    } else if (mayDiscardReplica && !isObsolete()) {
+    } else if (mayDiscardReplica && allowsDiscard) {
       // The disk has no room for both copies, and a majority without this one is up to date.
       host.counters.increment("replication.import_abandoned");
       group.reset();

@@ -48,21 +48,24 @@ class ArchiveFixture {
   }
 
   ArchiveFixture(int formatLevel) {
-    scenario = startScenario(formatLevel);
+    this(formatLevel, ClusterSettings.createDefault(3, 3));
+  }
+
+  ArchiveFixture(int formatLevel, ClusterSettings defaults) {
+    scenario = startScenario(formatLevel, defaults);
     cluster = scenario.cluster;
     store = scenario.network.getArchive();
     client = scenario.connectClient();
   }
 
-  private static Scenario startScenario(int formatLevel) {
-    ClusterSettings defaults = ClusterSettings.createDefault(3, 3);
+  private static Scenario startScenario(int formatLevel, ClusterSettings defaults) {
     DataSettings data = defaults.data();
     SimulatedCluster cluster =
         new SimulatedCluster(
             new Scheduler(1),
             Scenario.changeSettings(
                     defaults,
-                    3,
+                    defaults.replicaCount(),
                     defaults
                         .storage()
                         .withSizes(256 << 10, 32 << 10)
@@ -222,13 +225,21 @@ class ArchiveFixture {
    * Returns a view of the store in which each read of a selected object fails, as with status 500.
    */
   final ObjectStore failReads(Predicate<String> isSelected) {
+    return failRequests("readRange", isSelected);
+  }
+
+  final ObjectStore failRequests(String methodName, Predicate<String> isSelected) {
     return createProxy(
         (_, method, arguments) -> {
-          if (method.getName().equals("readRange") && isSelected.test((String) arguments[0])) {
+          if (method.getName().equals(methodName) && isSelected.test((String) arguments[0])) {
             throw new ObjectStoreException("status 500 for " + arguments[0]);
           }
           return method.invoke(store, arguments);
         });
+  }
+
+  final void failReadsOnAllNodes(Predicate<String> isSelected) {
+    cluster.getNodes().forEach(node -> restartWithArchive(node, failReads(isSelected)));
   }
 
   /** Returns a view of the store whose identity objects are those of {@code identityStore}. */

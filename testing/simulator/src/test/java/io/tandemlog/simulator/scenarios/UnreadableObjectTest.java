@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -103,9 +102,5 @@ class UnreadableObjectTest extends ArchiveFixture {
     scenario.runFor(SWEEPS_NANOS);
 
     assertThat(readAllObjects()).contains(getText("s-0", 0)).doesNotContain(getText("s-0", 1));
-  }
-
-  private void failReadsOnAllNodes(Predicate<String> isSelected) {
-    cluster.getNodes().forEach(node -> restartWithArchive(node, failReads(isSelected)));
   }
 }

@@ -10,6 +10,7 @@ import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.Messenger;
 import io.tandemlog.server.kernel.PartitionMap;
+import io.tandemlog.server.replication.ReplicaRecords;
 import io.tandemlog.server.replication.ReplicaSplits;
 import io.tandemlog.server.replication.ReplicationHost;
 import io.tandemlog.server.replication.api.ReplicaStatus;
@@ -39,6 +40,7 @@ final class ParentRemover {
 
   private final LoopView view;
   private final ReplicaSplits splits;
+  private final ReplicaRecords records;
   private final Messenger messenger;
   private final RecordComparer comparer;
 
@@ -47,6 +49,7 @@ final class ParentRemover {
     this.view = view;
     this.messenger = messenger;
     splits = host.getSplits();
+    records = host.getRecords();
     messenger.register(TERMS_QUERY, this::onQuery);
     messenger.register(TERMS, this::onTerms);
   }
@@ -56,7 +59,9 @@ final class ParentRemover {
    */
   void checkReplica(ReplicaStatus status) {
     int parentId = status.groupId();
-    if (splits.isReplayingAncestor(parentId) || (status.lastIndex() > 0 && !isReplaced(parentId))) {
+    if (splits.isReplayingAncestor(parentId)
+        || (status.lastIndex() > 0 && !isReplaced(parentId))
+        || !records.allowsRemoval(parentId)) {
       return;
     }
     IntList ownerIds = view.getCommittedMetadata().partitions().listOwnerIds(parentId);

@@ -120,6 +120,7 @@ final class ReplicaRemover {
         && !view.isRetired(sourceId)
         && !isHosted(groupId, view.getLocalNodeId())
         && new EntryId(status.lastTerm(), status.lastIndex()).compareTo(confirmedEntry) <= 0
+        && host.getRecords().allowsRemoval(groupId)
         && (!needsComparison || comparer.checkReplica(groupId, status.commitIndex()))) {
       counters.increment("cluster.replica_removed");
       host.removeReplica(groupId);

@@ -97,9 +97,10 @@ final class ArchiveObjectBuilder {
 
   /**
    * Returns the records that have been read intact. An unread record that is archived stays where
-   * it is, and a damaged local one also excludes the later local records of its stream.
+   * it is, and a damaged local one also excludes the later local records of its stream, unless
+   * {@code allowsGaps}.
    */
-  List<RecordRun> listIntactRuns(Set<ArchivedObject> unreadObjects) {
+  List<RecordRun> listIntactRuns(Set<ArchivedObject> unreadObjects, boolean allowsGaps) {
     List<RecordRun> intactRuns = new ArrayList<>();
     Iterator<IndexChunk> chunks = sourceChunks.iterator();
     for (RecordRun run : endedRuns) {
@@ -112,9 +113,10 @@ final class ArchiveObjectBuilder {
         IndexChunk chunk = chunks.next();
         indexes.set(
             index,
-            chunk.isArchived()
-                ? !damaged.contains(offset) && !unreadObjects.contains(chunk.getObject())
-                : damaged.isEmpty() || offset < damaged.first());
+            !damaged.contains(offset)
+                && (chunk.isArchived()
+                    ? !unreadObjects.contains(chunk.getObject())
+                    : allowsGaps || damaged.lower(offset) == null));
       }
       intactRuns.addAll(RecordRuns.selectRecords(run, indexes));
     }

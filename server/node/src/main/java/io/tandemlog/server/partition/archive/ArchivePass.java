@@ -14,9 +14,12 @@ import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.retention.NameRange;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +85,7 @@ final class ArchivePass {
     return pass;
   }
 
-  /** Selects the records of {@code upload}, which must be the first that the index lacks. */
+  /** Selects the records of {@code upload}, and the earlier ones in their chunks. */
   static ArchivePass selectUploadedRecords(
       KeyValueReader store, int partitionId, ArchiveUpload upload) {
     Map<StreamName, List<ArchivedExtent>> extentsByStream =
@@ -96,7 +99,17 @@ final class ArchivePass {
                 .mapToLong(extent -> Math.min(extent.getEndOffset(), chunk.getEndOffset()))
                 .max()
                 .orElse(0);
-    pass.walks.add(new IndexWalk(store, partitionId, pass.createVisitor(selector)));
+    // The key of a chunk has its end offset, which can lie beyond that of an extent.
+    NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    for (ArchivedExtent extent : upload.getExtentsList()) {
+      StreamName name = new StreamName(extent.getStream().toByteArray());
+      keys.add(PartitionKeys.getChunkKey(partitionId, name, extent.getFirstOffset()));
+      keys.add(
+          PartitionKeys.getChunkKey(
+              partitionId, name, extent.getEndOffset() + IndexChunk.MAX_STORED_RECORDS));
+    }
+    pass.walks.add(
+        new IndexWalk(store, partitionId, keys.first(), keys.last(), pass.createVisitor(selector)));
     return pass;
   }
 

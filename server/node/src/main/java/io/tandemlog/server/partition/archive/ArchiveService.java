@@ -23,6 +23,7 @@ import io.tandemlog.server.partition.index.ArchivedRecordBatch;
 import io.tandemlog.server.partition.index.DamageListener;
 import io.tandemlog.server.partition.snapshot.ExportReader;
 import io.tandemlog.server.partition.state.PartitionState;
+import io.tandemlog.server.replication.api.DiscardCheck;
 import io.tandemlog.server.replication.api.Replica;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class ArchiveService {
   final ObjectVerifier verifier;
 
   private final Map<Integer, ReplicaArchive> replicas = new TreeMap<>();
+  private final LastCopyChecks lastCopyChecks;
   private @Nullable IdentityKeeper identityKeeper;
   private long nextWarningNanos;
   private ObjectSample sample = ObjectSample.EMPTY;
@@ -96,6 +98,7 @@ public final class ArchiveService {
     nextSampleNanos = nextWarningNanos;
     context.messenger().register(VERIFICATION_REQUEST.messageType(), this::onVerificationRequest);
     context.messenger().register(USAGE_REQUEST.messageType(), this::onUsageRequest);
+    lastCopyChecks = new LastCopyChecks(this);
   }
 
   /** Called once, on loop 0. */
@@ -114,6 +117,20 @@ public final class ArchiveService {
     replicas.put(added.partitionId, added);
     added.writeStoredUploads();
     return added;
+  }
+
+  /** A node without an archive can neither verify an object nor store a substitute. */
+  public DiscardCheck createDiscardCheck(
+      DiscardCheck.Subject replica, DamageListener damageListener) {
+    return context.loop().getArchive() == null
+        ? DiscardCheck.NONE
+        : lastCopyChecks.createCheck(
+            replica,
+            new ExportReader(replica.getGroupId(), context.store(), context.log(), damageListener));
+  }
+
+  @Nullable ReplicaArchive findReplica(int partitionId) {
+    return replicas.get(partitionId);
   }
 
   void removeReplica(ReplicaArchive removed) {

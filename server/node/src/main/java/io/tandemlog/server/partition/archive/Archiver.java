@@ -171,7 +171,8 @@ final class Archiver {
 
   private void runPass(ArchivePass pass, Consumer<Boolean> onFinished) {
     isSearchNext = true;
-    new PassRunner(service, owner, uploader, pass, onFinished).continuePass();
+    new PassRunner(service, owner.reader, owner::reportMissingObject, uploader, pass, onFinished)
+        .continuePass();
   }
 
   private void finishPass() {

@@ -8,6 +8,11 @@ import java.util.function.Consumer;
 interface ObjectDestination {
   boolean isClosed();
 
+  /** Returns whether it takes the local records that follow a damaged one of their stream. */
+  default boolean allowsGaps() {
+    return false;
+  }
+
   /**
    * Stores {@code runs}, of which there may be none, as one object. {@code onFinished} learns
    * whether they are stored, unless this destination closes first.

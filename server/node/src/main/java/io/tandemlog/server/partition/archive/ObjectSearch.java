@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out which of a leader's objects are missing, and uploads their records again from objects
  * that its index does not refer to. A history that was lost may have moved them there, or a {@link
- * SubstituteUploader} has stored them. It works in steps, which take turns with the passes. One
+ * SubstituteWriter} has stored them. It works in steps, which take turns with the passes. One
  * instance lives for one term.
  */
 final class ObjectSearch {

@@ -5,6 +5,7 @@ import io.tandemlog.archive.store.ObjectStoreException;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
 import io.tandemlog.server.kernel.schema.ArchivedObject;
+import io.tandemlog.server.partition.snapshot.ExportReader;
 import io.tandemlog.server.replication.api.LogReleasedException;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,8 @@ import java.util.function.Consumer;
 final class PassRunner {
   private final ArchiveService service;
   private final LoopContext context;
-  private final ReplicaArchive owner;
+  private final ExportReader reader;
+  private final Runnable onMissingObject;
   private final ObjectDestination uploader;
   private final ArchivePass pass;
   private final Consumer<Boolean> onFinished;
@@ -26,12 +28,14 @@ final class PassRunner {
    */
   PassRunner(
       ArchiveService service,
-      ReplicaArchive owner,
+      ExportReader reader,
+      Runnable onMissingObject,
       ObjectDestination uploader,
       ArchivePass pass,
       Consumer<Boolean> onFinished) {
     this.service = service;
-    this.owner = owner;
+    this.reader = reader;
+    this.onMissingObject = onMissingObject;
     this.uploader = uploader;
     this.pass = pass;
     this.onFinished = onFinished;
@@ -65,7 +69,7 @@ final class PassRunner {
     private final Runnable releaseMemory;
     private final ArchiveObjectBuilder builder =
         new ArchiveObjectBuilder(
-            owner.reader, context.cluster().getCluster(), service.encoder.getMaxObjectBytes());
+            reader, context.cluster().getCluster(), service.encoder.getMaxObjectBytes());
 
     ObjectJob(Runnable releaseMemory) {
       this.releaseMemory = releaseMemory;
@@ -124,13 +128,16 @@ final class PassRunner {
           service.scheduleRetry(ArchiveService.MAX_BACKOFF_LEVEL, PassRunner.this::failPass);
           return;
         }
-        owner.reportMissingObject();
+        onMissingObject.run();
       }
-      pass.skipStreams(builder.listIncompleteStreams());
+      boolean allowsGaps = uploader.allowsGaps();
+      if (!allowsGaps) {
+        pass.skipStreams(builder.listIncompleteStreams());
+      }
       context
           .loop()
           .runComputation(
-              () -> builder.listIntactRuns(failures.keySet()),
+              () -> builder.listIntactRuns(failures.keySet(), allowsGaps),
               runs -> uploader.uploadRuns(runs, releaseMemory, PassRunner.this::onUploadFinished));
     }
   }

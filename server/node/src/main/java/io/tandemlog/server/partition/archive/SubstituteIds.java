@@ -1,12 +1,12 @@
 package io.tandemlog.server.partition.archive;
 
 /**
- * The ids of substitutes, which are the objects that a {@link SubstituteUploader} stores. Each has
- * a marker, 40 inverted bits of the unreadable object's id, and the index of its part. It therefore
+ * The ids of substitutes, which are the objects that a {@link SubstituteWriter} stores. Each has a
+ * marker, 32 inverted bits of the unreadable object's id, and 16 bits for its part. It therefore
  * never equals that id.
  */
 final class SubstituteIds {
-  static final int MAX_PART_COUNT = 256;
+  private static final long PART_MASK = 0xffff;
 
   private static final long MARKER = 0xffffL << 48;
 
@@ -17,7 +17,12 @@ final class SubstituteIds {
   }
 
   static long getFirstPartId(long substituteId) {
-    return substituteId & -MAX_PART_COUNT;
+    return substituteId & ~PART_MASK;
+  }
+
+  /** Uses the low bits of {@code partHash}. */
+  static long getPartId(long firstPartId, int partHash) {
+    return firstPartId | (partHash & PART_MASK);
   }
 
   /** It is also true of one random id in 65,536, whose deletion then waits for an inventory. */

@@ -1,29 +1,23 @@
 package io.tandemlog.server.partition.archive;
 
-import io.tandemlog.archive.schema.RecordRun;
 import io.tandemlog.server.kernel.ClusterView;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.schema.ArchiveUpload;
-import io.tandemlog.server.kernel.schema.ArchivedObject;
-import io.tandemlog.server.partition.index.ArchiveNames;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * Stores a follower's records of an upload whose object it cannot read, because the other replicas
- * may have given up theirs. No row refers to such a substitute. The leader's {@link ObjectSearch}
- * finds it by its {@linkplain SubstituteIds id}, and uploads its records again.
+ * Keeps a {@linkplain SubstituteWriter substitute} in the archive while a follower cannot read the
+ * object of an upload, because the other replicas may have given up its records.
  */
-final class SubstituteUploader implements ObjectDestination {
+final class SubstituteUploader {
   private final ArchiveService service;
   private final LoopContext context;
   private final ReplicaArchive owner;
 
-  /** The id of the first part of the last substitute that has been stored completely. */
-  private long storedId;
+  // The last object whose substitute has been stored completely, and the names of its parts.
+  private long substitutedId;
+  private List<String> storedNames = List.of();
 
-  private ArchivedObject firstPart = ArchivedObject.getDefaultInstance();
-  private int partIndex;
   private boolean isRunning;
   private boolean isClosed;
 
@@ -34,8 +28,8 @@ final class SubstituteUploader implements ObjectDestination {
   }
 
   /**
-   * Stores the substitute unless it exists, so the caller repeats the call. A replica without a
-   * leader may not know that its records are deleted.
+   * Stores the substitute unless all its parts exist, so the caller repeats the call. A replica
+   * without a leader may not know that its records are deleted.
    */
   void uploadSubstitute(ArchiveUpload upload) {
     int leaderId = context.cluster().getLeader(owner.partitionId);
@@ -46,19 +40,16 @@ final class SubstituteUploader implements ObjectDestination {
       return;
     }
     isRunning = true;
-    firstPart =
-        service.encoder.createObject(
-            owner.partitionId, SubstituteIds.computeFirstPartId(upload.getObject().getId()));
-    partIndex = 0;
-    String name = getName(firstPart);
-    boolean wasStored = storedId == firstPart.getId();
+    List<String> names = substitutedId == upload.getObject().getId() ? storedNames : List.of();
     service.callArchive(
-        store -> wasStored && ObjectSample.hasObject(store, name),
+        store ->
+            !names.isEmpty()
+                && names.stream().allMatch(name -> ObjectSample.hasObject(store, name)),
         exists -> {
           if (exists) {
             isRunning = false;
           } else {
-            startPass(upload);
+            storeRecords(upload);
           }
         },
         _ -> isRunning = false);
@@ -68,59 +59,15 @@ final class SubstituteUploader implements ObjectDestination {
     isClosed = true;
   }
 
-  @Override
-  public boolean isClosed() {
-    return isClosed;
-  }
-
-  @Override
-  public void uploadRuns(
-      List<RecordRun> runs, Runnable releaseMemory, Consumer<Boolean> onFinished) {
-    Consumer<Boolean> finisher =
-        isStored -> {
-          releaseMemory.run();
-          onFinished.accept(isStored);
-        };
-    if (runs.isEmpty() || isClosed || partIndex == SubstituteIds.MAX_PART_COUNT) {
-      finisher.accept(runs.isEmpty());
-      return;
-    }
-    ArchivedObject object = firstPart.toBuilder().setId(firstPart.getId() + partIndex++).build();
-    String name = getName(object);
-    service.encoder.encodeObject(
-        owner.partitionId,
-        object,
-        runs,
-        encoded ->
-            service.callArchive(
-                store -> {
-                  store.putObject(name, encoded.content());
-                  return name;
-                },
-                _ -> {
-                  context.counters().increment("archive.substitute_uploaded");
-                  service.verifier.verifyObject(
-                      encoded.upload(), () -> finisher.accept(true), _ -> finisher.accept(false));
-                },
-                _ -> finisher.accept(false)));
-  }
-
-  private void startPass(ArchiveUpload upload) {
-    ArchivePass pass =
-        ArchivePass.selectUploadedRecords(context.store(), owner.partitionId, upload);
-    new PassRunner(
-            service,
-            owner,
-            this,
-            pass,
-            isComplete -> {
-              storedId = isComplete ? firstPart.getId() : 0;
-              isRunning = false;
-            })
-        .continuePass();
-  }
-
-  private String getName(ArchivedObject object) {
-    return ArchiveNames.getName(context.cluster().getCluster(), object);
+  private void storeRecords(ArchiveUpload upload) {
+    SubstituteWriter writer =
+        new SubstituteWriter(service, owner.partitionId, upload, () -> isClosed);
+    writer.storeRecords(
+        owner.reader,
+        isComplete -> {
+          substitutedId = upload.getObject().getId();
+          storedNames = isComplete ? writer.listStoredNames() : List.of();
+          isRunning = false;
+        });
   }
 }

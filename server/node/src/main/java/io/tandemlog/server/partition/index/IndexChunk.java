@@ -228,7 +228,8 @@ public final class IndexChunk {
     return object == null || offset == startOffset;
   }
 
-  private byte[] encodeRange(long start, long end) {
+  /** Returns the stored value of a chunk with the entries from {@code start} to {@code end}. */
+  public byte[] encodeRange(long start, long end) {
     byte[] entries = encodeEntries(start, end);
     if (object == null) {
       return entries;

@@ -84,6 +84,11 @@ public interface StateMachine {
     /** Starts to import a snapshot. Does not block. */
     SnapshotImporter openImporter(int groupId);
 
+    /** Runs on the group's loop. The caller closes a check before it creates the group's next. */
+    default DiscardCheck createDiscardCheck(DiscardCheck.Subject replica) {
+      return DiscardCheck.NONE;
+    }
+
     /**
      * Returns which keys of its parent's tables a child with {@code range} gets. Does not block.
      */
