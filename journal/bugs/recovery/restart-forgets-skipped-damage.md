@@ -8,7 +8,7 @@
 
 **Fix.** Each checkpoint stores that entry while no later one is known, and the continuity file names no end meanwhile. Release 0.3.0 never reads the new key, so it is stored at both format levels.
 
-**What remains.** Damage of two or more bits in the last, unmarked batch still counts as a torn write. Reporting every dropped batch as skipped damage would cover that only beside a disk that is known to be old. It would make an ordinary power loss beside one old disk need an operator, so we did not build it. [The earlier argument](../../decisions/majority-without-evidence.md) stands.
+**What remains.** Damage of two or more bits in the last, unmarked batch still counts as a torn write. Reporting every dropped batch as skipped damage would cover that only beside a disk that is known to be old. It would make an ordinary power loss beside one old disk need an operator, so we did not build it then. A tail with an intact seal [now counts](vanished-last-entries.md#one-copy-beside-a-damaged-last-write).
 
 **Tests.** `ReplayDamageTest.restartsForgetNoDamageBesideAnOldDisk` and `leads/restart_forgets_skipped_damage.py`.
 

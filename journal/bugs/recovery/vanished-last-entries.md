@@ -17,7 +17,7 @@ group's last entries in the middle of the log, the continuity file names each gr
 
 Our first version missed two rollbacks, because a candidate counted its own vote as free of loss.
 
-**What remains.** With `--reboot` the script still fails. A's last batch then looks like a torn write, and B has no trace of the entry, which is the state after a power loss
+**What remained.** With `--reboot` the script still failed. A's last batch then looks like a torn write, and B has no trace of the entry, which is the state after a power loss
 during an unacknowledged write. Telling them apart needs a second synced write before each acknowledgement. Waiting after every torn write would need an operator after every power loss.
 
 **Tests.** `ReplayDamageTest.lastEntriesThatBothHoldersHaveLostAreGivenUpOnlyByTheOperator`, five rows of `ProofTest`, and the mutations `votes-report-old-disk` and `continuity-names-last-entry`.
@@ -32,6 +32,25 @@ An unconfirmed copy now reports an old disk with its votes until it has caught u
 
 We had expected no change for one copy beside a damaged entry. But `vanished_tail.py --reboot` waited too when this fix was written, which we attributed to the damage counting beside an old disk. The case therefore got `--snapshot`, with which it still loses the record.
 
-**One copy beside a damaged entry is still open.** We marked `--reboot --strict` as fixed too early: on abdb16f2 it lost the record in 5 of 5 runs. In the one log that we read, the damaged node reported no damage. It and the node that was behind would then be a majority without the copy. Whether the earlier pass was a race, or a later commit undid it, is not traced. Run the case on 9da768b4 first.
-
 If the files of two replicas are moved to other machines at once without `disk set-cluster`, their partitions wait for `trust-disk`, although nothing is lost. `trust-disk` also no longer vouches for one such copy while another replica is down, so that takes `partition recover`.
+
+## One copy beside a damaged last write
+
+We had marked `--reboot --strict` as fixed too early. It lost the record in 5 of 5 runs on abdb16f2, in 1 of 3 on its supposed fix 9da768b4, and in 0 of 1 on 4a61d65f.
+
+**Cause.** The script raced with the empty batch that marks the last one as synced, 20 ms later. With that mark, A skipped the entry as damage and reported that with its vote. Without it, A discarded the batch as torn and reported nothing, so B's old disk was a minority. We had guessed that A and C formed a majority. They did not: all three voted.
+
+**Fix.** A recovery reports a discarded tail that has an intact seal, and each replica then votes as after [skipped damage](skipped-damage-beside-old-disk.md). The node stores that before the tail is discarded, because no later replay finds it. A continuity file that shows where the log ended removes the suspicion.
+
+| Option | Verdict |
+|---|---|
+| Sync the mark before the acknowledgement | It doubles the syncs of a commit. |
+| Beside an old disk, count every replica without proof | It also covers a last write that has vanished whole. But one old disk and any reboot would need an operator. |
+| Count every tail that has an intact frame | It also covers damage to the seal's last 20 bytes. But a write that stops part of the way, which is the usual torn one, would count too. |
+| **Count a tail with an intact seal** | Chosen. A torn write has one only if a later block has reached the disk before an earlier one. |
+
+**Tests.** `ReplayDamageTest.damagedUnmarkedTailBesideAFileCopyIsGivenUpOnlyByTheOperator`, with and without a restart, `LogDamageTest.discardedTailWithAnIntactSealIsReportedOnce`, and the mutation `sealed-tail-counts-as-damage`. The script's new `--unmarked` ends the log before the mark, so it has no race.
+
+**Cost.** A commit pays nothing. A start that discards such a tail flushes the store once more. If a power loss tears a write in that way while a second disk of the partition is known to be old, and the third replica has proof, the partition waits for `trust-disk` although it has lost nothing. [An earlier entry](restart-forgets-skipped-damage.md) had rejected that cost. The simulator's operator now runs the command in that state, and its checker still requires every acknowledged record.
+
+**What remains.** The record is still lost without a report if the damage includes the end of the seal, if no node knows that B's disk is old, or if C has rebooted too.

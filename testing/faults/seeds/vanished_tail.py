@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""vanished_tail.py [rollback|two-flips] [--reboot] [--one-bit] [--marked] [--strict] [--control].
+"""vanished_tail.py [rollback|two-flips] [--reboot] [--one-bit] [--marked|--unmarked] [--strict].
 
 A and B acknowledge a record while C is down, and are killed. Two bits of the record flip on A, or
 with --one-bit only one, which a recovery corrects.
@@ -7,7 +7,8 @@ with --one-bit only one, which a recovery corrects.
   two-flips  The record has the same damage on B.
 All three nodes start. The continuity files stay, unless --reboot is given. --control leaves B's
 disk intact. With --marked, A knows that B's copy is old, and A's log ends as if the power had
-failed just after the empty batch that marks the record as synced.
+failed just after the empty batch that marks the record as synced. With --unmarked, the damaged logs
+end as if it had failed just before that batch. Without either, that is a race.
 
 With --reboot alone, no node has a trace of the record, so it is lost. A follow that resumes after
 it must then get HISTORY_CHANGED, before and after the stream has grown again, and one that resumes
@@ -28,6 +29,8 @@ from rigs.common import restore_directory  # isort: skip
 
 A, B, C = 0, 1, 2
 BLOCK_BYTES = 4096
+SEAL_MARKER = bytes.fromhex("FE5EA1ED")
+MIN_SEAL_BYTES = 24
 
 
 def erase_after_mark(segment, position):
@@ -38,9 +41,28 @@ def erase_after_mark(segment, position):
         for end in range(BLOCK_BYTES, len(content), BLOCK_BYTES)
         if position < int.from_bytes(content[end - 20 : end - 12], "big") < end
     )
+    erase_from(segment, end)
+
+
+def erase_after_batch(segment, position):
+    """Ends the log at the seal of the batch that has `position` of the first segment."""
+    seal_position = segment.read_bytes().index(SEAL_MARKER, position)
+    erase_from(segment, -(-(seal_position + MIN_SEAL_BYTES) // BLOCK_BYTES) * BLOCK_BYTES)
+
+
+def erase_from(segment, end):
     with segment.open("r+b") as file:
         file.seek(end)
         file.write(bytes(segment.stat().st_size - end))
+
+
+def damage_record(cluster, node):
+    mask = 0b1 if "--one-bit" in sys.argv else 0b11
+    segment, position = cluster.flip_log_bit(node, "acknowledged-0.", mask)
+    if "--unmarked" in sys.argv:
+        erase_after_batch(segment, position)
+    elif "--marked" in sys.argv and node == A:
+        erase_after_mark(segment, position)
 
 
 def check_detection(cluster, kept_id, lost_id):
@@ -75,12 +97,9 @@ def stage_vanished_tail():
     assert acknowledged == {("agent", 5): "acknowledged-0."}, acknowledged
     event_ids = [line[3:].strip() for line in follow.result() if line.startswith("id:")]
     kept_id, lost_id = list(dict.fromkeys(event_ids))[-2:]
-    mask = 0b1 if "--one-bit" in sys.argv else 0b11
-    segment, position = cluster.flip_log_bit(A, "acknowledged-0.", mask)
-    if "--marked" in sys.argv:
-        erase_after_mark(segment, position)
+    damage_record(cluster, A)
     if "two-flips" in sys.argv and not IS_CONTROL:
-        cluster.flip_log_bit(B, "acknowledged-0.", mask)
+        damage_record(cluster, B)
     elif "--snapshot" in sys.argv and not IS_CONTROL:
         restore_directory(*map(cluster.get_data_directory, ("backup", B)), is_snapshot=True)
     elif not IS_CONTROL:

@@ -13,14 +13,17 @@ public enum EntryLoss {
 
   /** Its disk is old, and its log makes it the only voter of a group that has other replicas. */
   OLD_CONFIGURATION,
-  /** Its start has skipped damage after its last entry, which may hide entries of any group. */
+  /**
+   * Its start has skipped damage, or discarded a sealed tail, after its last entry. Either may hide
+   * entries of any group.
+   */
   SKIPPED_DAMAGE,
   /**
    * Damage has taken entries beyond the candidate's log, or every record of where its log ended.
    */
   DAMAGE;
 
-  boolean isDiskOld() {
+  public boolean isDiskOld() {
     return this == OLD_DISK || this == LOST_WRITES;
   }
 }

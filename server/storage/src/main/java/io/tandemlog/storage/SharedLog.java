@@ -205,5 +205,12 @@ public interface SharedLog {
       throw new CorruptionException(
           "the log is damaged from position " + start + " to position " + end);
     }
+
+    /**
+     * Reports that the tail from {@code start} is about to be discarded as torn, although it has an
+     * intact seal. It may instead have been synced, and damaged before a mark covered it. No later
+     * recovery reports it again once this call has returned.
+     */
+    default void visitSealedTail(long start) {}
   }
 }

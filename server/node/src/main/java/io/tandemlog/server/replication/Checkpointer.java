@@ -187,6 +187,9 @@ final class Checkpointer {
         () -> {
           state.checkpointPosition = checkpoint.getLowestNeededPosition();
           state.isDamageStored = entryBeforeDamage != null;
+          if (!state.isDamageStored) {
+            state.lastEntryBeforeDamage = null;
+          }
           if (generation == group.getGeneration()) {
             counters.increment("replication.checkpoint_written");
             state.hasStaleTables = false;

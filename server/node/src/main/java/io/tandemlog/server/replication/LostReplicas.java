@@ -126,6 +126,11 @@ final class LostReplicas {
               others.visitDamage(Math.max(start, replayPosition), end);
             }
           }
+
+          @Override
+          public void visitSealedTail(long start) {
+            others.visitSealedTail(start);
+          }
         };
   }
 

@@ -28,6 +28,7 @@ import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
+import io.tandemlog.storage.SpaceCharge.Exemption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -123,8 +124,7 @@ public final class ReplicationNode {
           LoopSlot slot = getSlot(groupId);
           GroupState state = lostReplicas.createState(store, groupId, slot.budget, checkpoint);
           state.importPosition = ReplicationTables.readImportPosition(store, groupId);
-          state.lastEntryBeforeDamage = ReplicationTables.readEntryBeforeDamage(store, groupId);
-          state.isDamageStored = state.lastEntryBeforeDamage != null;
+          loadEntryBeforeDamage(state);
           slot.recovered.put(groupId, state);
         });
     long replayPosition = ReplicationTables.readReplayPosition(store);
@@ -168,20 +168,19 @@ public final class ReplicationNode {
           Math.max(state.commitIndex, newContinuity.findCommitIndex(state.groupId, state.raftLog));
     }
 
-    // Damage may hide a vote or the last entries.
-    streamRecoveredGroups()
-        .filter(state -> state.hasReplayedDamage)
-        .forEach(
-            state -> {
-              newContinuity.withdrawProof(state.groupId);
-              EntryId durableEntry = newContinuity.getDurableEntry(state.groupId);
-              if (!durableEntry.equals(EntryId.NONE)) {
-                state.lastEntryBeforeDamage = null;
-              }
-              if (!state.isRemoved && durableEntry.compareTo(state.getLastKnownEntry()) > 0) {
-                state.detached.raiseRequiredEntry(durableEntry, state.commitIndex);
-              }
-            });
+    for (GroupState state : streamRecoveredGroups().toList()) {
+      EntryId durableEntry = newContinuity.getDurableEntry(state.groupId);
+      if (!durableEntry.equals(EntryId.NONE)) {
+        state.lastEntryBeforeDamage = null;
+      }
+      // Damage may hide a vote or the last entries.
+      if (state.hasReplayedDamage) {
+        newContinuity.withdrawProof(state.groupId);
+        if (!state.isRemoved && durableEntry.compareTo(state.getLastKnownEntry()) > 0) {
+          state.detached.raiseRequiredEntry(durableEntry, state.commitIndex);
+        }
+      }
+    }
   }
 
   /** Called once, before {@link #startHost}. */
@@ -381,12 +380,41 @@ public final class ReplicationNode {
                 .filter(state -> state.endPosition < end)
                 .forEach(GroupState::onDamageSkipped);
           }
+
+          @Override
+          public void visitSealedTail(long start) {
+            LOGGER.info(
+                "The replay discards a torn or damaged last write at log position {}", start);
+            storeEntriesBeforeTail();
+          }
         };
     log.recover(
         lostReplicas.getScanPosition(log, replayPosition),
         Math.max(Math.max(replayPosition, syncedPosition), knownSyncedPosition),
         lostReplicas.filterRecords(replayPosition, visitor));
     streamRecoveredGroups().forEach(EntryLinker::attachEntries);
+  }
+
+  /** Precedes the discarding of the log's tail, of which no later replay finds a trace. */
+  private void storeEntriesBeforeTail() {
+    List<GroupState> states = streamRecoveredGroups().toList();
+    for (GroupState state : states) {
+      state.recordEntryBeforeDamage();
+      state.isDamageStored = true;
+    }
+    store.write(
+        Exemption.RECOVERY,
+        batch ->
+            states.forEach(
+                state ->
+                    ReplicationTables.putEntryBeforeDamage(
+                        batch, state.groupId, state.lastEntryBeforeDamage)));
+    store.flush();
+  }
+
+  private void loadEntryBeforeDamage(GroupState state) {
+    state.lastEntryBeforeDamage = ReplicationTables.readEntryBeforeDamage(store, state.groupId);
+    state.isDamageStored = state.lastEntryBeforeDamage != null;
   }
 
   private Stream<GroupState> streamRecoveredGroups() {
@@ -396,6 +424,7 @@ public final class ReplicationNode {
   private GroupState createGroupState(int groupId) {
     GroupState state = new GroupState(groupId, getSlot(groupId).budget);
     state.hasReplayedDamage = hasReplayedDamage;
+    loadEntryBeforeDamage(state);
     return state;
   }
 

@@ -130,6 +130,11 @@ final class LogScanner {
     return highestMark;
   }
 
+  /** Returns whether the scan has found an intact seal that ends after {@code position}. */
+  boolean hasSealAfter(long position) {
+    return lastTrailerEnd > position;
+  }
+
   /** Returns the first end of a batch after {@code position}, or the aligned {@code limit}. */
   long findBatchEnd(long position, long limit) {
     long end = format.alignUp(position + 1);

@@ -167,6 +167,9 @@ public final class SegmentedLog implements SharedLog, AutoCloseable {
     long end =
         scanner.scan(Math.max(fromPosition, manifest.startPosition()), minEnd, writer, visitor);
     readErrors.checkRepeatable(reader);
+    if (scanner.hasSealAfter(end)) {
+      visitor.visitSealedTail(end);
+    }
     if (scanner.getHighestMark() < end) {
       writer.syncRecoveredRange(scanner.getHighestMark(), end);
     }

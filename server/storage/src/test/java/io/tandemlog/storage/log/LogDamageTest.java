@@ -13,6 +13,8 @@ import io.tandemlog.storage.TestRecords;
 import io.tandemlog.storage.file.BlockFile;
 import io.tandemlog.storage.memory.MemoryDirectory;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -32,6 +34,7 @@ class LogDamageTest {
   private static final class Recovery implements SharedLog.RecordVisitor {
     final Map<Long, ByteBuffer> records = new TreeMap<>();
     final Map<Long, Long> damagedRanges = new TreeMap<>();
+    final List<Long> sealedTailStarts = new ArrayList<>();
     final SegmentedLog log;
 
     Recovery(MemoryDirectory directory, long syncedPosition) {
@@ -47,6 +50,11 @@ class LogDamageTest {
     @Override
     public void visitDamage(long start, long end) {
       damagedRanges.put(start, end);
+    }
+
+    @Override
+    public void visitSealedTail(long start) {
+      sealedTailStarts.add(start);
     }
   }
 
@@ -177,6 +185,15 @@ class LogDamageTest {
       LogFixture.damageLog(fixture.directory, position + 50 + index, masks[index]);
     }
     assertThat(fixture.restart()).isEmpty();
+  }
+
+  @Test
+  void discardedTailWithAnIntactSealIsReportedOnce() {
+    long tailPosition = fixture.appendWritten(100);
+    LogFixture.damageLog(fixture.directory, tailPosition + 50, TWO_BITS);
+
+    assertThat(new Recovery(fixture.directory, 0).sealedTailStarts).containsExactly(tailPosition);
+    assertThat(new Recovery(fixture.directory, 0).sealedTailStarts).isEmpty();
   }
 
   @Test

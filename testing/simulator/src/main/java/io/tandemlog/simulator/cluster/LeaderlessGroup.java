@@ -2,6 +2,7 @@ package io.tandemlog.simulator.cluster;
 
 import io.tandemlog.raft.Configuration;
 import io.tandemlog.raft.EntryId;
+import io.tandemlog.raft.EntryLoss;
 import io.tandemlog.raft.VoterState;
 import io.tandemlog.simulator.cluster.LogContents.LogRecord;
 import io.tandemlog.simulator.cluster.ReplicaStatuses.Member;
@@ -35,13 +36,20 @@ public final class LeaderlessGroup {
 
   /**
    * Returns whether an injected fault has destroyed an entry of which no replica has a copy, while
-   * no majority can prove that it never had that entry.
+   * no majority can prove that it never had that entry. A rollback may have done so if another
+   * member cannot tell whether it has lost its last write.
    */
   public boolean hasLostPossibleCommit() {
     return !hasProvenQuorum()
         && members.stream()
             .filter(member -> member.node().getDisk().getStorage().hasInjectedLoss())
-            .anyMatch(this::lacksEntryWithoutCopy);
+            .anyMatch(member -> lacksEntryWithoutCopy(member) || isOldBesideSkippedDamage(member));
+  }
+
+  private boolean isOldBesideSkippedDamage(Member member) {
+    return member.status().voterState().diskLoss().isDiskOld()
+        && members.stream()
+            .anyMatch(other -> other.status().voterState().diskLoss() == EntryLoss.SKIPPED_DAMAGE);
   }
 
   /** Returns whether a majority has complete logs and proof, and so needs no other voter. */

@@ -394,6 +394,48 @@ class ReplayDamageTest {
     assertOnlyOperatorEndsWait(2);
   }
 
+  /** Only the first start sees the discarded tail, and it is killed before any checkpoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedUnmarkedTailBesideAFileCopyIsGivenUpOnlyByTheOperator(boolean isRestarted) {
+    MemoryStorage backup = damageUnmarkedLastEntry();
+    second.getDisk().getStorage().restoreFiles(backup);
+    if (isRestarted) {
+      leader.start();
+      cluster.waitUntil("the start", leader::isServing);
+      leader.powerOff();
+    }
+
+    assertOnlyOperatorEndsWait(2);
+  }
+
+  @Test
+  void damagedUnmarkedTailBesideAnIntactHolderNeedsNoOperator() {
+    var _ = damageUnmarkedLastEntry();
+
+    assertRepairedAfterStart();
+  }
+
+  /**
+   * Both holders of the last entry lose power before a mark covers it. Returns a copy of the second
+   * one's disk without that entry.
+   */
+  private MemoryStorage damageUnmarkedLastEntry() {
+    appendRecords(2);
+    scenario.runFor(3 * SECOND);
+    third.kill();
+    MemoryStorage backup = second.getDisk().getStorage().copy();
+    texts.add("the last text" + ".".repeat(1000));
+    var commit = client.commit(appendToAll(texts.getLast(), STREAM).build());
+    MemoryStorage storage = leader.getDisk().getStorage();
+    assertThat(cluster.getScheduler().runUntil(commit::isDone, 10 * SECOND)).isTrue();
+    assertThat(commit).isCompleted();
+    leader.powerOff();
+    second.powerOff();
+    storage.flipLogBits(findText(leader, 2).end() - 1, 0b11);
+    return backup;
+  }
+
   /** Both holders reboot, so no continuity file names the entry. */
   private void damageLastEntryAndRollBackItsOtherHolder(int mask) {
     third.kill();
