@@ -25,7 +25,7 @@ alarm costs a confirmation of the tokens. One moved node costs nothing, because 
 
 The detection never sets the mark that accepts new addresses, because that would let an unprepared copy start.
 
-A missing file alone counts as no copy, because otherwise the upgrade from 0.3.0 would suspend all tokens. A backup of that release counts as one if its `metadata` was created over a minute after its last write, as it is after `cp -a`. A restore of such a backup over the existing files, or without their times, is missed. The file is written at every format level: release 0.3.0 ignores it, and its name
+A missing file alone counts as no copy, because otherwise the upgrade from 0.3.0 would suspend all tokens. A backup of that release counts as one if its `metadata` was created over a minute after its last write, as it is after `cp -a`. So does one [that has overwritten the files](../bugs/recovery/restore-over-existing-files.md#backups-of-release-030). A restore of such a backup without its times is missed. The file is written at every format level: release 0.3.0 ignores it, and its name
 passes that release's check for foreign files. Where the file system has no creation times, the JDK reports the modification time, so the file gets that time too. Only tools that drop modification times are then detected.
 
 A snapshot of the volume followed by a reboot leaves the bytes, the file times and the memory of a power loss at the time of the snapshot. No rule on those inputs can serve after one and refuse after the other, so its three cases stay open.

@@ -6,15 +6,20 @@ is down, and the cluster is recovered from that node alone. --control revokes it
 --unconfirmed leaves out `disk set-cluster`, and --reboot deletes the continuity files. --snapshot
 keeps each file's creation time, as a snapshot of the volume does. --overwrite copies the backup
 over the existing files. --live-copy takes the backup from running nodes, which crash later.
+--previous-release takes it from nodes of release 0.3.0, over a minute before the restore, and
+--drop-times restores it without its modification times.
 """
 
 import shutil
 import signal
 import sys
+import time
 
-from rig import IS_CONTROL, Cluster, run_scenario, wait_until
+import rig
+from rig import IS_CONTROL, TANDEM, Cluster, run_scenario, wait_until
 
 from rigs.common import restore_directory  # isort: skip
+from rigs.previous_release import find_previous_release  # isort: skip
 
 NODES = (0, 1, 2)
 
@@ -41,6 +46,9 @@ def restore_backup(cluster):
         cluster.send_signal(node, signal.SIGSTOP if is_live_copy else signal.SIGKILL)
     for node in NODES:
         shutil.copytree(cluster.root / f"data-{node}", cluster.root / f"backup-{node}")
+    if "--previous-release" in sys.argv:
+        rig.TANDEM = TANDEM
+        time.sleep(61)
     if is_live_copy:
         for node in NODES:
             cluster.send_signal(node, signal.SIGCONT)
@@ -89,6 +97,8 @@ def recover_from_stale_node(cluster):
 
 
 def run():
+    if "--previous-release" in sys.argv:
+        rig.TANDEM = str(find_previous_release() / "bin/tandem")
     cluster = Cluster()
     cluster.enable_secret()
     cluster.form_cluster("--partitions", "4")

@@ -61,6 +61,7 @@ def restore_directory(backup, directory, is_snapshot):
                 path.unlink()
     else:
         shutil.rmtree(directory)
-    subprocess.run(["cp", "-aT", "--sparse=always", backup, directory], check=True)
+    options = ["--no-preserve=timestamps"] if "--drop-times" in sys.argv else []
+    subprocess.run(["cp", "-aT", "--sparse=always", *options, backup, directory], check=True)
     for path, content in times.items():
         path.write_bytes(content)

@@ -62,7 +62,10 @@ final class MonitorEndpoints {
   }
 
   static void sendNode(HttpCall call) {
-    respondWithSample(call, (sample, access) -> call.sendJson(HttpResponseStatus.OK, json -> sample.writeFields(json, access)));
+    respondWithSample(
+        call,
+        (sample, access) ->
+            call.sendJson(HttpResponseStatus.OK, json -> sample.writeFields(json, access)));
   }
 
   static void sendMetrics(HttpCall call) {
@@ -81,7 +84,11 @@ final class MonitorEndpoints {
 
   private static void respondWithSample(HttpCall call, BiConsumer<NodeSample, Access> responder) {
     respondIfPermitted(
-        call, access -> call.respondWhenDone(call.services.sampler().collectSample(), sample -> responder.accept(sample, access)));
+        call,
+        access ->
+            call.respondWhenDone(
+                call.services.sampler().collectSample(),
+                sample -> responder.accept(sample, access)));
   }
 
   /**

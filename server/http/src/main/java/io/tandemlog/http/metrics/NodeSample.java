@@ -2,12 +2,12 @@ package io.tandemlog.http.metrics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.server.gateway.commit.LatencyHistogram;
 import io.tandemlog.server.gateway.connection.GatewaySample;
 import io.tandemlog.server.gateway.follow.FollowSummary;
 import io.tandemlog.server.kernel.ErasureStatus;
 import io.tandemlog.server.kernel.ScrubStatus;
+import io.tandemlog.server.kernel.security.Access;
 import io.tandemlog.storage.DiskUsage;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package io.tandemlog.storage.disk;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * A file that contains its own creation time. A tool that copies files cannot set that time, so the
@@ -35,6 +37,28 @@ final class CreationTimeFile {
       return isCreatedAfterLastWrite(directory.resolve(DataDirectory.METADATA));
     } catch (IOException _) {
       return true;
+    }
+  }
+
+  /**
+   * Returns whether a tool that preserves modification times has added a file to {@code
+   * storeDirectory} since the last run. That shows a backup of release 0.3.0 that has overwritten
+   * {@code directory}, because each start replaces some files of the store. So this must precede
+   * the opening of the store.
+   */
+  static boolean hasCopiedStoreFile(Path directory, Path storeDirectory) {
+    try (Stream<Path> files = Files.list(storeDirectory)) {
+      Path lastWrittenPath =
+          directory.resolve(Files.exists(directory.resolve(NAME)) ? NAME : DataDirectory.METADATA);
+      FileTime lastRunTime = Files.getLastModifiedTime(lastWrittenPath);
+      for (Path file : files.toList()) {
+        if (isCreatedAfterLastWrite(file) && readCreationTime(file).compareTo(lastRunTime) > 0) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException _) {
+      return false;
     }
   }
 

@@ -46,6 +46,7 @@ public final class DataDirectory implements NodeStorage {
   private static final String LOG = "log";
   private static final String STORE = "store";
   static final String METADATA = "metadata";
+  private static final int LAST_FORMAT_WITHOUT_CREATION_TIME = 8;
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
 
   private final Path path;
@@ -78,6 +79,9 @@ public final class DataDirectory implements NodeStorage {
 
   private boolean acceptsStoreReadErrors;
 
+  /** See {@link CreationTimeFile#hasCopiedStoreFile}. */
+  private volatile boolean hasCopiedStoreFile;
+
   private record Contents(
       RedundantFile metadata, RocksStore store, MonitoredStore monitoredStore, LogDriver driver) {}
 
@@ -109,8 +113,9 @@ public final class DataDirectory implements NodeStorage {
     }
     Path realPath = path.toRealPath();
     DirectoryLock lock = DirectoryLock.acquire(realPath);
+    int version;
     try {
-      int version = readFormatVersion(realPath);
+      version = readFormatVersion(realPath);
       if (version != 0 && !DataFormat.READABLE_VERSIONS.contains(version)) {
         throw new IOException(
             "data directory %s has format version %d, but this build has format version %d and reads only %s"
@@ -124,7 +129,13 @@ public final class DataDirectory implements NodeStorage {
       lock.close();
       throw e;
     }
-    return new DataDirectory(realPath, settings, failureHandler, lock);
+    DataDirectory directory = new DataDirectory(realPath, settings, failureHandler, lock);
+    // Later formats need no such check, which a step of the clock can mislead.
+    directory.hasCopiedStoreFile =
+        version <= LAST_FORMAT_WITHOUT_CREATION_TIME
+            && CreationTimeFile.hasCopiedStoreFile(
+                realPath.resolve(CURRENT), realPath.resolve(CURRENT).resolve(STORE));
+    return directory;
   }
 
   /**
@@ -199,11 +210,12 @@ public final class DataDirectory implements NodeStorage {
 
   @Override
   public synchronized boolean isFileCopy() {
-    return CreationTimeFile.isCopy(path.resolve(CURRENT));
+    return hasCopiedStoreFile || CreationTimeFile.isCopy(path.resolve(CURRENT));
   }
 
   @Override
   public void acceptFileCopy() {
+    hasCopiedStoreFile = false;
     creationTimeRenewer.renewFile();
   }
 
@@ -217,6 +229,7 @@ public final class DataDirectory implements NodeStorage {
         String name = FileTrees.findFreeName(path.resolve(QUARANTINED));
         FileTrees.renameDurably(path.resolve(CURRENT), name);
         LOGGER.warn("Moved the node's data to {}; delete it to free its space", path.resolve(name));
+        hasCopiedStoreFile = false;
         createContents(label);
       }
     } catch (IOException e) {

@@ -114,6 +114,29 @@ class DataDirectoryTest extends StorageContract {
     assertThat(storage.isFileCopy()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiedStoreFileIsDetectedUnlessTheNodeHasRunSince(boolean hasRunSince) throws IOException {
+    var _ = storage.getLog();
+    storage.close();
+    Path file = path.resolve("tandem/store/CURRENT");
+    Instant creationTime = ((FileTime) Files.getAttribute(file, "creationTime")).toInstant();
+    Files.setLastModifiedTime(file, FileTime.from(creationTime.minus(Duration.ofHours(1))));
+    assumeFalse(
+        Files.getAttribute(file, "creationTime").equals(Files.getLastModifiedTime(file)),
+        "the file system has no creation times");
+    Files.setLastModifiedTime(
+        path.resolve("tandem").resolve(DataDirectory.METADATA),
+        FileTime.from(creationTime.plusSeconds(hasRunSince ? 1 : -1)));
+
+    storage = openStorage(SETTINGS);
+    var _ = storage.getStore();
+
+    assertThat(storage.isFileCopy()).isEqualTo(!hasRunSince);
+    storage.acceptFileCopy();
+    assertThat(storage.isFileCopy()).isFalse();
+  }
+
   @Test
   void copyFromTheSameRunIsDetectedWithoutAClose() throws IOException {
     var _ = storage.getLog();

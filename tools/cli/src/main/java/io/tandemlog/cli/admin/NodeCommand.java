@@ -125,7 +125,8 @@ public final class NodeCommand {
 
   @Command(
       name = "safe-to-stop",
-      description = "Exit 0 if every partition and the cluster keep a working majority without the node, and 1 otherwise.")
+      description =
+          "Exit 0 if every partition and the cluster keep a working majority without the node, and 1 otherwise.")
   static final class SafeToStopCommand extends NodeOperation {
     SafeToStopCommand(Console console) {
       super(console);

@@ -16,7 +16,6 @@ import io.tandemlog.server.kernel.schema.FollowLag;
 import io.tandemlog.server.kernel.schema.StreamRate;
 import io.tandemlog.server.kernel.schema.TrafficInterval;
 import io.tandemlog.server.kernel.security.Access;
-import io.tandemlog.server.kernel.security.Right;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
