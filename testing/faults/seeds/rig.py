@@ -300,9 +300,9 @@ class Cluster:
 
         return (wait_until(try_read, seconds) or [None])[0]
 
-    def read_event_stream(self, node, stream, last_event_id=None):
-        """Returns the non-empty lines of a server-sent event stream, up to 2 s of silence."""
-        connection, lines = self.open_http(node, 2), []
+    def read_event_stream(self, node, stream, last_event_id=None, idle_seconds=2):
+        """Returns the non-empty lines of a server-sent event stream, until it is idle or ends."""
+        connection, lines = self.open_http(node, idle_seconds), []
         try:
             connection.request(
                 "GET",

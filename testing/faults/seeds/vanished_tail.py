@@ -66,6 +66,7 @@ def damage_record(cluster, node):
 
 
 def check_detection(cluster, kept_id, lost_id):
+    assert lost_id.startswith("5@"), f"the follow ended before the record, at {lost_id}"
     for later_count in (0, 2):
         assert len(cluster.commit_records(C, "later", later_count, ["agent"])) == later_count
         events = str(cluster.read_event_stream(C, "agent", lost_id))
@@ -87,7 +88,7 @@ def stage_vanished_tail():
         assert cluster.commit_records(B, "after-copy", 1, ["other"]), "no commit after the copy"
         time.sleep(2)
     time.sleep(2)
-    follow = ThreadPoolExecutor().submit(cluster.read_event_stream, B, "agent")
+    follow = ThreadPoolExecutor().submit(cluster.read_event_stream, B, "agent", idle_seconds=60)
     time.sleep(1)
     acknowledged = cluster.commit_records(B, "acknowledged", 1, ["agent"])
     if "--marked" in sys.argv:
