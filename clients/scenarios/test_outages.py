@@ -66,6 +66,28 @@ async def test_fail_fast_ends_a_commit_that_the_nodes_keep_refusing(cluster, cre
     assert (await client.commit(create_transaction("b"))).offsets == [3]
 
 
+async def test_fail_fast_ends_commits_while_nodes_are_silent_after_a_refusal(
+    cluster, create_client
+):
+    def refuse_commit(commit):
+        cluster.are_new_gateways_silent = True
+        commit.answer(REFUSED, encode_error(ErrorCode.UNAVAILABLE, -1))
+
+    await cluster.add_node()
+    client = await create_client(fail_fast=True)
+    cluster.on_commit = refuse_commit
+    for text in ("a", "b"):
+        error = await assert_error(client.commit(create_transaction(text)), ErrorCode.UNAVAILABLE)
+        assert error.condition == "outage"
+
+    cluster.on_commit = lambda commit: commit.answer_offset(3)
+    cluster.are_new_gateways_silent = False
+    for gateway in cluster.gateways:
+        gateway.transport.abort()
+    await client.stat("a")
+    assert (await client.commit(create_transaction("c"))).offsets == [3]
+
+
 async def test_fail_fast_keeps_a_transaction_in_doubt_ahead_of_its_sender(cluster, create_client):
     client = await create_client(fail_fast=True)
     in_doubt = create_transaction("a")

@@ -80,6 +80,7 @@ class FakeFollow:
 
 class FakeCluster:
     def __init__(self) -> None:
+        self.are_new_gateways_silent = False
         self.is_token_at_limit = False
         self.token_refusal_count = 0
         self.addresses: list[str] = []
@@ -150,7 +151,7 @@ class FakeGateway(asyncio.Protocol):
     def __init__(self, cluster: FakeCluster) -> None:
         self.cluster = cluster
         self.follows: dict[int, FakeFollow] = {}
-        self.is_silent = False
+        self.is_silent = cluster.are_new_gateways_silent
         self.is_refusing_follows = False
         self._credit_bytes = 0
         self._splitter = wire.FrameSplitter()

@@ -46,7 +46,13 @@ export class CommitPipeline implements ConnectionListener {
   #isSendScheduled = false;
   /** Set from a refusal by the whole gateway until it has answered every transmission. */
   #cutOffError: TandemError | undefined;
-  readonly #gatewayOutage = new GatewayOutage();
+  readonly #gatewayOutage = new GatewayOutage(
+    () => !this.#gateway.isReady && !this.#gateway.closeReason,
+    (refusal) => {
+      if (!this.#shouldFailFast(refusal)) return;
+      for (const chain of this.#chains.values()) this.#failWaitingCalls(chain, refusal);
+    },
+  );
 
   constructor(gateway: GatewayConnection, bufferLimitBytes: number, failsFast: boolean) {
     this.#failsFast = failsFast;
@@ -227,7 +233,7 @@ export class CommitPipeline implements ConnectionListener {
     } else if (status === ABORTED) {
       this.#onAborted(commit, reader.readError());
     } else if (status === REFUSED) {
-      const refusal = this.#gatewayOutage.classifyRefusal(reader.readError(), performance.now());
+      const refusal = this.#gatewayOutage.classifyRefusal(reader.readError());
       this.#onRefused(commit, refusal);
     } else if (status === RESEND) {
       this.#scheduleResend(commit);
@@ -241,8 +247,10 @@ export class CommitPipeline implements ConnectionListener {
     this.#limitOutageShare();
     this.#enqueueChain(commit.chain);
     // Leaving earlier would turn the other refusals into unknown outcomes.
-    if (this.#cutOffError && this.#chargedBytes === 0)
+    if (this.#cutOffError && this.#chargedBytes === 0) {
+      if (this.#failsFast) this.#gatewayOutage.repeatUntilConnected(this.#cutOffError);
       this.#gateway.leaveGateway(this.#cutOffError);
+    }
   }
 
   #onOffsets(

@@ -18,18 +18,39 @@ export function isGatewayRefusal(refusal: TandemError): boolean {
  * majority. A node cannot report that, because it cannot tell it from being cut off.
  */
 export class GatewayOutage {
+  readonly #isReconnecting: () => boolean;
+  readonly #onRepeat: (refusal: TandemError) => void;
+  #repeatTimer: ReturnType<typeof setTimeout> | undefined;
   #isRefused = false;
   #firstRefusalMs = 0;
   #lastRefusalMs = 0;
 
+  /** `onRepeat` gets each classified refusal of `repeatUntilConnected`. */
+  constructor(isReconnecting: () => boolean, onRepeat: (refusal: TandemError) => void) {
+    this.#isReconnecting = isReconnecting;
+    this.#onRepeat = onRepeat;
+  }
+
   /** Returns `refusal`, with the condition "outage" if it belongs to one. */
-  classifyRefusal(refusal: TandemError, nowMs: number): TandemError {
+  classifyRefusal(refusal: TandemError): TandemError {
+    const nowMs = performance.now();
     if (!this.#isRefused || nowMs - this.#lastRefusalMs > MAX_GAP_MS) this.#firstRefusalMs = nowMs;
     this.#lastRefusalMs = nowMs;
     this.#isRefused = isGatewayRefusal(refusal);
     return this.#isRefused && nowMs - this.#firstRefusalMs >= MIN_DURATION_MS
       ? new TandemError(refusal.code, refusal.message, { ...refusal, condition: OUTAGE_CONDITION })
       : refusal;
+  }
+
+  /** Keeps `refusal` in effect until a node answers, because silent nodes take seconds. */
+  repeatUntilConnected(refusal: TandemError): void {
+    clearTimeout(this.#repeatTimer);
+    this.#repeatTimer = setTimeout(() => {
+      if (this.#isRefused && this.#isReconnecting()) {
+        this.repeatUntilConnected(refusal);
+        this.#onRepeat(this.classifyRefusal(refusal));
+      }
+    }, MIN_DURATION_MS);
   }
 
   /** Called for each result that is no refusal. */

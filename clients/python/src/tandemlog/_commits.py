@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 from collections import deque
+from collections.abc import Iterable
 from typing import cast
 
 from . import _wire as wire
@@ -69,8 +70,12 @@ class CommitPipeline:
         self._has_other_demand = False
         self._charged_bytes = 0
         # Set from a refusal by the whole gateway until it has answered every transmission.
-        self._cut_off_reason: str | None = None
-        self._gateway_outage = GatewayOutage()
+        self._cut_off_refusal: TandemError | None = None
+        self._gateway_outage = GatewayOutage(
+            self._loop,
+            lambda: not gateway.is_ready and self._close_reason is None,
+            lambda refusal: self._fail_waiting_commits(self._list_commits(), refusal),
+        )
         self._close_reason: TandemError | None = None
 
     def submit_for_host(
@@ -188,7 +193,7 @@ class CommitPipeline:
 
     def on_disconnected(self) -> None:
         self._charged_bytes = self._backlog_bytes = 0
-        self._cut_off_reason = None
+        self._cut_off_refusal = None
         self.connection_number += 1
         for commit in self._list_commits():
             if commit.is_bound_to_connection:
@@ -218,7 +223,7 @@ class CommitPipeline:
             self._gateway.statistics.aborts += 1
             self._on_aborted(commit, reader.read_error())
         elif status == REFUSED:
-            refusal = self._gateway_outage.classify_refusal(reader.read_error(), self._loop.time())
+            refusal = self._gateway_outage.classify_refusal(reader.read_error())
             self._on_refused(commit, refusal)
         elif status == RESEND:
             self._schedule_resend(commit, None)
@@ -234,11 +239,13 @@ class CommitPipeline:
             self._gateway_outage.record_admission()
         elif is_gateway_refusal(refusal):
             # A node sends GOAWAY when it is cut off, which a client that connects later has missed.
-            self._cut_off_reason = refusal.message
+            self._cut_off_refusal = refusal
         # Leaving earlier would turn the other refusals into unknown outcomes.
-        if self._cut_off_reason is not None and self._charged_bytes == 0:
-            self._gateway.leave_cut_off_gateway(self._cut_off_reason)
-            self._cut_off_reason = None
+        if self._cut_off_refusal is not None and self._charged_bytes == 0:
+            if self._fails_fast:
+                self._gateway_outage.repeat_until_connected(self._cut_off_refusal)
+            self._gateway.leave_cut_off_gateway(self._cut_off_refusal.message)
+            self._cut_off_refusal = None
             self._gateway.defer_flush()
 
     def send_queued(self) -> None:
@@ -318,8 +325,11 @@ class CommitPipeline:
             commit.chain.last_error = error
         commit.chain.window = 1
         self._schedule_resend(commit, error)
+        self._fail_waiting_commits(commit.chain, error)
+
+    def _fail_waiting_commits(self, commits: Iterable[PendingCommit], error: TandemError) -> None:
         if self._should_fail_fast(error):
-            for waiting in list(commit.chain):
+            for waiting in list(commits):
                 self._fail_waiting_commit(waiting, error)
 
     def _on_expired(self, commit: PendingCommit) -> None:
@@ -480,7 +490,7 @@ class CommitPipeline:
         return self._charged_bytes < self.window_bytes and self._can_retransmit()
 
     def _can_retransmit(self) -> bool:
-        return self._cut_off_reason is None and self._gateway.is_writable()
+        return self._cut_off_refusal is None and self._gateway.is_writable()
 
     def _send_turn(self, chain: SenderChain) -> bool:
         """Returns whether `chain` may have more to send.

@@ -155,6 +155,10 @@ final class GatewayConnection {
     return isReady;
   }
 
+  boolean isReconnecting() {
+    return !isReady && !isClosed;
+  }
+
   boolean isReading() {
     return isReading;
   }

@@ -2,7 +2,10 @@ package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.ErrorDetail;
+import io.tandemlog.protocol.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Detects that every node which the client reaches refuses all writes, as when the cluster has no
@@ -19,16 +22,31 @@ final class GatewayOutage {
   /** Refusals that are further apart belong to different outages. */
   private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private final EventLoop loop;
+  private final BooleanSupplier isReconnecting;
+  private final Consumer<ErrorDetail> onRepeat;
+
+  /** Identifies the one timer of {@link #repeatUntilConnected} that is in effect. */
+  private long timerNumber;
+
   private boolean isRefused;
   private long firstRefusalNanos;
   private long lastRefusalNanos;
+
+  /** {@code onRepeat} gets each classified refusal of {@link #repeatUntilConnected}. */
+  GatewayOutage(EventLoop loop, BooleanSupplier isReconnecting, Consumer<ErrorDetail> onRepeat) {
+    this.loop = loop;
+    this.isReconnecting = isReconnecting;
+    this.onRepeat = onRepeat;
+  }
 
   static boolean isGatewayRefusal(ErrorDetail refusal) {
     return refusal.code() == ErrorCode.UNAVAILABLE && refusal.actualValue() == WHOLE_GATEWAY;
   }
 
   /** Returns {@code refusal}, with the condition {@code outage} if it belongs to one. */
-  ErrorDetail classifyRefusal(ErrorDetail refusal, long nowNanos) {
+  ErrorDetail classifyRefusal(ErrorDetail refusal) {
+    long nowNanos = loop.getNanos();
     if (!isRefused || nowNanos - lastRefusalNanos > MAX_GAP_NANOS) {
       firstRefusalNanos = nowNanos;
     }
@@ -38,6 +56,19 @@ final class GatewayOutage {
         ? new ErrorDetail(
             refusal.code(), refusal.message(), "", ErrorDetail.OUTAGE_CONDITION, WHOLE_GATEWAY)
         : refusal;
+  }
+
+  /** Keeps {@code refusal} in effect until a node answers, because silent nodes take seconds. */
+  void repeatUntilConnected(ErrorDetail refusal) {
+    long ownNumber = ++timerNumber;
+    loop.schedule(
+        MIN_DURATION_NANOS,
+        () -> {
+          if (ownNumber == timerNumber && isRefused && isReconnecting.getAsBoolean()) {
+            repeatUntilConnected(refusal);
+            onRepeat.accept(classifyRefusal(refusal));
+          }
+        });
   }
 
   /** Called for each result that is no refusal. */
