@@ -164,6 +164,22 @@ async def test_ended_stream_is_checked_after_each_change_of_history(cluster, cli
         assert (await next_event).error.code == ErrorCode.HISTORY_CHANGED
 
 
+async def test_checked_stream_that_gets_a_record_is_opened_again(cluster, client, announce_name):
+    cluster.append_records("a", 1)
+    follow = client.follow_prefix("")
+    announce_name(0)
+    assert await take_records(follow, 1) == ["a@0"]
+    cluster.gateway.end_follow(cluster.gateway.find_follow("a"), ErrorCode.STREAM_CLOSED)
+    events = follow.iterate_events()
+    async with asyncio.timeout(30):
+        while type(await anext(events)) is not Ended:
+            pass
+        cluster.append_records("a", 1)
+        announce_name(0, _watches._HISTORY_CHANGED_FLAG)
+        assert await anext(events) == Opened("a", 1)
+        assert (await anext(events)).offset == 1
+
+
 async def test_refusal_at_the_limit_is_final_only_if_no_follow_has_ended_since(
     cluster, client, announce_name, monkeypatch
 ):

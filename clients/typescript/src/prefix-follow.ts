@@ -14,8 +14,11 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   readonly #subscriptions = new Map<string, Subscription>();
   /** The position after the last record of each stream that has ended normally. */
   readonly #endPositions = new Map<string, Start>();
-  /** By stream, the offset at which it continues an ended follow, so that the leader checks it. */
-  readonly #checkedOffsets = new Map<string, number>();
+  /**
+   * The streams that continue an ended follow, so that the leader checks its position, with the
+   * events that they withhold until they have a record.
+   */
+  readonly #withheldEvents = new Map<string, FollowEvent[]>();
   /** The streams that existed at the start, and whose follows have neither opened nor ended. */
   readonly #unopenedStreams = new Set<string>();
   /** The streams whose follows have been neither opened nor refused. */
@@ -63,10 +66,17 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
 
   /** @internal */
   override addEvent(event: FollowEvent, frameBytes?: number, onTaken?: () => void): void {
+    const withheldEvents = this.#withheldEvents.get(event.stream);
     if (event.type !== "record") {
       if (this.#unansweredStreams.delete(event.stream)) this.#retryIfAllAnswered();
       if (this.#unopenedStreams.delete(event.stream)) this.#reportIfOpened();
-      if (this.#checkedOffsets.has(event.stream)) return;
+      if (withheldEvents) {
+        withheldEvents.push(event);
+        return;
+      }
+    } else if (withheldEvents) {
+      this.#withheldEvents.delete(event.stream);
+      for (const withheldEvent of withheldEvents) super.addEvent(withheldEvent);
     }
     super.addEvent(event, frameBytes, onTaken);
   }
@@ -88,10 +98,8 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
       return;
     }
     const isEndOfStream = error.code === "STREAM_CLOSED" || error.code === "STREAM_DELETED";
-    const isRepeated =
-      isEndOfStream && this.#checkedOffsets.get(stream) === subscription.start.value;
+    const isRepeated = this.#withheldEvents.delete(stream) && isEndOfStream;
     this.#subscriptions.delete(stream);
-    this.#checkedOffsets.delete(stream);
     if (!isRepeated) this.addEvent({ type: "ended", stream, error });
     if (error.code === "OFFSET_TRIMMED") {
       this.#openStream(stream, { kind: StartKind.EARLIEST, value: 0 });
@@ -134,7 +142,7 @@ export class PrefixFollow extends Consumer implements AsyncIterable<FollowEvent>
   ): void {
     const endPosition = this.#endPositions.get(stream);
     if (this.#endPositions.delete(stream) && nextOffset <= firstOffset)
-      this.#checkedOffsets.set(stream, firstOffset);
+      this.#withheldEvents.set(stream, []);
     if (isInitial) this.#unopenedStreams.add(stream);
     this.#openStream(stream, endPosition ?? this.#getStart(firstOffset, nextOffset, isInitial));
   }

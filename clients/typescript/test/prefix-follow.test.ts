@@ -145,6 +145,24 @@ test("an ended stream is checked after each change of history", async () => {
   assert.deepEqual(events, ["opened", "record", "STREAM_CLOSED", "HISTORY_CHANGED"]);
 });
 
+test("a checked stream that gets a record is opened again", async () => {
+  const gateway = new ScriptedGateway();
+  const follow = gateway.followPrefix("earliest");
+  gateway.announceNames(["a"], 0);
+  gateway.sendRecords(gateway.getOnlyFollow(), 1);
+  gateway.endFollow(gateway.getOnlyFollow(), "STREAM_CLOSED");
+  gateway.announceNames([], 0, HISTORY_CHANGED_FLAG);
+  gateway.sendRecords(gateway.getOnlyFollow(), 2);
+  gateway.endFollow(gateway.getOnlyFollow(), "STREAM_CLOSED");
+
+  const events: string[] = [];
+  for await (const event of follow) {
+    events.push("offset" in event ? `${event.type}@${event.offset}` : event.type);
+    if (events.filter((type) => type === "ended").length === 2) break;
+  }
+  assert.deepEqual(events.slice(3), ["opened@1", "record@1", "record@2", "ended"]);
+});
+
 test("a refusal at the limit is final only if no follow has ended since", async () => {
   const gateway = new ScriptedGateway();
   const follow = gateway.followPrefix("earliest");

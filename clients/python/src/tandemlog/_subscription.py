@@ -52,6 +52,7 @@ class Subscription:
     """
 
     __slots__ = (
+        "_are_start_events_deferred",
         "_caught_up_offset",
         "_is_caught_up_reported",
         "_is_opened_reported",
@@ -121,6 +122,7 @@ class Subscription:
         self.start = start
         self._caught_up_offset = MAX_INT64
         self._is_opened_reported = self._is_caught_up_reported = False
+        self._are_start_events_deferred = False
 
     def get_next_position(self) -> Position | None:
         """Returns the position of `next_offset`. Past the tail, its history names no record."""
@@ -209,9 +211,9 @@ class Subscription:
         self.byte_credit += byte_grant
         return encode_varints(self.follow_id, record_grant, byte_grant)
 
-    def omit_start_events(self) -> None:
-        """For one that continues an ended follow, which has had `Opened` and `CaughtUp`."""
-        self._is_opened_reported = self._is_caught_up_reported = True
+    def defer_start_events(self) -> None:
+        """For one that continues an ended follow: `Opened` and `CaughtUp` wait for a record."""
+        self._are_start_events_deferred = True
 
     def on_caught_up(self) -> None:
         if self._caught_up_offset == MAX_INT64 and self.receive_offset != UNRESOLVED_OFFSET:
@@ -220,6 +222,10 @@ class Subscription:
     def take_event(self) -> FollowEvent | None:
         if self.is_closed:
             return None
+        if self._are_start_events_deferred:
+            if not self.records:
+                return Ended(self.stream, self.error) if self.error else None
+            self._are_start_events_deferred = False
         if not self._is_opened_reported and self.next_offset != UNRESOLVED_OFFSET:
             self._is_opened_reported = True
             return Opened(self.stream, self.next_offset)

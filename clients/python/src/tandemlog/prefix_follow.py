@@ -89,7 +89,7 @@ class PrefixFollow(_RecordIterator):
         elif member.is_end_reported:
             self._add_member(stream.name, member.get_next_position() or member.start, False)
             if stream.next_offset <= stream.first_offset:
-                self._members[stream.name].omit_start_events()
+                self._members[stream.name].defer_start_events()
                 self._checked_streams.add(stream.name)
 
     def on_history_changed(self) -> None:
@@ -165,7 +165,7 @@ class PrefixFollow(_RecordIterator):
             self._ended_counts_at_retry[member.stream] = self._ended_count
             self._add_member(member.stream, member.start, is_initial=False)
             if member.stream in self._checked_streams:
-                self._members[member.stream].omit_start_events()
+                self._members[member.stream].defer_start_events()
         self._consumer.opening_listener = (
             self._retry_if_all_answered if self._deferred_members else None
         )

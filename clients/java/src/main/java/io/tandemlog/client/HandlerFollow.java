@@ -53,6 +53,9 @@ class HandlerFollow extends BufferedFollow implements Runnable {
   /** Called after the handler's {@code onOpened}. */
   void afterOpened() {}
 
+  /** Called before each {@code onRecord} of the handler. */
+  void beforeRecord(StreamRecord record) {}
+
   /** Called after the handler's last event, even if that has thrown. */
   void afterEnded(TandemException error) {}
 
@@ -63,6 +66,7 @@ class HandlerFollow extends BufferedFollow implements Runnable {
 
   private void deliver(Object item) {
     if (item instanceof StreamRecord record) {
+      beforeRecord(record);
       handler.onRecord(record);
       return;
     }

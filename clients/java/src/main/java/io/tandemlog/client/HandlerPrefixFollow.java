@@ -44,7 +44,10 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     /** {@link #whenOpened} waits for it. */
     INITIAL,
     LATER,
-    /** It continues an ended follow, so that the leader checks that position. */
+    /**
+     * It continues an ended follow, so that the leader checks that position. The handler gets its
+     * start events only if it has a record.
+     */
     CHECK
   }
 
@@ -55,6 +58,8 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
     private final long endedCountAtStart;
     private boolean isAnswered;
     private boolean isDeferred;
+    private boolean isWithholding;
+    private boolean hasWithheldCaughtUp;
 
     /** The caller holds the monitor. */
     Member(String stream, Position start, MemberKind kind, boolean isRetry) {
@@ -62,15 +67,17 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
       this.start = start;
       this.kind = kind;
       this.isRetry = isRetry;
+      isWithholding = kind == MemberKind.CHECK;
       endedCountAtStart = deferredOpens.onStarted();
     }
 
     @Override
     boolean tryWithhold(Object item) {
       if (!(item instanceof TandemException error)) {
-        return kind == MemberKind.CHECK && item != Event.HISTORY_UPDATED;
+        hasWithheldCaughtUp |= isWithholding && item == Event.CAUGHT_UP;
+        return isWithholding && item != Event.HISTORY_UPDATED;
       } else if (!isRefusal(error)) {
-        return kind == MemberKind.CHECK && error.isEndOfStream() && getNextOffset() <= start.value;
+        return isWithholding && error.isEndOfStream() && getNextOffset() <= start.value;
       }
       synchronized (HandlerPrefixFollow.this) {
         isDeferred =
@@ -78,6 +85,17 @@ final class HandlerPrefixFollow implements PrefixFollow, NameWatch.Listener {
                 endedCountAtStart, isRetry, () -> startMember(getStream(), start, kind, true));
       }
       return isDeferred;
+    }
+
+    @Override
+    void beforeRecord(StreamRecord record) {
+      if (isWithholding) {
+        isWithholding = false;
+        handler.onOpened(getStream(), record.getOffset());
+        if (hasWithheldCaughtUp) {
+          handler.onCaughtUp(getStream());
+        }
+      }
     }
 
     private boolean isRefusal(TandemException error) {

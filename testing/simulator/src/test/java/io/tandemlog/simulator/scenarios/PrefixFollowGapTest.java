@@ -16,7 +16,9 @@ import io.tandemlog.simulator.cluster.SimulatedCluster;
 import io.tandemlog.simulator.cluster.SimulatedNode;
 import io.tandemlog.storage.memory.MemoryStorage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,15 +26,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A prefix follow reports every gap in a stream, and no false one. */
 class PrefixFollowGapTest {
   private final List<String> events = new ArrayList<>();
+  private final Set<String> openStreams = new HashSet<>();
   private final FollowHandler handler =
       new FollowHandler() {
         @Override
+        public void onOpened(String stream, long offset) {
+          openStreams.add(stream);
+        }
+
+        @Override
         public void onRecord(StreamRecord record) {
-          events.add(record.getStream() + "@" + record.getOffset());
+          String suffix = openStreams.contains(record.getStream()) ? "" : " without onOpened";
+          events.add(record.getStream() + "@" + record.getOffset() + suffix);
         }
 
         @Override
         public void onError(String stream, TandemException error) {
+          openStreams.remove(stream);
           events.add(stream + " " + error.getCode());
         }
       };
@@ -157,10 +167,7 @@ class PrefixFollowGapTest {
     scenario.commit(
         writer,
         appendToAll("kept", "job/intact", "job/shorter", "job/reopened").close("job/intact"));
-    List<SimulatedNode> nodes = scenario.cluster.getNodes();
-    scenario.runFor(SECOND);
-    List<MemoryStorage> copies =
-        nodes.stream().map(node -> node.getDisk().getStorage().copy()).toList();
+    List<MemoryStorage> copies = copyDisks();
     scenario.commit(
         writer,
         appendToAll("lost", "job/shorter", "job/missing", "job/deleted")
@@ -175,11 +182,7 @@ class PrefixFollowGapTest {
     assertThat(events).filteredOn(event -> event.contains(" STREAM_")).hasSize(5);
     events.clear();
 
-    nodes.forEach(SimulatedNode::powerOff);
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).getDisk().getStorage().restore(copies.get(index));
-      nodes.get(index).start();
-    }
+    restoreDisks(copies);
     scenario.commit(scenario.connectClient(), appendToAll("new", "job/reopened"));
     scenario.runFor(10 * SECOND);
 
@@ -188,6 +191,40 @@ class PrefixFollowGapTest {
         "job/missing HISTORY_CHANGED",
         "job/deleted HISTORY_CHANGED",
         "job/reopened@1");
+  }
+
+  @Test
+  void endedStreamThatGetsARecordDuringItsCheckIsOpenedAgain() {
+    scenario = Scenario.startCluster(3, 3);
+    TandemClient writer = scenario.connectClient();
+    openFollow(Position.earliest());
+    scenario.commit(writer, appendToAll("kept", "job/a"));
+    List<MemoryStorage> copies = copyDisks();
+    scenario.commit(writer, appendToAll("lost", "other").close("job/a"));
+    assertEvents("job/a@0", "job/a STREAM_CLOSED");
+    events.clear();
+
+    restoreDisks(copies);
+    scenario.runFor(20 * SECOND);
+    scenario.commit(scenario.connectClient(), appendToAll("new", "job/a"));
+
+    assertEvents("job/a@1");
+  }
+
+  private List<MemoryStorage> copyDisks() {
+    scenario.runFor(SECOND);
+    return scenario.cluster.getNodes().stream()
+        .map(node -> node.getDisk().getStorage().copy())
+        .toList();
+  }
+
+  private void restoreDisks(List<MemoryStorage> copies) {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(SimulatedNode::powerOff);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getDisk().getStorage().restore(copies.get(index));
+      nodes.get(index).start();
+    }
   }
 
   private TandemClient openFollow(Position start) {
