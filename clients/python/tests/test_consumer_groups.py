@@ -14,11 +14,13 @@ from assertions import assert_error
 from fake_gateway import wait_until
 from tandemlog import (
     ErrorCode,
+    StreamSummary,
     TandemError,
     Transaction,
     _assignment,
     _attempt,
     _attempt_scheduler,
+    _expiry_check,
     _inbox,
     _membership,
     connect,
@@ -532,6 +534,33 @@ async def test_input_from_before_an_expiry_is_skipped(group, monkeypatch, read_c
     await group.send_input("later", "a")
     async with group.join():
         assert await group.take_replies(1) == ["later"]
+
+
+async def test_expired_inboxes_are_reported_page_by_page(group, caplog, monkeypatch):
+    list_page, queries = _expiry_check.list_expired_page, []
+    pages = [["a", "failed"], ["z"]]
+
+    async def add_expiries(requests, prefix, after, page_size, cursor_name, after_timestamp):
+        timestamp, _ = await list_page(
+            requests, prefix, after, page_size, cursor_name, after_timestamp
+        )
+        queries.append((after, after_timestamp, timestamp))
+        names = pages.pop(0) if pages else []
+        return timestamp, [StreamSummary(prefix + name, 3, 3) for name in names]
+
+    monkeypatch.setattr(_expiry_check, "list_expired_page", add_expiries)
+    monkeypatch.setattr(_expiry_check, "_PAGE_STREAMS", 2)
+    monkeypatch.setattr(_expiry_check, "_INTERVAL_ROUNDS", 1)
+    async with group.join():
+        await wait_until(lambda: len(queries) >= 3)
+
+    assert [query[:2] for query in queries[:3]] == [
+        ("", 0),
+        (group.dead_letters, 0),
+        ("", queries[0][2]),
+    ]
+    assert all(f'"{group.prefix}{name}" at offset 3' in caplog.text for name in "az")
+    assert group.dead_letters not in caplog.text
 
 
 async def test_input_stays_if_its_dead_letter_is_refused(group, caplog, monkeypatch):

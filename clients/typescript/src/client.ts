@@ -324,7 +324,7 @@ export class Client {
       (stream, cursorName) =>
         this.#heartbeatStarter?.({ addresses: this.#gateway.listAddresses(), stream, cursorName }),
     );
-    const member = new GroupMember(context, this.#watches, prefix);
+    const member = new GroupMember(context, this.#watches, this.#requests);
     this.#members.add(member);
     member.left.then(() => this.#members.delete(member));
     return member;

@@ -6,7 +6,7 @@ import { FrameType, Reader, Writer } from "./wire.js";
 const PAGE_STREAMS = 10_000;
 const SNAPSHOT_TAG = 1;
 const SNAPSHOT_BYTES = 16;
-const [TIMES_TAG, CURSOR_NAMES_TAG] = [3, 5];
+const [TIMES_TAG, CURSOR_NAMES_TAG, EXPIRED_TAG] = [3, 5, 7];
 const PAGE_BUFFER_BYTES = 32 << 20;
 export const MAX_SNAPSHOT_COUNT = 8;
 const DELETES_IN_FLIGHT = 512;
@@ -107,6 +107,26 @@ export async function* iteratePages(
 ): AsyncGenerator<StreamSummary[], void> {
   for await (const reader of iterateEncodedPages(sendRequest, prefix))
     yield readPage(reader).streams;
+}
+
+/**
+ * Lists the streams whose last expiry is above `afterTimestamp`, and has ended records that the
+ * cursor `cursorName` had not passed.
+ */
+export function listExpiredPage(
+  sendRequest: RequestSender,
+  prefix: string,
+  after: string,
+  pageSize: number,
+  { cursorName, afterTimestamp }: { cursorName: string; afterTimestamp: bigint },
+): Promise<{ timestamp: number; streams: StreamSummary[] }> {
+  const query = new Writer().writeString(cursorName).writeInt64(afterTimestamp);
+  const body = new Writer().writeString(prefix).writeString(after).writeVarints(pageSize);
+  body.writeTaggedField(EXPIRED_TAG, query.getBytes());
+  return sendRequest(FrameType.LIST_STREAMS, body, (reader) => {
+    const { snapshot, streams } = readPage(reader);
+    return { timestamp: new Reader(snapshot).readTimestamp(), streams };
+  });
 }
 
 /** Yields one snapshot of the states of the streams with `prefix`. */

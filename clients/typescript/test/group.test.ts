@@ -388,3 +388,9 @@ test("ends with the error of its closed client", async (context) => {
   await Promise.all([assert.rejects(member.waitEnded(), { code: "CLIENT_CLOSED" }), host.close()]);
   assert.throws(() => client.consume("a", { group: "a/b", handler: echoInput }), /without \//);
 });
+
+test("checks for expired inboxes, and stores the listing's timestamp", async (context) => {
+  await startHost(context, "expiry/", echoInput);
+  const stream = "consumer-groups/expiry/expired/expiry/";
+  await waitUntil(async () => ((await client.stat(stream)).cursors.get("reported") ?? 0n) > 0n);
+});

@@ -8,7 +8,7 @@ The testers of groups (GR9) and of leads (LD8) found this, and it is part of KN1
 
 **Fix.** At `OFFSET_TRIMMED` the host warns, and moves the position. It remembers the lowest offset that it has received and not seen consumed, and warns if that is below `start_offset` or deleted. For an inbox that has expired before the host got it, it warns that inputs may have been lost.
 
-**Open.** An expiry removes the position. If no host runs then, and the name is not in use again when one starts, no client can know of the loss. A report would need the server to know which cursors are positions. Renewing the inbox during a long attempt was rejected, because a host does not know the rule's limit.
+**An expiry while no host runs.** That stayed open at first. An expiry removed the position, so no client could know of the loss unless the name was in use again. Renewing the inbox during a long attempt was rejected, because a host does not know the rule's limit.
 
 A second review (a model) tried to close that, and built nothing. After an expiry, an inbox that was fully answered and one with waiting inputs have the same row, so an exact report needs state that the expiry does not keep.
 
@@ -27,6 +27,17 @@ A third review (a model) also built nothing, and found two more options. `expire
 | Mark an expired stream whose last change was an append | No group has answered that record, so it gives no false warning, and would pass the case. It misses an inbox whose host stopped within its backlog, or that was closed later. |
 | Keep the names of the cursors that were at the next offset, and let a group's first host list the expired streams without its cursor | It is exact, also for a group that has never run, and is the one to try. The host must record what it has reported, and the listing passes every expired name. |
 
-**Tests.** `ConsumerGroupTest.positionMovesToTheInputsThatExist`, `test_position_is_moved_to_the_inputs_that_exist`, `groups/removed_inputs_without_warning.py` and `leads/busy_inbox_expires.py`.
+The last option is now built. At format level 2, an `EXPIRE` row has the hashes of the cursors at the next offset, and the stream keeps them with the row's timestamp. One host lists the later expiries without its group's cursor, and stores the listing's timestamp.
 
-**Cost.** The last warning also appears for an inbox that was fully answered before its expiry.
+| Question | Choice | Rejected |
+|---|---|---|
+| Who reads the cursors? | The leader, from the stored value or its cache. The row's cutoff is the last activity of the state that it has read, so a row with stale hashes changes nothing. | Each replica at apply time would have to load up to 512 large states per page, which an earlier fix of heap exhaustion had removed. |
+| What is kept? | Up to 16 hashes of 64 bits. A further cursor counts as behind. | Names would outlive the erasure. A Bloom filter of 64 bits would hide losses for some pairs of groups. |
+| How are the streams found? | A scan of the prefix, in steps of 1 MiB, which a partition without a later removal skips | An index of expiries would add a write to each. |
+| Who lists? | The host with slot 0 | "The first host" does not exist if all start together, and would miss an expiry while all are disconnected. |
+
+A backup omits the two fields, so that a cluster at level 1 can restore it. An inbox that expires twice between two checks is judged by the later expiry.
+
+**Tests.** `GroupExpiryTest`, `test_expired_inboxes_are_reported_page_by_page`, `groups/unused_inbox_expires_silently.py` in three languages, `ConsumerGroupTest.positionMovesToTheInputsThatExist`, `test_position_is_moved_to_the_inputs_that_exist`, `groups/removed_inputs_without_warning.py` and `leads/busy_inbox_expires.py`.
+
+**Cost.** The last warning also appears for an inbox that was fully answered before its expiry, if its name is in use again. The check adds one message, one read of the store per expiry, about 10 bytes per expired name and per kept cursor, and 8 bytes of heap to a cached stream with cursors. Its time was not measured at scale.

@@ -120,6 +120,30 @@ class StreamListing(ResumableIterator[StreamSummary]):
         self._pages.close()
 
 
+async def list_expired_page(
+    requests: RequestTable,
+    prefix: str,
+    after: str,
+    page_size: int,
+    cursor_name: str,
+    after_timestamp: int,
+) -> tuple[int, list[StreamSummary]]:
+    """Returns the page's timestamp, and the streams whose last expiry is above `after_timestamp`.
+
+    Each such expiry has ended records that the cursor `cursor_name` had not passed.
+    """
+    query = encode_string(cursor_name) + wire.INT64.pack(after_timestamp)
+    body = encode_string(prefix) + encode_string(after) + encode_varint(page_size)
+    return await requests.run_request(
+        wire.LIST_STREAMS,
+        body + wire.encode_tagged_field(wire.LIST_EXPIRED_TAG, query),
+        lambda reader: (
+            wire.INT64.unpack_from(reader.data, reader.index)[0],
+            read_stream_page(reader),
+        ),
+    )
+
+
 async def delete_streams(requests: RequestTable, prefix: str) -> int:
     """Returns the number of deleted streams. After an error it starts no further delete."""
     errors: list[TandemError] = []

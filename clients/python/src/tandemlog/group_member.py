@@ -8,6 +8,7 @@ from typing import Any, NoReturn, Self
 
 from ._assignment import get_slot, list_assigned_slots
 from ._core import ClientCore
+from ._expiry_check import EXPIRY_CHECK_SLOT, ExpiryCheck
 from ._group import GroupContext, GroupSettings, logger
 from ._inbox import Inbox
 from ._membership import Membership
@@ -33,6 +34,7 @@ class GroupMember:
         self._context = GroupContext(core, settings)
         self._watch = NameWatch(settings.prefix, self)
         self._membership = Membership(self._context, self._on_round, self._watch.on_history_changed)
+        self._expiry_check = ExpiryCheck(self._context)
         self._inboxes: dict[str, Inbox] = {}
         self._wake_queue: deque[Inbox] = deque()
         self._is_turn_scheduled = False
@@ -147,6 +149,7 @@ class GroupMember:
             context.core.drain_listeners.discard(self._on_client_closing)
             context.core.watches.remove_watch(self._watch)
             rounds.cancel()
+            self._expiry_check.cancel()
             self._cancel_inboxes()
             await asyncio.gather(*self._releases, return_exceptions=True)
             # If this fails, the other hosts remove the cursor after their timeout.
@@ -195,6 +198,7 @@ class GroupMember:
             self._assign_slots(list_assigned_slots(context.host_id, active_ids))
             if self._watch.has_caught_up:
                 self.on_listed()
+        self._expiry_check.on_round(EXPIRY_CHECK_SLOT in self._slots)
 
     def _assign_slots(self, slots: frozenset[int]) -> None:
         added_slots, has_removed_slots = slots - self._slots, not self._slots <= slots

@@ -13,7 +13,7 @@ import type { BackgroundHeartbeat } from "./background-heartbeat.js";
 import { type CursorNames, listCursorNames } from "./cursors.js";
 import { ExpiringPermits } from "./permits.js";
 
-const GROUP_STREAM_PREFIX = "consumer-groups/";
+export const GROUP_STREAM_PREFIX = "consumer-groups/";
 /** It does not follow the client's setting, with which a call might never get its result. */
 export const CALL_OPTIONS = { timeoutMs: 60_000 };
 

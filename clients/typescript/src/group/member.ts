@@ -1,8 +1,10 @@
 import { NameTracker } from "../name-tracker.js";
+import type { RequestTable } from "../requests.js";
 import { ChangeSignal } from "../signal.js";
 import type { WatchTable } from "../watches.js";
 import { getSlot, listAssignedSlots } from "./assignment.js";
-import type { GroupContext } from "./context.js";
+import { CALL_OPTIONS, type GroupContext } from "./context.js";
+import { EXPIRY_CHECK_SLOT, ExpiryCheck } from "./expiry-check.js";
 import { Inbox } from "./inbox.js";
 import { Membership } from "./membership.js";
 
@@ -17,6 +19,7 @@ export class GroupMember {
   readonly #context: GroupContext;
   readonly #membership: Membership;
   readonly #names: NameTracker;
+  readonly #expiryCheck: ExpiryCheck;
   readonly #inboxes = new Map<string, Inbox>();
   readonly #changed = new ChangeSignal();
   readonly #drained = new ChangeSignal();
@@ -33,10 +36,13 @@ export class GroupMember {
   #failure: { cause: unknown } | undefined;
 
   /** @internal */
-  constructor(context: GroupContext, watches: WatchTable, prefix: string) {
+  constructor(context: GroupContext, watches: WatchTable, requests: RequestTable) {
     this.#context = context;
+    this.#expiryCheck = new ExpiryCheck(context, (type, body, readResult) =>
+      requests.sendRequest(type, body, CALL_OPTIONS.timeoutMs, readResult),
+    );
     this.#membership = new Membership(context, () => this.#names.onHistoryChanged());
-    this.#names = new NameTracker(watches, prefix, {
+    this.#names = new NameTracker(watches, context.prefix, {
       onStreamFound: (stream, _firstOffset, _nextOffset, isInitial) =>
         this.#startIfAssigned(stream, isInitial),
       onHistoryChanged: () => this.reloadPositions(),
@@ -156,6 +162,7 @@ export class GroupMember {
       this.#assignSlots(listAssignedSlots(hostId, activeIds));
       this.#changed.notifyAll();
     }
+    this.#expiryCheck.onRound(this.#slots.has(EXPIRY_CHECK_SLOT));
   }
 
   #assignSlots(slots: number[]): void {

@@ -41,6 +41,11 @@ public final class FieldTag {
    */
   public static final int STAT_CURSOR_NAMES = 5;
 
+  /**
+   * A cursor's name and a timestamp. Selects the later expiries at which that cursor was behind.
+   */
+  public static final int LIST_STREAMS_EXPIRED = 7;
+
   /** The next offset that a listing has shown. A DELETE spares a stream that has expired since. */
   public static final int DELETE_LISTED_OFFSET = 1;
 

@@ -169,7 +169,8 @@ final class DefaultClient implements TandemClient {
   public GroupMember consume(String prefix, GroupOptions options, InputHandler handler) {
     Objects.requireNonNull(handler, "handler");
     GroupHost host =
-        new GroupHost(new GroupContext(this, core, commits, attempts, prefix, options, handler));
+        new GroupHost(
+            new GroupContext(this, core, commits, attempts, prefix, options, handler), requests);
     host.start();
     return host;
   }

@@ -26,6 +26,7 @@ final class GroupHost implements GroupMember, NameWatch.Listener, GroupInbox.Lis
   private final GroupContext context;
   private final GroupMembership membership;
   private final NameWatch watch;
+  private final ExpiryCheck expiryCheck;
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Map<String, GroupInbox> inboxes = new LinkedHashMap<>();
@@ -37,8 +38,9 @@ final class GroupHost implements GroupMember, NameWatch.Listener, GroupInbox.Lis
   private boolean isLeaving;
   private boolean isTurnScheduled;
 
-  GroupHost(GroupContext context) {
+  GroupHost(GroupContext context, RequestSubmitter requests) {
     this.context = context;
+    expiryCheck = new ExpiryCheck(context, requests);
     watch = new NameWatch(context.core.watches, context.prefix, this);
     membership =
         new GroupMembership(context, this::onRound, watch::onHistoryChanged, this::endHost);
@@ -133,6 +135,7 @@ final class GroupHost implements GroupMember, NameWatch.Listener, GroupInbox.Lis
       assignSlots(GroupAssignment.listAssignedSlots(context.hostId, ids));
       reportIfJoined();
     }
+    expiryCheck.onRound(slots.get(ExpiryCheck.SLOT));
   }
 
   private void reportIfJoined() {

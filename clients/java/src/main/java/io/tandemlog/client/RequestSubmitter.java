@@ -97,6 +97,21 @@ final class RequestSubmitter {
         prefix, after, limit, snapshot, null, input -> readStreamPage(input, limit));
   }
 
+  /**
+   * Lists the streams whose last expiry is above {@code afterTimestamp}, and has ended records that
+   * the cursor {@code cursorName} had not passed.
+   */
+  CompletableFuture<StreamPage> listExpired(
+      String prefix, String afterName, int limit, String cursorName, long afterTimestamp) {
+    ByteBuf body = encodeStrings(prefix, afterName);
+    Wire.writeVarint(body, limit);
+    TaggedFields.writeField(
+        body,
+        FieldTag.LIST_STREAMS_EXPIRED,
+        value -> value.writeBytes(encodeStrings(cursorName)).writeLong(afterTimestamp));
+    return submit(FrameType.LIST_STREAMS, body, input -> readStreamPage(input, limit));
+  }
+
   /** Sends a LIST_STREAMS, whose result also has {@code states} unless that is null. */
   <T> CompletableFuture<T> submitListing(
       String prefix,

@@ -7,7 +7,7 @@ import io.tandemlog.server.kernel.MessageType;
 import java.util.Arrays;
 import java.util.List;
 
-/** The two requests of a listing, with their results. */
+/** The requests of a listing, with their results. */
 @SuppressWarnings("ArrayRecordComponent")
 public final class ListMessages {
   /** Reads a leader's clock linearizably. It covers everything that the partition has shown. */
@@ -75,6 +75,31 @@ public final class ListMessages {
     private void write(ByteBuf output) {
       range.write(output);
       output.writeBoolean(listsStarts);
+    }
+  }
+
+  /**
+   * Lists the streams whose last expiry is above {@code afterTimestamp}, and has ended records that
+   * the cursor {@code cursorName} had not passed. Both offsets of an entry are the next offset at
+   * that expiry. It needs format level 2.
+   */
+  public record ListExpired(ListRange range, String cursorName, long afterTimestamp) {
+    public static final RequestType<ListExpired, ListResult> TYPE =
+        RequestType.of(
+            MessageId.LIST_EXPIRED,
+            ListExpired::read,
+            ListExpired::write,
+            ListResult::read,
+            ListResult::write);
+
+    private static ListExpired read(ByteBuf input) {
+      return new ListExpired(ListRange.read(input), Wire.readString(input), input.readLong());
+    }
+
+    private void write(ByteBuf output) {
+      range.write(output);
+      Wire.writeString(output, cursorName);
+      output.writeLong(afterTimestamp);
     }
   }
 

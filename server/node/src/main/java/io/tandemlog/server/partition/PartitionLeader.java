@@ -187,6 +187,7 @@ public final class PartitionLeader implements PartitionObserver, PublicationList
         WatchMessages.UNWATCH, (leader, source, key) -> leader.announcer.onUnwatch(source, key));
     router.registerRequest(ListRange.TYPE, leader -> leader.listings::onList);
     router.registerRequest(ListWatched.TYPE, leader -> leader.listings::onListWatched);
+    router.registerRequest(ListMessages.ListExpired.TYPE, leader -> leader.listings::onListExpired);
     router.registerRequest(MisplacedNameFinder.REQUEST, leader -> leader::onFindMisplacedName);
     router.registerRequest(StreamMessages.EXPLAIN, leader -> leader::onExplain);
     router.registerRequest(

@@ -47,6 +47,7 @@ record MessageSample(MessageId id, boolean isResult, String hex, String fields) 
           StreamMessages.Delete.TYPE,
           StreamMessages.DeleteListed.TYPE,
           ListMessages.ListWatched.TYPE,
+          ListMessages.ListExpired.TYPE,
           ListMessages.READ_CLOCK,
           ListMessages.ListRange.TYPE,
           NamePoll.TYPE,

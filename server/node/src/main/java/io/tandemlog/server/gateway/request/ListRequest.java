@@ -1,5 +1,6 @@
 package io.tandemlog.server.gateway.request;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -8,9 +9,11 @@ import io.tandemlog.protocol.ErrorDetail;
 import io.tandemlog.protocol.FieldTag;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.protocol.ListingSnapshot;
+import io.tandemlog.protocol.Names;
 import io.tandemlog.protocol.TaggedFields;
 import io.tandemlog.protocol.Wire;
 import io.tandemlog.server.gateway.output.InvalidRequestException;
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.MessageType;
 import io.tandemlog.server.kernel.PartitionMap;
 import io.tandemlog.server.kernel.StoreKeys;
@@ -19,6 +22,7 @@ import io.tandemlog.server.kernel.security.Right;
 import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.messages.ListMessages;
 import io.tandemlog.server.messages.ListMessages.ListEntry;
+import io.tandemlog.server.messages.ListMessages.ListExpired;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
 import io.tandemlog.server.messages.StreamMessages.StatAt;
@@ -30,9 +34,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one page of streams from all partitions, as of one timestamp. The first page of a listing
@@ -43,6 +51,10 @@ import java.util.stream.IntStream;
 final class ListRequest {
   /** Bounds the sum of the limits of the unanswered ranges. */
   private static final int MAX_OUTSTANDING_STREAMS = 4 * Limits.MAX_LIST_PAGE_STREAMS;
+
+  private static final Set<Integer> KNOWN_TAGS =
+      Stream.concat(StateQuery.KNOWN_TAGS.stream(), Stream.of(FieldTag.LIST_STREAMS_EXPIRED))
+          .collect(Collectors.toUnmodifiableSet());
 
   private final ClientRequest request;
   private final RequestServices services;
@@ -63,6 +75,9 @@ final class ListRequest {
   private final ListingSnapshot requested;
   private final StateQuery stateQuery;
 
+  /** Null unless the request lists expiries. */
+  private final @Nullable ExpiryQuery expiryQuery;
+
   private TermConfirmation confirmation = new TermConfirmation();
   private long timestamp;
   private int prefixIndex;
@@ -72,6 +87,9 @@ final class ListRequest {
   private boolean hasBranchChanged;
 
   private record Offsets(long firstOffset, long nextOffset) {}
+
+  /** See {@link ListExpired}. */
+  private record ExpiryQuery(String cursorName, long afterTimestamp) {}
 
   /** The part of the current prefix that one partition has not listed yet. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -86,11 +104,13 @@ final class ListRequest {
     byte[] prefix = Wire.readBytes(body);
     after = Wire.readBytes(body);
     limit = Wire.readVarintAsInt(body);
-    TaggedFields fields = InvalidRequestException.readTaggedFields(body, StateQuery.KNOWN_TAGS);
+    TaggedFields fields = InvalidRequestException.readTaggedFields(body, KNOWN_TAGS);
     boolean isRead = fields.findValue(FieldTag.STAT_CURSOR_NAMES) != null;
     stateQuery = StateQuery.parseFields(fields, isRead);
     ByteBuf snapshotField = fields.findValue(FieldTag.SNAPSHOT_TIMESTAMP);
     requested = snapshotField == null ? ListingSnapshot.NEW : ListingSnapshot.read(snapshotField);
+    ByteBuf expiryField = fields.findValue(FieldTag.LIST_STREAMS_EXPIRED);
+    expiryQuery = expiryField == null ? null : parseExpiryQuery(expiryField);
     InvalidRequestException.checkLimit("the page size", limit, Limits.MAX_LIST_PAGE_STREAMS);
     int nameBytes = Math.max(prefix.length, after.length);
     InvalidRequestException.checkLimit(
@@ -112,6 +132,19 @@ final class ListRequest {
             ? readablePrefixes.stream().limit(1).toList()
             : remainingPrefixes;
     request.setWeight(limit);
+  }
+
+  private ExpiryQuery parseExpiryQuery(ByteBuf field) throws InvalidRequestException {
+    if (services.context().cluster().getFormatLevel() < FormatLevel.RELEASE_0_3_1) {
+      InvalidRequestException.throwIfPresent(
+          ErrorDetail.of(
+              ErrorCode.UNSUPPORTED_VERSION, "a listing of expiries needs format level 2"));
+    } else if (stateQuery.isRead() || isLaterPage()) {
+      throw new InvalidRequestException("a listing of expiries has no states and no snapshot");
+    }
+    byte[] cursorName = Wire.readBytes(field);
+    InvalidRequestException.throwIfPresent(Names.checkName("cursor name", cursorName));
+    return new ExpiryQuery(new String(cursorName, UTF_8), Wire.readLong(field));
   }
 
   void start() {
@@ -183,8 +216,13 @@ final class ListRequest {
         outstandingStreamCount += scan.limit;
         ListRange range =
             new ListRange(isEmpty ? endName : scan.startName, endName, scan.limit, timestamp);
-        request.sendPartitionRequest(
-            scan.partitionId, ListRange.TYPE, () -> range, result -> mergeResult(scan, result));
+        Consumer<ListResult> onResult = result -> mergeResult(scan, result);
+        if (expiryQuery == null) {
+          request.sendPartitionRequest(scan.partitionId, ListRange.TYPE, () -> range, onResult);
+        } else {
+          var expired = new ListExpired(range, expiryQuery.cursorName, expiryQuery.afterTimestamp);
+          request.sendPartitionRequest(scan.partitionId, ListExpired.TYPE, () -> expired, onResult);
+        }
       }
     }
     if (outstandingStreamCount == 0) {

@@ -26,6 +26,9 @@ final class StreamEntries {
             .clearLastChecksum()
             .clearHistoryVersion()
             .clearTrimmedTimelineNumber()
+            // A cluster at format level 1 must be able to restore the entry.
+            .clearExpiryTimestamp()
+            .clearExpiryCursorHashes()
             .build();
     return StreamEntry.newBuilder()
         .setStream(ByteString.copyFrom(name.getBytes()))

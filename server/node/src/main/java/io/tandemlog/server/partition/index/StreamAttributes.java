@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param startOffset the next offset at the last expiry, or 0
  * @param activityTimestamp that of the last transaction since then that changed more than the
  *     records, or 0
+ * @param lastExpiry that of {@code startOffset}, unless it has happened at format level 1
  */
 public record StreamAttributes(
     int historyVersion,
@@ -26,9 +27,10 @@ public record StreamAttributes(
     @Nullable StreamMetadata metadata,
     short metadataBytes,
     long startOffset,
-    long activityTimestamp) {
+    long activityTimestamp,
+    @Nullable LastExpiry lastExpiry) {
   public static final StreamAttributes DEFAULT =
-      new StreamAttributes(0, false, 0, StreamMetadata.EMPTY, (short) 0, 0, 0);
+      new StreamAttributes(0, false, 0, StreamMetadata.EMPTY, (short) 0, 0, 0, null);
 
   /** The last activity of a stream that is deleted, or has nothing that could expire. */
   public static final long NEVER_IDLE = Long.MAX_VALUE;
@@ -36,7 +38,7 @@ public record StreamAttributes(
   /** The last activity of a stream that data formats 1 to 6 have stored without one. */
   public static final long UNKNOWN_ACTIVITY = 0;
 
-  private static final int OBJECT_BYTES = 40;
+  private static final int OBJECT_BYTES = 48;
   private static final int METADATA_OVERHEAD_BYTES = 40;
 
   /** Omits metadata that is longer than {@code maxMetadataBytes}. */
@@ -51,7 +53,8 @@ public record StreamAttributes(
             metadataBytes > maxMetadataBytes ? null : decodeMetadata(value),
             (short) metadataBytes,
             value.getStartOffset(),
-            value.getLastActivityTimestamp());
+            value.getLastActivityTimestamp(),
+            LastExpiry.readFields(value));
     return metadataBytes == 0 && attributes.equals(DEFAULT) ? DEFAULT : attributes;
   }
 
@@ -69,6 +72,7 @@ public record StreamAttributes(
         .setCloseVersion(closeVersion)
         .setStartOffset(startOffset)
         .setLastActivityTimestamp(activityTimestamp);
+    LastExpiry.writeFields(lastExpiry, value);
     if (metadata != null) {
       value.setMetadata(
           metadata.isEmpty() ? ByteString.EMPTY : ByteString.copyFrom(metadata.getEncoded()));
@@ -107,7 +111,8 @@ public record StreamAttributes(
         newMetadata == null ? metadata : newMetadata,
         newMetadata == null ? metadataBytes : (short) newMetadata.getEncoded().length,
         startOffset,
-        Math.max(activityTimestamp, timestamp));
+        Math.max(activityTimestamp, timestamp),
+        lastExpiry);
   }
 
   /** Returns a copy in which the same metadata is {@code loaded}, or is omitted if that is null. */
@@ -119,7 +124,8 @@ public record StreamAttributes(
         loaded,
         metadataBytes,
         startOffset,
-        activityTimestamp);
+        activityTimestamp,
+        lastExpiry);
   }
 
   public StreamAttributes withNextHistoryVersion() {
@@ -130,7 +136,8 @@ public record StreamAttributes(
         metadata,
         metadataBytes,
         startOffset,
-        activityTimestamp);
+        activityTimestamp,
+        lastExpiry);
   }
 
   public StreamAttributes toDeleted() {
@@ -141,10 +148,12 @@ public record StreamAttributes(
         StreamMetadata.EMPTY,
         (short) 0,
         startOffset,
-        activityTimestamp);
+        activityTimestamp,
+        lastExpiry);
   }
 
-  public StreamAttributes toExpired(long nextOffset) {
+  /** An expiry without a record since the previous one keeps the {@code lastExpiry} of that. */
+  public StreamAttributes toExpired(long nextOffset, @Nullable LastExpiry expiry) {
     return new StreamAttributes(
         historyVersion,
         false,
@@ -152,12 +161,14 @@ public record StreamAttributes(
         StreamMetadata.EMPTY,
         (short) 0,
         nextOffset,
-        0);
+        0,
+        nextOffset == startOffset ? lastExpiry : expiry);
   }
 
   @SuppressWarnings("ReferenceEquality") // Only that instance is shared.
   public int getHeapBytes() {
-    return this == DEFAULT ? 0 : OBJECT_BYTES + getMetadataHeapBytes();
+    int expiryBytes = lastExpiry == null ? 0 : lastExpiry.getHeapBytes();
+    return this == DEFAULT ? 0 : OBJECT_BYTES + getMetadataHeapBytes() + expiryBytes;
   }
 
   /** Returns the heap that omitting the metadata releases. */

@@ -6,6 +6,7 @@ import io.tandemlog.server.kernel.BulkWork;
 import io.tandemlog.server.kernel.Lane;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.Priority;
+import io.tandemlog.server.messages.ListMessages.ListExpired;
 import io.tandemlog.server.messages.ListMessages.ListRange;
 import io.tandemlog.server.messages.ListMessages.ListResult;
 import io.tandemlog.server.messages.ListMessages.ListWatched;
@@ -20,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Runs a leader's listings, a few at a time, in slices between the loop's other work. */
 public final class ListingQueue {
@@ -45,7 +47,7 @@ public final class ListingQueue {
   private boolean isClosed;
 
   private record Request(
-      ListRange range, boolean listsStarts, RequestResponder<ListResult> responder) {}
+      ListRange range, Supplier<Listing> listingFactory, RequestResponder<ListResult> responder) {}
 
   /** {@code pages} limits the heap of the running listings of all leaders on the loop. */
   public ListingQueue(
@@ -74,12 +76,27 @@ public final class ListingQueue {
   public void onList(RequestResponder<ListResult> responder, ListRange range) {
     // A stream whose first record is only in the overlay is neither stored nor listed as changed.
     addRequest(
-        new Request(range, /* listsStarts= */ false, responder), commits::whenPublicationsApplied);
+        new Request(
+            range,
+            () -> new StreamListing(state, history, range, /* listsStarts= */ false),
+            responder),
+        commits::whenPublicationsApplied);
   }
 
   public void onListWatched(RequestResponder<ListResult> responder, ListWatched watched) {
+    ListRange range = watched.range();
     addRequest(
-        new Request(watched.range(), watched.listsStarts(), responder), this::awaitOwnPublications);
+        new Request(
+            range,
+            () -> new StreamListing(state, history, range, watched.listsStarts()),
+            responder),
+        this::awaitOwnPublications);
+  }
+
+  public void onListExpired(RequestResponder<ListResult> responder, ListExpired expired) {
+    addRequest(
+        new Request(expired.range(), () -> new ExpiryListing(state, expired), responder),
+        commits.getEntries()::commitRows);
   }
 
   /**
@@ -141,7 +158,7 @@ public final class ListingQueue {
     while (runningCount < MAX_RUNNING_COUNT && !confirmedRequests.isEmpty()) {
       runningCount++;
       Request request = confirmedRequests.remove();
-      StreamListing listing = new StreamListing(state, history, request.range);
+      Listing listing = request.listingFactory.get();
       pages.submitJob(
           listing.estimateHeapBytes(),
           release -> context.bulkWork().submit(new Job(request, listing, release)::runStep));
@@ -151,14 +168,14 @@ public final class ListingQueue {
   /** A running listing, with views of the changed and the stored streams from one moment. */
   private final class Job {
     private final Request request;
-    private final StreamListing listing;
+    private final Listing listing;
     private final Runnable release;
     private final ChangedStreamView changed = state.getStreams().createChangedView();
     private final KeyValueStore.Snapshot snapshot = context.store().openSnapshot();
     private final boolean mayStoreLaterChanges;
     private final List<StreamName> laterRemovals;
 
-    Job(Request request, StreamListing listing, Runnable release) {
+    Job(Request request, Listing listing, Runnable release) {
       this.request = request;
       this.listing = listing;
       this.release = release;
@@ -199,7 +216,7 @@ public final class ListingQueue {
       unansweredCount--;
       if (!isClosed) {
         long unconfirmedTerm = commits.getUnconfirmedTerm(request.range.timestamp());
-        sendPage(request.responder, listing.createResult(unconfirmedTerm, request.listsStarts));
+        sendPage(request.responder, listing.createResult(unconfirmedTerm));
         startListings();
       }
       release.run();

@@ -26,16 +26,14 @@ import java.util.TreeMap;
  * as of a timestamp. It collects current states, from memory and then from the store, and undoes
  * their later changes.
  */
-final class StreamListing {
-  /** A name of the greatest length, with its candidate, its tree entry and its result. */
-  private static final int ENTRY_HEAP_BYTES = 480;
-
+final class StreamListing implements Listing {
   /** The deleted or empty streams that a page may hold, if that is more than its limit. */
   private static final int MIN_CANDIDATE_LIMIT = 256;
 
   private final PartitionState state;
   private final StreamHistory history;
   private final ListRange range;
+  private final boolean listsStarts;
   private final long timestamp;
   private final NavigableMap<byte[], Candidate> candidates = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -55,7 +53,9 @@ final class StreamListing {
       boolean isDeleted,
       EndOffsetSearch search) {}
 
-  StreamListing(PartitionState state, StreamHistory history, ListRange range) {
+  /** With {@code listsStarts}, the entries have start offsets in place of first offsets. */
+  StreamListing(PartitionState state, StreamHistory history, ListRange range, boolean listsStarts) {
+    this.listsStarts = listsStarts;
     this.state = state;
     this.history = history;
     this.range = range;
@@ -64,12 +64,13 @@ final class StreamListing {
     nextChangedName = range.startName();
   }
 
-  long estimateHeapBytes() {
+  @Override
+  public long estimateHeapBytes() {
     return (long) getCandidateLimit() * ENTRY_HEAP_BYTES;
   }
 
-  /** Adds up to {@code maxCount} changed streams, and returns whether the page needs no more. */
-  boolean addChanged(ChangedStreamView changed, int maxCount) {
+  @Override
+  public boolean addChanged(ChangedStreamView changed, int maxCount) {
     for (int i = 0; i < maxCount; i++) {
       Stream stream = changed.findCeiling(nextChangedName);
       if (stream == null || Arrays.compareUnsigned(stream.getBytes(), endName) >= 0) {
@@ -90,14 +91,8 @@ final class StreamListing {
     return false;
   }
 
-  /**
-   * Adds the other streams of {@code snapshot}, which is as old as the view of the changed ones.
-   * Blocks.
-   *
-   * @param mayHaveLaterChanges whether {@code snapshot} may have a change above the timestamp
-   * @param laterRemovals the streams for which such a change may be a delete or an expiry
-   */
-  void addStored(
+  @Override
+  public void addStored(
       KeyValueReader snapshot, boolean mayHaveLaterChanges, List<StreamName> laterRemovals) {
     int partitionId = state.getPartitionId();
     candidateCount = 0;
@@ -137,8 +132,8 @@ final class StreamListing {
         new EndOffsetSearch(name, timestamp, mayHaveLaterChanges ? 0 : nextOffset, nextOffset));
   }
 
-  /** Completes the searches for end offsets, and returns how many needed {@code store}. Blocks. */
-  int searchStore(KeyValueReader store) {
+  @Override
+  public int searchStore(KeyValueReader store) {
     int searchCount = 0;
     for (Candidate candidate : candidates.values()) {
       if (!candidate.search.isComplete()) {
@@ -149,8 +144,8 @@ final class StreamListing {
     return searchCount;
   }
 
-  /** With {@code listsStarts}, the entries have start offsets in place of first offsets. */
-  ListResult createResult(long unconfirmedTerm, boolean listsStarts) {
+  @Override
+  public ListResult createResult(long unconfirmedTerm) {
     List<ListEntry> entries = new ArrayList<>();
     boolean isExact = history.hasAllRemovalsAfter(range.startName(), endName, timestamp);
     for (Candidate candidate : candidates.values()) {

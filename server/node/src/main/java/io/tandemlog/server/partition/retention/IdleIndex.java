@@ -212,10 +212,8 @@ public final class IdleIndex {
     return isAccepted[0];
   }
 
-  /** Returns the size of the stream's stored value, or 0 if it has none. */
-  int readStateBytes(StreamName name) {
-    byte[] stored = store.get(PartitionKeys.getStreamKey(partitionId, name));
-    return stored == null ? 0 : stored.length;
+  byte @Nullable [] readStoredValue(StreamName name) {
+    return store.get(PartitionKeys.getStreamKey(partitionId, name));
   }
 
   /** Returns the first entries of {@code names} that follow {@code after}, up to {@code cutoff}. */

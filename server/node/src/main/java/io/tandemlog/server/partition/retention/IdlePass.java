@@ -1,8 +1,11 @@
 package io.tandemlog.server.partition.retention;
 
+import com.google.protobuf.ByteString;
 import io.tandemlog.server.kernel.RetentionPolicy;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.LastExpiry.IdleState;
 import io.tandemlog.server.partition.index.StreamAttributes;
+import io.tandemlog.server.partition.index.StreamValueCodec;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -18,7 +21,7 @@ final class IdlePass {
   private record Range(NameRange names, long cutoff) {}
 
   /** {@code stateBytes} is the size of the stored value, if the stream's row will keep that. */
-  record Candidate(StreamName name, int stateBytes) {}
+  record Candidate(StreamName name, int stateBytes, IdleState stored) {}
 
   /** The stored values of {@code candidates} have had no change above {@code cutoff}. */
   record Page(long cutoff, List<Candidate> candidates) {}
@@ -59,6 +62,12 @@ final class IdlePass {
   /** An expiry drops the state without loading it. An unknown activity only gets a timestamp. */
   private static Candidate createCandidate(IdleIndex index, IdleIndex.Entry entry) {
     boolean keepsState = entry.timestamp() == StreamAttributes.UNKNOWN_ACTIVITY;
-    return new Candidate(entry.name(), keepsState ? index.readStateBytes(entry.name()) : 0);
+    byte[] stored = index.readStoredValue(entry.name());
+    return stored == null
+        ? new Candidate(entry.name(), 0, new IdleState(entry.timestamp(), ByteString.EMPTY))
+        : new Candidate(
+            entry.name(),
+            keepsState ? stored.length : 0,
+            IdleState.read(StreamValueCodec.decode(stored)));
   }
 }

@@ -3,8 +3,10 @@ package io.tandemlog.server.partition.retention;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.StreamName;
+import io.tandemlog.server.partition.index.LastExpiry.IdleState;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What retention needs from a partition's leader. Callbacks are dropped when leadership ends. */
 public interface RetainedPartition {
@@ -29,8 +31,12 @@ public interface RetainedPartition {
   /** {@code stateBytes} is the size of the stream's stored state. */
   void appendTrim(StreamName name, long firstOffset, RecordStamp stamp, int stateBytes);
 
-  /** Logs the expiry of a stream, unless it has changed after {@code cutoff} or is changing. */
-  boolean tryAppendExpiry(StreamName name, long cutoff, int stateBytes);
+  /**
+   * Logs the expiry of a stream, unless it has changed after {@code cutoff} or is changing.
+   *
+   * @param stored from the stream's stored value, or null at format level 1
+   */
+  boolean tryAppendExpiry(StreamName name, long cutoff, int stateBytes, @Nullable IdleState stored);
 
   /** Appends an entry, and runs {@code callback} once that and all before it are applied. */
   void whenApplied(Runnable callback);

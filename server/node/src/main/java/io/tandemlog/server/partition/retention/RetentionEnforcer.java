@@ -2,6 +2,7 @@ package io.tandemlog.server.partition.retention;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tandemlog.server.kernel.FormatLevel;
 import io.tandemlog.server.kernel.LoopContext;
 import io.tandemlog.server.kernel.MessageTargets;
 import io.tandemlog.server.kernel.Priority;
@@ -232,10 +233,15 @@ public final class RetentionEnforcer {
         close();
         return;
       }
+      boolean keepsExpiries = context.cluster().getFormatLevel() >= FormatLevel.RELEASE_0_3_1;
       boolean hasRows = false;
       for (IdlePass.Candidate candidate : page.candidates()) {
         hasRows |=
-            partition.tryAppendExpiry(candidate.name(), page.cutoff(), candidate.stateBytes());
+            partition.tryAppendExpiry(
+                candidate.name(),
+                page.cutoff(),
+                candidate.stateBytes(),
+                keepsExpiries ? candidate.stored() : null);
       }
       if (hasRows) {
         context.counters().increment("retention.expired");

@@ -1,5 +1,6 @@
 package io.tandemlog.server.partition.state;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tandemlog.protocol.Names;
@@ -235,7 +236,10 @@ public final class EntryApplier {
         }
         case Rows.EXPIRE -> {
           input.skipBytes(input.readVarintAsInt());
-          state.expireStream(streams.get(streamIndex++), input.readLong());
+          state.expireStream(
+              streams.get(streamIndex++),
+              input.readLong(),
+              rows.hasRemaining() ? ByteString.copyFrom(input.readBytes()) : null);
         }
         case Rows.EPOCH -> state.raiseEpoch(streams.get(streamIndex++));
         case Rows.DECIDE, Rows.ABORT -> state.transactions.checkLive(input.readVarint());

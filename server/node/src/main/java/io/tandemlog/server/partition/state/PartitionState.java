@@ -1,11 +1,13 @@
 package io.tandemlog.server.partition.state;
 
+import com.google.protobuf.ByteString;
 import io.tandemlog.protocol.RecordStamp;
 import io.tandemlog.protocol.StreamChanges;
 import io.tandemlog.server.kernel.RetentionRule;
 import io.tandemlog.server.messages.HistoryBranch;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.LastExpiry;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.TrimBoundary;
@@ -350,8 +352,12 @@ public final class PartitionState {
     observer.onTailChanged(stream);
   }
 
-  /** Removes all of the stream but its next offset, unless it has changed after {@code cutoff}. */
-  void expireStream(Stream stream, long cutoff) {
+  /**
+   * Removes all of the stream but its next offset, unless it has changed after {@code cutoff}.
+   *
+   * @param endCursorHashes those of its {@link LastExpiry}, or null at format level 1
+   */
+  void expireStream(Stream stream, long cutoff, @Nullable ByteString endCursorHashes) {
     long lastActivity = stream.findLastActivity();
     if (lastActivity == StreamAttributes.UNKNOWN_ACTIVITY) {
       streams.setAttributes(stream, stream.attributes.withChanges(StreamChanges.NONE, clock));
@@ -363,7 +369,8 @@ public final class PartitionState {
           stream.nextOffset,
           new RecordStamp(stream.lastTimestamp, stream.lastOrdinal, stream.lastChecksum));
       streams.clearCursors(stream);
-      streams.setAttributes(stream, stream.attributes.toExpired(stream.nextOffset));
+      LastExpiry expiry = endCursorHashes == null ? null : new LastExpiry(clock, endCursorHashes);
+      streams.setAttributes(stream, stream.attributes.toExpired(stream.nextOffset, expiry));
       logRemoval(stream, /* isExpiry= */ true);
       observer.onTailChanged(stream);
     }

@@ -13,6 +13,7 @@ import io.tandemlog.server.messages.operation.Finish;
 import io.tandemlog.server.messages.operation.IdempotencyKey;
 import io.tandemlog.server.messages.operation.Prepare;
 import io.tandemlog.server.messages.operation.Vote;
+import io.tandemlog.server.partition.index.LastExpiry;
 import io.tandemlog.server.partition.keys.KeyResult;
 import io.tandemlog.server.replication.api.SplitPoint;
 import java.util.function.Consumer;
@@ -249,6 +250,14 @@ public final class Rows {
   public static void writeExpire(ArrayWriter output, StreamName name, long cutoff) {
     int startIndex = beginRow(output, EXPIRE);
     output.writeBytes(name.getBytes()).writeLong(cutoff).endSection(startIndex);
+  }
+
+  /** Like {@link #writeExpire}, and keeps a {@link LastExpiry}. It needs format level 2. */
+  public static void writeIdleExpire(
+      ArrayWriter output, StreamName name, LastExpiry.IdleState idle) {
+    int startIndex = beginRow(output, EXPIRE);
+    output.writeBytes(name.getBytes()).writeLong(idle.activity());
+    output.writeBytes(idle.endCursorHashes().toByteArray()).endSection(startIndex);
   }
 
   /** Counts an event after which the offsets that an earlier leader delivered may differ. */

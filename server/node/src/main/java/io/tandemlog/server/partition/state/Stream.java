@@ -9,6 +9,8 @@ import io.tandemlog.server.messages.ArrayReader;
 import io.tandemlog.server.messages.ArrayWriter;
 import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.messages.operation.CursorChange;
+import io.tandemlog.server.partition.index.LastExpiry;
+import io.tandemlog.server.partition.index.LastExpiry.IdleState;
 import io.tandemlog.server.partition.index.RecentIndex;
 import io.tandemlog.server.partition.index.StreamAttributes;
 import io.tandemlog.server.partition.index.StreamValueCodec;
@@ -87,6 +89,17 @@ public final class Stream extends StreamName {
   /** Returns the next offset at the stream's last expiry, or 0. */
   public long getStartOffset() {
     return attributes.startOffset();
+  }
+
+  public @Nullable LastExpiry getLastExpiry() {
+    return attributes.lastExpiry();
+  }
+
+  /** Returns what an expiry of the applied state would keep, or null if that is not in memory. */
+  public @Nullable IdleState findIdleState() {
+    return isLoaded && !hasOmittedCursors()
+        ? new IdleState(findLastActivity(), LastExpiry.hashEndCursors(getCursors(), nextOffset))
+        : null;
   }
 
   /** Returns whether it has expired, and has had no record since. */

@@ -40,6 +40,7 @@ import io.tandemlog.server.messages.operation.Vote;
 import io.tandemlog.server.messages.operation.WriteConditions;
 import io.tandemlog.server.partition.index.BlockPool;
 import io.tandemlog.server.partition.index.IndexChunk;
+import io.tandemlog.server.partition.index.LastExpiry.IdleState;
 import io.tandemlog.server.partition.index.PartitionKeys;
 import io.tandemlog.server.partition.keys.KeyPolicy;
 import io.tandemlog.server.replication.api.SplitPoint;
@@ -156,6 +157,8 @@ public final class PartitionLayoutSamples {
     addRow(row -> Rows.writeTrim(row, NAME, 1, new RecordStamp(95, 1, 36)));
     addRow(row -> Rows.writeEpoch(row, NAME));
     addRow(row -> Rows.writeExpire(row, NAME, 54));
+    var idle = new IdleState(55, ByteString.copyFromUtf8("abcdefgh"));
+    addRow(row -> Rows.writeIdleExpire(row, NAME, idle));
     ByteString bytes = ByteString.copyFromUtf8("abcd");
     RecordRun run =
         RecordRun.newBuilder()
