@@ -8,7 +8,7 @@ The tester of the clients found this (CT3-9), in the fix for [an isolated attemp
 
 **Fix.** Two isolated attempts, at levels 3 and 4, make a dead letter, so level 5 shows that one has failed. From there, the levels with isolated attempts run before the other suspects. Reading the code showed a second case: hanging inputs of the fatal input's own level rise with it for ever if it always starts last. Odd levels now start from the other end.
 
-That alone found no fatal input in 600 s of simulated time. The suspects that a dead host had not started still had an older owner, so its successor took them over at once, and the fatal input only after the host timeout. A new host therefore runs no suspect of level 2 or more until each member has sent a heartbeat or been removed. The test still failed, because the waiting input was read again up to 1 s after that removal, when the others had started. From level 5, an input is read every 100 ms.
+That alone found no fatal input in 600 s of simulated time. The suspects that a dead host had not started still had an older owner, so its successor took them over at once, and the fatal input only after the host timeout. A new host therefore runs no suspect of level 2 or more until each member has sent a heartbeat or been removed. The test still failed, because the waiting input was read again up to 1 s after that removal, when the others had started. From level 5, an input was then read every 100 ms.
 
 | Option | Verdict |
 |---|---|
@@ -19,7 +19,7 @@ Neither was built.
 
 **Tests.** `GroupDeadLetterTest.fatalInputIsFoundBesideManyHandlersThatHang`, the tests of the scheduler in Python and TypeScript, and `groups/fatal_input_beside_waiting_handlers.py`.
 
-With Python, that case ended in the dead letter after seven exits. With Java it failed before the reads every 100 ms, and passed once with them, but only one of the two attempts at levels 5 and 6 ran alone. The likely cause, from reading, is that the other suspects are still read up to 1 s apart, so that 8 or fewer of them can count as a level to isolate. Gathering for longer than 1 s would close that, and was not tried.
+With Python, that case ended in the dead letter after seven exits. With Java it failed before the reads every 100 ms, and passed once with them, but only one of the two attempts at levels 5 and 6 ran alone. The likely cause, from reading, is that the other suspects are still read up to 1 s apart, so that 8 or fewer of them can count as a level to isolate. The simulator's test later failed too, when an unrelated change moved its timing. A host now gathers for 1.5 s, which replaces the reads every 100 ms, and costs a suspect of level 2 or more 1 s.
 
 **Cost.** After a restart, those suspects wait for the host timeout like the others.
 

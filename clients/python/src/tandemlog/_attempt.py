@@ -5,7 +5,7 @@ import contextlib
 import traceback
 
 from ._attempt_memory import Reservation, get_input_bytes
-from ._attempt_scheduler import MIN_PRIORITY_LEVEL, AttemptSlot
+from ._attempt_scheduler import AttemptSlot
 from ._background_heartbeat import BackgroundHeartbeat, get_background_id
 from ._group import COMMIT_TIMEOUT_SECONDS, has_transient_cause, is_transient, logger
 from ._inbox_cursors import InboxCursors
@@ -100,9 +100,7 @@ class Attempt:
             is_handover = has_live_owner and context.round_count - first_round < _HANDOVER_ROUNDS
             if is_handover or self._is_owner_blocked(stored) or self._awaits_other_suspects(stored):
                 await inbox.sleep(wait_seconds)
-                # A suspect with priority must be taken over before the others' gathering ends.
-                if stored.get_counts_at(self._offset).suspect_attempts + 1 < MIN_PRIORITY_LEVEL:
-                    wait_seconds = min(2 * wait_seconds, _MAX_WAIT_SECONDS)
+                wait_seconds = min(2 * wait_seconds, _MAX_WAIT_SECONDS)
                 continue
             claimed = await self._commit_claim(stored, connection_number)
             # An expiry also leaves these cursors at 0, so only another read can exclude one.

@@ -7,9 +7,10 @@ from collections.abc import Callable
 
 _MIN_QUEUED_LEVEL = 2
 _MIN_ISOLATED_LEVEL = 3
-MIN_PRIORITY_LEVEL = 5
+_MIN_PRIORITY_LEVEL = 5
 _SUSPECTS_PER_SLOT = 8
-_GATHER_SECONDS = 0.5
+# It exceeds the longest wait between two reads of an inbox, so that no suspect is missed.
+_GATHER_SECONDS = 1.5
 _MIN_PERIOD_SECONDS = 10
 _MAX_PERIOD_DOUBLINGS = 10
 # An isolated attempt withdraws its count in this time, before other attempts start.
@@ -95,10 +96,10 @@ class AttemptScheduler:
     def _has_turn(self, queue: _SuspectQueue) -> bool:
         """The lower levels go first, because their inputs are less likely to kill the host.
 
-        From `MIN_PRIORITY_LEVEL` they have prevented an isolation, so isolated suspects go first.
+        From `_MIN_PRIORITY_LEVEL` they have prevented an isolation, so isolated ones go first.
         """
         isolating_levels = [level for level, each in self._queues.items() if each.is_isolating()]
-        if max(isolating_levels, default=0) >= MIN_PRIORITY_LEVEL:
+        if max(isolating_levels, default=0) >= _MIN_PRIORITY_LEVEL:
             return queue.level == min(isolating_levels)
         return not queue.is_isolating() or queue.level == min(self._queues)
 

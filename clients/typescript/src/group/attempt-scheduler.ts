@@ -2,9 +2,10 @@ import { FifoQueue } from "./fifo-queue.js";
 
 const MIN_QUEUED_LEVEL = 2;
 const MIN_ISOLATED_LEVEL = 3;
-export const MIN_PRIORITY_LEVEL = 5;
+const MIN_PRIORITY_LEVEL = 5;
 const SUSPECTS_PER_SLOT = 8;
-const GATHER_MS = 500;
+/** It exceeds the longest wait between two reads of an inbox, so that no suspect is missed. */
+const GATHER_MS = 1500;
 const MIN_PERIOD_MS = 10_000;
 const MAX_PERIOD_DOUBLINGS = 10;
 /** An isolated attempt withdraws its count in this time, before other attempts start. */

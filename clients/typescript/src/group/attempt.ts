@@ -4,7 +4,7 @@ import type { StreamRecord } from "../record.js";
 import { getBufferBytes, Transaction } from "../transaction.js";
 import { encodeUtf8 } from "../wire.js";
 import type { Reservation } from "./attempt-memory.js";
-import { type AttemptSlot, MIN_PRIORITY_LEVEL } from "./attempt-scheduler.js";
+import type { AttemptSlot } from "./attempt-scheduler.js";
 import { type BackgroundHeartbeat, getBackgroundId } from "./background-heartbeat.js";
 import {
   CALL_OPTIONS,
@@ -97,8 +97,7 @@ export class Attempt {
       const hasLiveOwner = stored.owner !== context.hostId && context.members.has(stored.owner);
       const isHandover = hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS;
       if (isHandover || this.#isOwnerBlocked(stored) || this.#awaitsOtherSuspects(stored)) {
-        // A suspect with priority must be taken over before the others' gathering ends.
-        await inbox.sleep(stored.suspectAttempts + 1 < MIN_PRIORITY_LEVEL ? waitMs : MIN_WAIT_MS);
+        await inbox.sleep(waitMs);
         continue;
       }
       const claimed = await this.#commitClaim(stored, connectionNumber);

@@ -19,9 +19,12 @@ final class AttemptScheduler {
 
   private static final int MIN_QUEUED_LEVEL = 2;
   private static final int MIN_ISOLATED_LEVEL = 3;
-  static final int MIN_PRIORITY_LEVEL = 5;
+  private static final int MIN_PRIORITY_LEVEL = 5;
   private static final int SUSPECTS_PER_SLOT = 8;
-  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** It exceeds the longest wait between two reads of an inbox, so that no suspect is missed. */
+  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   private static final long MIN_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_PERIOD_DOUBLINGS = 10;
 

@@ -126,10 +126,7 @@ final class GroupAttempt {
         || awaitsOtherSuspects
         || (hasLiveOwner && context.roundCount - firstRound < HANDOVER_ROUNDS)) {
       inbox.waitThen(waitNanos, this::readInbox);
-      // A suspect with priority must be taken over before the others' gathering ends.
-      if (counts.suspectAttempts() + 1 < AttemptScheduler.MIN_PRIORITY_LEVEL) {
-        waitNanos = Math.min(2 * waitNanos, MAX_WAIT_NANOS);
-      }
+      waitNanos = Math.min(2 * waitNanos, MAX_WAIT_NANOS);
     } else if (!isTakeover) {
       commitClaim(stored, null, connectionNumber);
     } else if (counts.isolatedAttempts() >= MAX_ISOLATED_ATTEMPTS) {
