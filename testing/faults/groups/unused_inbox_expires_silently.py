@@ -6,7 +6,16 @@ Options: --language.
 
 import asyncio
 
-from group_rig import IS_CONTROL, Cluster, Host, get_option, run_scenario, send_inputs, tandemlog, wait_for
+from group_rig import (
+    IS_CONTROL,
+    Cluster,
+    Host,
+    get_option,
+    run_scenario,
+    send_inputs,
+    tandemlog,
+    wait_for,
+)
 
 INPUT = ("inbox/idle", "ok", "out/replies")
 

@@ -50,7 +50,10 @@ export class ExpiryCheck {
       const isExpected = hasCode(error, "UNSUPPORTED_VERSION") || this.context.isEnded;
       if (isTransient(error)) delayRounds = RETRY_ROUNDS;
       else if (!isExpected)
-        this.context.options.logger.warn("cannot check for expired inboxes, and will try again", error);
+        this.context.options.logger.warn(
+          "cannot check for expired inboxes, and will try again",
+          error,
+        );
     }
     this.#dueRound = this.context.roundCount + delayRounds;
     this.#isRunning = false;
@@ -63,7 +66,7 @@ export class ExpiryCheck {
     const { cursors } = await context.client.stat(stream, CALL_OPTIONS);
     const query = { cursorName: group, afterTimestamp: cursors.get(CURSOR_NAME) ?? 0n };
     let firstTimestamp = 0;
-    for (let after: string | undefined = ""; after !== undefined; ) {
+    for (let after: string | undefined = ""; after !== undefined;) {
       const page = await listExpiredPage(sendRequest, context.prefix, after, PAGE_STREAMS, query);
       if (context.isEnded) return;
       firstTimestamp ||= page.timestamp;

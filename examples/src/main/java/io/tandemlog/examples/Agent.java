@@ -94,7 +94,10 @@ public final class Agent {
     return agent.claimInbox(0).thenApply(unused -> agent);
   }
 
-  /** Completes when the agent finds that it was replaced, and fails on any other error. */
+  /**
+   * Completes when the agent finds that it was replaced, and fails on any other error. It fails
+   * with {@code STREAM_CLOSED} once every input of a closed inbox is answered.
+   */
   public CompletableFuture<Void> whenFenced() {
     return fenced.copy();
   }
@@ -255,6 +258,16 @@ public final class Agent {
     public void onTrimmed(String stream, long firstOffset, TandemException error) {
       LOGGER.log(System.Logger.Level.WARNING, "skipping inputs: {0}", error.getMessage());
       lastSubmission = lastSubmission.thenRun(() -> endEpoch(error, true, firstOffset));
+    }
+
+    /** Ends the agent after the last reply. If one fails, the next epoch gets this call again. */
+    @Override
+    public void onClosed(String stream, TandemException reason) {
+      var unused =
+          lastSubmission
+              .exceptionally(error -> null)
+              .thenCompose(submitted -> lastResult)
+              .whenComplete((result, error) -> endEpoch(reason, false, UNCHANGED_POSITION));
     }
 
     /** A restore can move the position back, and leave this follow valid. */

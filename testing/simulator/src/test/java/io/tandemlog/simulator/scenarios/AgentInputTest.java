@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.examples.Agent;
+import io.tandemlog.protocol.ErrorCode;
 import io.tandemlog.protocol.Limits;
 import io.tandemlog.server.kernel.security.Tokens;
 import io.tandemlog.simulator.cluster.ClusterSettings;
@@ -52,6 +53,21 @@ class AgentInputTest {
     scenario.runFor(5 * SECOND);
 
     assertThat(scenario.readTexts("sender")).containsExactly("last");
+  }
+
+  @Test
+  void answersAClosedInboxBeforeItEnds() {
+    sendInput("sender", "first");
+    scenario.commit(client, appendToAll("input", "inbox").sender("closed").close("closed"));
+    scenario.commit(client, appendToAll("last", "inbox").sender("sender").close("inbox"));
+    TandemClient host = scenario.connectClient();
+
+    Agent agent = cluster.waitFor(Agent.start(host, "inbox", text -> text));
+    assertThat(scenario.awaitError(agent.whenFenced()).getCode())
+        .isEqualTo(ErrorCode.STREAM_CLOSED);
+    host.close();
+
+    assertThat(scenario.readTexts("sender")).containsExactly("first", "last");
   }
 
   @Test

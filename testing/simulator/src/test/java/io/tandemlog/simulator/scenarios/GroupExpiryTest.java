@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group warns of exactly the inboxes that have expired with inputs that it has not answered. */
 class GroupExpiryTest {
-  private static final Pattern REPORTED_INBOX = Pattern.compile("\"(inbox/\\w+)\" at offset (\\d+)");
+  private static final Pattern REPORTED_INBOX =
+      Pattern.compile("\"(inbox/\\w+)\" at offset (\\d+)");
 
   private Scenario scenario;
   private TandemClient client;
@@ -45,7 +46,8 @@ class GroupExpiryTest {
     }
 
     assertThat(listReports("hosts"))
-        .containsExactly("inbox/backlog 2", "inbox/closed 2", "inbox/reused 1", "inbox/unclaimed 1");
+        .containsExactly(
+            "inbox/backlog 2", "inbox/closed 2", "inbox/reused 1", "inbox/unclaimed 1");
     assertThat(listReports("hosts")).isEmpty();
     assertThat(listReports("others")).hasSize(5).contains("inbox/answered 1");
   }
@@ -72,7 +74,10 @@ class GroupExpiryTest {
     setPosition("inbox/a", 1);
     scenario.cluster.waitFor(client.admin("retention", "{\"prefix\":\"inbox/\",\"max_idle_s\":1}"));
     scenario.cluster.waitUntilNoProblem(
-        () -> scenario.cluster.waitFor(client.stat("inbox/a")).cursors().isEmpty() ? null : "the expiry");
+        () ->
+            scenario.cluster.waitFor(client.stat("inbox/a")).cursors().isEmpty()
+                ? null
+                : "the expiry");
 
     assertThat(listReports("hosts")).containsExactly("inbox/a 1");
   }
@@ -96,7 +101,10 @@ class GroupExpiryTest {
 
     assertThat(listReports("hosts"))
         .isEqualTo(
-            IntStream.range(0, 1100).mapToObj(index -> "inbox/" + 5 * index + " 1").sorted().toList());
+            IntStream.range(0, 1100)
+                .mapToObj(index -> "inbox/" + 5 * index + " 1")
+                .sorted()
+                .toList());
   }
 
   @Test
