@@ -472,13 +472,28 @@ async def test_isolated_attempt_keeps_its_counts_while_its_removed_host_owns_it(
     assert (cursors["hosts/suspect-attempts"], cursors["hosts/isolated-attempts"]) == (10, 1)
 
 
-async def test_handler_that_exits_leaves_its_counts(group, real_node):
-    async def exit_process(record, reply):
+@pytest.mark.parametrize("exiting_task", ["handler", "child", "application"])
+async def test_handler_that_exits_leaves_its_counts(group, real_node, exiting_task):
+    async def exit_process():
         raise SystemExit(2)
+
+    async def handle_input(record, reply):
+        if exiting_task == "handler":
+            await exit_process()
+        elif exiting_task == "child":
+            await asyncio.gather(exit_process(), asyncio.Event().wait())
+        group.calls[record.text] += 1
+        await asyncio.Event().wait()
+
+    async def exit_after_call():
+        await wait_until(lambda: group.calls)
+        await exit_process()
 
     async def run_host():
         async with connect(real_node.addresses[0]) as client:
-            await group.join(client, handler=exit_process)
+            application = asyncio.create_task(exit_after_call())
+            await group.join(client, handler=handle_input)
+            await application
 
     def run_process():
         with pytest.raises(SystemExit):
@@ -487,7 +502,8 @@ async def test_handler_that_exits_leaves_its_counts(group, real_node):
     await group.send_input("fatal", "a")
     await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 9})
     await asyncio.to_thread(run_process)
-    assert (await group.read_cursors("a"))["hosts/isolated-attempts"] == 1
+    expected_count = None if exiting_task == "application" else 1
+    assert (await group.read_cursors("a")).get("hosts/isolated-attempts") == expected_count
 
 
 async def test_group_consumes_the_dead_letters_of_another(group):

@@ -10,4 +10,4 @@ The tester of the clients' fixes found this (FG3-5).
 
 **Tests.** `test_handler_that_raises_a_base_exception_gets_a_dead_letter`, and `groups/python_handler_raises_base_exception.py`.
 
-**What remains.** The case is open with `--mode gather`, where a child task calls `sys.exit`: 12 exits gave no dead letter. That exit [looks like the application's own](exiting-handler-kills-hosts.md). No fix was tried.
+With `--mode gather`, a child task calls `sys.exit`. That is [another bug](exiting-handler-kills-hosts.md).

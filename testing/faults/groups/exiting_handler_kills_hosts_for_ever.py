@@ -1,7 +1,8 @@
 """An input whose handler calls sys.exit or System.exit must become a dead letter.
 
 One host is restarted after each exit. The inbox has the fatal input, and a healthy one behind it.
---control exits with os._exit or Runtime.halt. Options: --language, --exits N (the limit, 15).
+--control exits with os._exit or Runtime.halt. Options: --language, --exits N (the limit, 15),
+and --command quit-later, with which a Java handler exits on another thread.
 """
 
 from group_rig import (
@@ -25,7 +26,7 @@ async def run_case():
     cluster = Cluster(1).form_cluster(4)
     host, exit_count = await Host(cluster, LANGUAGE).wait_joined(), 0
     async with tandemlog.connect(cluster.get_addresses()) as client:
-        for command in "exit 0" if IS_CONTROL else "quit", "ok":
+        for command in "exit 0" if IS_CONTROL else get_option("--command", "quit"), "ok":
             await send_inputs(client, [("inbox/a", command, "out/replies")])
 
         async def is_finished():

@@ -8,6 +8,7 @@ from ._attempt_memory import Reservation, get_input_bytes
 from ._attempt_scheduler import AttemptSlot
 from ._background_heartbeat import BackgroundHeartbeat, get_background_id
 from ._group import COMMIT_TIMEOUT_SECONDS, has_transient_cause, is_transient, logger
+from ._handler_exit import exit_listener
 from ._inbox_cursors import InboxCursors
 from ._inbox_state import MIN_WAIT_SECONDS, InboxState, InputId, StaleFollowError
 from ._input_follow import NO_CONNECTION, InputFollow, resolve_position
@@ -308,14 +309,20 @@ class Attempt:
     ) -> Transaction | None:
         """Charges the reply before any other handler can run, so that none accumulate."""
         reply = cursors.create_change(self._context.cursor_names, self._inbox.stream, answered)
+        exit_listener.set(self._record_exit)
         try:
             for record in self._batch:
                 await self._context.settings.handler(record, reply)
         except SystemExit:
-            # This input kills the host, so the orderly end that follows must leave its counts.
-            self._has_exited, self._inbox.may_be_owner = True, False
+            self._record_exit()
             raise
         return reply if self._try_charge_reply(reply) else None
+
+    def _record_exit(self) -> None:
+        """This input kills the host, so the orderly end that follows must leave its counts."""
+        # A task that a handler has started can outlast the attempt.
+        if self._batch:
+            self._has_exited, self._inbox.may_be_owner = True, False
 
     def _try_charge_reply(self, reply: Transaction) -> bool:
         context = self._context

@@ -10,6 +10,7 @@ from ._assignment import get_slot, list_assigned_slots
 from ._core import ClientCore
 from ._expiry_check import EXPIRY_CHECK_SLOT, ExpiryCheck
 from ._group import GroupContext, GroupSettings, logger
+from ._handler_exit import HostEndFuture, notify_exiting_handler
 from ._inbox import Inbox
 from ._membership import Membership
 from ._watches import NameWatch
@@ -44,7 +45,7 @@ class GroupMember:
         self._slots: frozenset[int] = frozenset()
         self._is_joined_or_ended = asyncio.Event()
         # Its result is the error that ends the host, or None if the host leaves.
-        self._end: asyncio.Future[BaseException | None] = core.gateway.loop.create_future()
+        self._end = HostEndFuture(loop=core.gateway.loop)
         self._task = core.gateway.loop.create_task(self._run_host())
         self._task.add_done_callback(lambda _: self._is_joined_or_ended.set())
         self._waiter: Generator[Any, None, None] | None = None
@@ -128,6 +129,7 @@ class GroupMember:
         self._request_end(error)
 
     def _request_end(self, error: BaseException | None) -> None:
+        notify_exiting_handler()
         if not self._end.done():
             self._end.set_result(error)
 
