@@ -492,8 +492,8 @@ async def test_handler_that_exits_leaves_its_counts(group, real_node, exiting_ta
     async def run_host():
         async with connect(real_node.addresses[0]) as client:
             application = asyncio.create_task(exit_after_call())
+            application.add_done_callback(lambda task: task.cancelled() or task.exception())
             await group.join(client, handler=handle_input)
-            await application
 
     def run_process():
         with pytest.raises(SystemExit):
