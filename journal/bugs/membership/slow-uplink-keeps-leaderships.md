@@ -1,24 +1,36 @@
-# A node with a slow uplink keeps its leaderships
+# A node with a slow uplink kept its leaderships
 
-**This is open. Found by** an independent tester (a model), as CR3-1.
+**Found by** an independent tester (a model), as CR3-1.
 
-**How it showed.** One of three nodes got an uplink of 2 Mbit/s with a queue of 4 s, under 500 exchanges a second. Its partitions had no route and no election, and commits waited for 12, 25 and 39 s in three runs. A complete cut cost 0.8 s.
+**How it showed.** One of three nodes got an uplink of 2 Mbit/s with a queue of 4 s, under 500 exchanges a second. Its partitions had no election, and commits waited for 12, 25 and 39 s in three runs. A complete cut cost 0.8 s, and release 0.3.0 needed 3 s.
 
 **Cause.** Since [congestion extends the timeouts](../../decisions/repeated-messages.md), such a node stays alive, and is left to the rules for slow nodes. Those refused to shed while the other nodes looked busy or had just been congested. They also count only the nodes that answer the slow node's probes, which time out on such a link. The simulator showed nothing on an idle cluster, and commits of 10 to 19 s once the loops were 65% busy.
 
-**The failed fix.** With b2b99225, a node whose delay exceeded 1 s shed even without spare capacity, and did not rely on its own probes. The slowest simulated commits then took 2.1 to 3.2 s. Two runs on real processes had 7.0 and 6.2 s, at a load of about 100 on 32 cores, which is still above the promised 5 s.
+**Fix.** A node whose link is full sheds even without spare capacity, and does not rely on its own probes. Its link delay is its best round trip less twice its own waits. The limit is four times the median's recent peak, at least 200 ms and at most 1 s. While another node is unavailable it is 1 s. The link delay counts as 0 while the node sends or receives a long message.
 
-It was reverted, because the leader of a large record on slow links has the same delay. It shed, its successor discarded the entry, and the retry made the next node slow.
+## The steps
 
-| Three records of 4 MiB on links of 10 Mbit/s | With the rule | Without it |
-|---|---|---|
-| The simulator, in four seeds | Over 60 s, then 40 and about 30 s | 16 s each |
-| `heartbeats_behind_large_record.py` | No commit within 60 s, in two runs | 16, 18 and 21 s, in one run |
+**A limit of 1 s** (b2b99225) was reverted, because the leader of a large record on slow links has the same delay. It shed, its successor discarded the entry, and the retry made the next node slow. Three records of 4 MiB on links of 10 Mbit/s took over 60, 40 and 30 s instead of 16 s each. With the exception for long messages they take 17 s each again, in three seeds.
+
+**That limit was also too high.** The gateways' windows and TCP keep the queue of a link below a second while the commits' backlog grows in the clients. On real processes the node shed, returned after 5 s, and then ran for 8 s with round trips of 200 to 600 ms, until commits took 8.8 s.
+
+| Rule | Slowest simulated commit at 250; 400 kB/s | Slowest commit on real processes | Rate of 3; 3; 12 nodes with saturated links |
+|---|---|---|---|
+| None | 12.5; 8.8 s | 12 to 39 s | 46; 101; 61 |
+| 1 s, except with a long message | 2.6; 8.8 s | | 46; 101; not run |
+| 400 ms without congestion, otherwise 1 s | | 7.0, 7.8, 8.8, 9.3 and 14.1 s | |
+| 200 ms while all others are available | 1.4; 1.2 s | | 44; 90; 53 |
+| **And four times the median's peak** | Below 3 s | 2.6 and 4.3 s | 46; 93; 61 |
+
+The rates are exchanges per node and second over 40 s, with two to four times as many offered, in one seed each. The host withheld 20 to 50% of the CPU time in the runs on real processes.
+
+**Cost.** In one of those three overloads a node shed once, which cost 8% of the rate.
 
 | Other options | Verdict |
 |---|---|
-| The same rule, except while the node sends the fragments of a long message | Not built, and the next one to try. |
-| Followers give up a leader whose echoes are seconds old | Not built. Its late appends restore their trust, so it would also need a new rule in Raft. |
+| Followers give up a leader whose echoes or probes are late | Not built. A large prepare that fills the leader's downlink looks the same to them, and an election would start its transfer again. |
 | Limit one peer's extension to the probes' timeout | Not built. A peer stays alive while its echoes advance, whatever the extension is. |
+| Shed without the wait of 1 s | Not built. If all links fill together, each node still has the others' old reports. |
+| Ignore a congestion that slow syncs explain | Not built. The start of a load is a trigger too. |
 
-**Tests.** `SlowUplinkTest` asserts the long waits, so a fix fails it, and it now also has the large record. The script is `testing/faults/history/slow_uplink_keeps_leaderships.py`.
+**Tests.** `SlowUplinkTest`, `SlowNodeDetectorTest.nodeWithAFullLinkShedsWithoutSpareCapacity` and `history/slow_uplink_keeps_leaderships.py`.

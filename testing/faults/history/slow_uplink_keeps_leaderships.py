@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One of three nodes has a slow uplink. It keeps its leaderships, and commits wait for 12 to 39 s.
+"""One of three nodes has a slow uplink. It must give up its leaderships, even after a congestion.
 
 The nodes carry 500 exchanges of 2 KB a second. One uplink is then limited to --link-rate (2mbit)
 with a queue of --queue-bytes (1m), for --seconds (30). No commit may take --max-millis (10000).
@@ -140,6 +140,7 @@ def run_case():
         for line in (cluster.root / f"log-{node}").read_text().splitlines():
             if "ControlPlane" in line and "DEBUG" not in line:
                 print(line[11:200])
+    print("slowest commit of each second:", *(line.split()[3] for line in load.lines[first_index:]))
     max_millis = load.get_max_millis(first_index)
     errors = load.lines[-1].split(" errors ")[1].split(" gateways")[0]
     return (

@@ -65,6 +65,9 @@ final class InboundLane {
     chargeCredit(body);
     ByteBuf firstFragment = partialMessage == null ? body : partialMessage;
     int messageBytes = readMessageBytes(firstFragment, firstFragment.readerIndex());
+    if (messageBytes >= Messenger.MIN_LONG_MESSAGE_BYTES) {
+      shard.layer.recordLongFragment(shard.loop.getNanos());
+    }
     if (messageBytes > shard.layer.settings.laneWindowBytes()) {
       admitLargeFragment(messageBytes);
     }

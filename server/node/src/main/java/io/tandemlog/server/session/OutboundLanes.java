@@ -179,6 +179,10 @@ final class OutboundLanes {
       if (queue.remainingFragmentBytes == 0) {
         queue.remainingFragmentBytes = PeerFrames.getMessageBytes(messages, messages.readerIndex());
         queue.isAwaitingGrant = queue.remainingFragmentBytes > peerWindowBytes;
+        queue.isMessageLong = queue.remainingFragmentBytes >= Messenger.MIN_LONG_MESSAGE_BYTES;
+      }
+      if (queue.isMessageLong) {
+        shard.layer.recordLongFragment(shard.loop.getNanos());
       }
       bodyBytes =
           queue.isAwaitingGrant
@@ -256,6 +260,7 @@ final class OutboundLanes {
     long startTime;
 
     int remainingFragmentBytes;
+    boolean isMessageLong;
     boolean isAwaitingGrant;
 
     LaneQueue(int index) {

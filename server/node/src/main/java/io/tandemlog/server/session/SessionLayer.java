@@ -38,6 +38,7 @@ public final class SessionLayer {
   private final ClusterTime clusterTime;
   private final List<SessionShard> shards = new ArrayList<>();
   private volatile long timeoutExtensionNanos;
+  private volatile long lastLongFragmentNanos = Long.MIN_VALUE / 2;
   private volatile PeerRules rules = PeerRules.WITHOUT_METADATA;
 
   /** {@code counters} has one element for each loop. */
@@ -141,6 +142,18 @@ public final class SessionLayer {
   /** Returns when the node's link last moved bulk bytes, which can delay others. On loop 0. */
   public OptionalLong findLastTransferNanos(int nodeId) {
     return links.findLastTransferNanos(nodeId);
+  }
+
+  /**
+   * Returns when this node last sent or received a fragment of a message of at least {@link
+   * Messenger#MIN_LONG_MESSAGE_BYTES}.
+   */
+  public long getLastLongFragmentNanos() {
+    return lastLongFragmentNanos;
+  }
+
+  void recordLongFragment(long nowNanos) {
+    lastLongFragmentNanos = nowNanos;
   }
 
   /** Resets the session, which then opens again by itself. */

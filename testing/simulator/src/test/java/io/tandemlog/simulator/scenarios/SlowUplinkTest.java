@@ -18,10 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The link of one node carries a fraction of its traffic, so its messages wait for seconds. */
 class SlowUplinkTest {
-  /** If commits wait for less than 5 s, invert this test and remove the known issue. */
   @ParameterizedTest
-  @CsvSource({"3, 250000", "6, 150000"})
-  void nodeKeepsItsWorkIfTheOthersAreBusy(int nodeCount, int bytesPerSecond) {
+  @CsvSource({"3, 250000", "3, 400000", "6, 150000"})
+  void nodeShedsItsWorkEvenIfTheOthersAreBusy(int nodeCount, int bytesPerSecond) {
     Scenario scenario = new Scenario(1, ClusterSettings.createDefault(nodeCount, 3 * nodeCount));
     SimulatedNode slow = scenario.cluster.getNode(0);
     ExchangeLoad load =
@@ -39,8 +38,8 @@ class SlowUplinkTest {
     scenario.network.limitSharedBandwidth(slow.getHost(), bytesPerSecond);
     scenario.runFor(7 * SECOND);
 
-    assertThat(load.getLatencyMillis(startNanos, scenario.getNanos(), 100)).isGreaterThan(5000);
-    assertThat(SteadyLoad.countLeaderships(slow)).isPositive();
+    assertThat(load.getLatencyMillis(startNanos, scenario.getNanos(), 100)).isLessThan(3000);
+    assertThat(SteadyLoad.countLeaderships(slow)).isZero();
   }
 
   /** The leader of such a record has the same delay as a node with a faulty link. */

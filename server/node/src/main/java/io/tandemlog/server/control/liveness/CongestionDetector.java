@@ -19,13 +19,19 @@ final class CongestionDetector {
 
   private static final int MAX_REMAINING_TICK_COUNT = 300;
 
+  /** Each tick takes this part off the peak, which halves it in about 2 s. */
+  private static final int PEAK_DECAY_DIVISOR = 32;
+
   /** Follows a falling baseline at once, and a rising one within about a minute. */
   private double usualBaselineMicros;
 
+  private int peakBaselineMicros;
   private int remainingTickCount;
 
   /** Called every {@link PeerMonitor#INTERVAL_NANOS}. */
   void recordBaseline(int baselineMicros) {
+    peakBaselineMicros =
+        Math.max(baselineMicros, peakBaselineMicros - peakBaselineMicros / PEAK_DECAY_DIVISOR);
     double stepMicros = (baselineMicros - usualBaselineMicros) / USUAL_BASELINE_TICK_COUNT;
     usualBaselineMicros = Math.min(baselineMicros, usualBaselineMicros + stepMicros);
     boolean isTickCongested = baselineMicros > 2 * usualBaselineMicros + MARGIN_MICROS;
@@ -34,6 +40,10 @@ final class CongestionDetector {
             remainingTickCount + (isTickCongested ? EXTENSION_TICK_COUNT : -1),
             0,
             MAX_REMAINING_TICK_COUNT);
+  }
+
+  int getPeakBaselineMicros() {
+    return peakBaselineMicros;
   }
 
   boolean isCongested() {

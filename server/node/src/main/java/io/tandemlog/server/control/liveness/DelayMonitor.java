@@ -47,6 +47,12 @@ public final class DelayMonitor {
   /** Covers the waits for the next probe and for its echo, and one late tick. */
   private static final long ECHO_ALLOWANCE_NANOS = (2 * TICKS_PER_PROBE + 1) * INTERVAL_NANOS;
 
+  /** A probe waits for this node's loops when it leaves, and its echo does on arrival. */
+  private static final int LOOP_WAITS_PER_ROUND_TRIP = 2;
+
+  /** The time for which a sample can raise a {@link DelayWindow}. */
+  private static final long SAMPLE_EFFECT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final ControlContext context;
   private final PeerMonitor peers;
   private final SessionLayer sessions;
@@ -58,6 +64,7 @@ public final class DelayMonitor {
   private double utilization;
   private long timerLatenessNanos;
   private long tickCount;
+  private long linkDelayNanos;
 
   /**
    * Sent along with a heartbeat, so it needs no packet of its own.
@@ -168,16 +175,29 @@ public final class DelayMonitor {
           progress.getWaitNanos() / 1000,
           linksByNode.values().stream().map(link -> link.roundTripNanos / 1000).toList());
     }
-    long delayNanos =
-        localDelays.computeUpperQuartile()
-            + (minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos);
     // Without a responsive peer the delay is unknown, and is no evidence that this node is fast.
     boolean isMeasured = minRoundTripNanos != Long.MAX_VALUE;
+    long roundTripNanos = isMeasured ? minRoundTripNanos : 0;
+    long localNanos = localDelays.computeUpperQuartile();
+    long delayNanos = localNanos + roundTripNanos;
+    linkDelayNanos = Math.max(0, roundTripNanos - LOOP_WAITS_PER_ROUND_TRIP * localNanos);
     return new NodeDelay(
         Math.clamp(TimeUnit.NANOSECONDS.toMicros(delayNanos), 0, Integer.MAX_VALUE),
         Math.clamp(Math.round(100 * utilization), 0, 100),
         (int) Math.round(100 * cpuWaitShare),
         isAvailable && isMeasured);
+  }
+
+  /**
+   * Returns the part of the last delay that this node's own waits do not explain. It is 0 while a
+   * long message may have caused it, because a handover would discard that message, and its retry
+   * would delay the successor in the same way.
+   */
+  public long getLinkDelayMicros() {
+    long fragmentAgeNanos = context.getNanos() - sessions.getLastLongFragmentNanos();
+    // A fragment leaves the link's queue after one delay, and a probe behind it after another.
+    boolean isExplained = fragmentAgeNanos < 2 * linkDelayNanos + SAMPLE_EFFECT_NANOS;
+    return isExplained ? 0 : TimeUnit.NANOSECONDS.toMicros(linkDelayNanos);
   }
 
   /** Returns the loss rate of the best link, in either direction. */

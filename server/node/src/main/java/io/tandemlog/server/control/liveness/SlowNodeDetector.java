@@ -53,6 +53,17 @@ public final class SlowNodeDetector {
   /** The gateways' windows keep the delay of a full node below this, unless it has a fault. */
   private static final int BOTTLENECK_DELAY_MICROS = 400_000;
 
+  /** A link with this delay carries less than its traffic, so the commits' backlog grows. */
+  private static final int FULL_LINK_DELAY_MICROS = 200_000;
+
+  /**
+   * If all links are saturated, most delays stay within this factor of the median's recent peak.
+   */
+  private static final long PEAK_BASELINE_FACTOR = 4;
+
+  /** The highest limit for a link's delay. Saturated links without a fault have reached 900 ms. */
+  private static final int FAULTY_LINK_DELAY_MICROS = 1_000_000;
+
   /** A node that is starved for this long is slow at any delay, which omits its longest stalls. */
   private static final int STARVED_TICK_COUNT = 25;
 
@@ -125,6 +136,7 @@ public final class SlowNodeDetector {
   private double limitFactor = 1;
 
   private boolean hasInheritedWork;
+  private long linkDelayMicros;
   private int starvedTickCount;
   private boolean isStarved;
   private @Nullable Long lastStarvedNanos;
@@ -196,6 +208,11 @@ public final class SlowNodeDetector {
     this.hasInheritedWork = hasInheritedWork;
   }
 
+  /** Records the result of {@link DelayMonitor#getLinkDelayMicros}. */
+  public void setLinkDelayMicros(long linkDelayMicros) {
+    this.linkDelayMicros = linkDelayMicros;
+  }
+
   /** Returns whether this node is likely to be slow again once it has work. */
   public boolean wasRecentlySlow(long nowNanos) {
     return backoffNanos > 0 && nowNanos - changeNanos < REPEAT_NANOS;
@@ -245,7 +262,10 @@ public final class SlowNodeDetector {
     medianUtilizationPercent =
         computeMedian(listWorkingDelays(clusterDelays), NodeDelay::utilizationPercent);
     medianCpuWaitPercent = computeMedian(clusterDelays, NodeDelay::cpuWaitPercent);
-    int otherAvailableCount = countOtherAvailableNodes();
+    boolean isLinkBottleneck = isLinkBottleneck();
+    // Such a link makes this node's own probes time out.
+    int otherAvailableCount =
+        countOtherAvailableNodes(isLinkBottleneck ? _ -> true : reachabilityTest);
     int reportCount = delaysByNode.size();
     limitFactor =
         1 + (reportCount - 1 - otherAvailableCount) / (LIMIT_DOUBLING_SHARE * reportCount);
@@ -274,7 +294,9 @@ public final class SlowNodeDetector {
     boolean canShed =
         baselineMicros <= MAX_BASELINE_MICROS
             && 100 * otherAvailableCount >= MIN_AVAILABLE_PERCENT * reportCount;
-    updateState(canShed && shouldShed(hasHighDelay, nowNanos), nowNanos);
+    updateState(
+        canShed && ((hasHighDelay && isLinkBottleneck) || shouldShed(hasHighDelay, nowNanos)),
+        nowNanos);
   }
 
   private int getExcessCpuWaitPercent() {
@@ -354,6 +376,17 @@ public final class SlowNodeDetector {
             && medianUtilizationPercent <= MAX_UTILIZATION_PERCENT);
   }
 
+  /**
+   * Returns whether this node's link limits the rate, however busy the other nodes are. If all
+   * links are saturated, the queue moves on from a node that sheds, so only one sheds early.
+   */
+  private boolean isLinkBottleneck() {
+    boolean areOthersAvailable = countOtherAvailableNodes(_ -> true) == delaysByNode.size() - 1;
+    long minDelayMicros = areOthersAvailable ? FULL_LINK_DELAY_MICROS : FAULTY_LINK_DELAY_MICROS;
+    long saturatedMicros = PEAK_BASELINE_FACTOR * congestion.getPeakBaselineMicros();
+    return linkDelayMicros > Math.clamp(saturatedMicros, minDelayMicros, FAULTY_LINK_DELAY_MICROS);
+  }
+
   /** The utilization of a starved node includes its waits, so it is no sign of a higher demand. */
   private boolean wouldOverloadOthers() {
     int demandPercent = getOwnDelay().utilizationPercent() * (isFull() && !isStarved ? 2 : 1);
@@ -361,14 +394,14 @@ public final class SlowNodeDetector {
         > MAX_UTILIZATION_PERCENT;
   }
 
-  private int countOtherAvailableNodes() {
+  private int countOtherAvailableNodes(IntPredicate filter) {
     return (int)
         delaysByNode.entrySet().stream()
             .filter(
                 entry ->
                     entry.getKey() != localNodeId
                         && entry.getValue().isAvailable()
-                        && reachabilityTest.test(entry.getKey()))
+                        && filter.test(entry.getKey()))
             .count();
   }
 

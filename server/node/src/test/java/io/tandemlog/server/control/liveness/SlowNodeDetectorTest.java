@@ -122,4 +122,31 @@ class SlowNodeDetectorTest {
     }
     assertThat(detector.isSlow()).isEqualTo(isSlow);
   }
+
+  /** The other nodes are full, and this node's probes of them have timed out. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 10, 150, false",
+    "0, 10, 250, true",
+    // All links are saturated.
+    "0, 150, 500, false",
+    "0, 150, 700, true",
+    "0, 250, 2000, false",
+    // Another node has shed already.
+    "1, 10, 900, false",
+    "1, 10, 1100, true"
+  })
+  void nodeWithAFullLinkShedsWithoutSpareCapacity(
+      int slowCount, int otherMillis, int linkMillis, boolean isSlow) {
+    SlowNodeDetector detector = new SlowNodeDetector(1, _ -> "a", _ -> false);
+    for (int index = 0; index < 5; index++) {
+      detector.recordDelay(2 + index, new NodeDelay(1000 * otherMillis, 90, 0, index >= slowCount));
+    }
+    detector.setLinkDelayMicros(1000L * linkMillis);
+    for (int tick = 0; tick < 15; tick++) {
+      detector.onTick(
+          new NodeDelay(1000 * linkMillis, 20, 0, true), tick * PeerMonitor.INTERVAL_NANOS);
+    }
+    assertThat(detector.isSlow()).isEqualTo(isSlow);
+  }
 }
