@@ -58,6 +58,27 @@ class LogCleanerTest {
     assertRecordsOnEveryNode();
   }
 
+  /** The list of the records to move has their streams' names, and exceeds the free space. */
+  @Test
+  void tinyRecordsOfLongNamesAreMovedInSmallerSteps() {
+    startCluster(1, 1, 1);
+    for (int round = 0; round < 400; round++) {
+      Transaction.Builder builder = Transaction.builder().append("sender", "");
+      for (int index = 0; index < 20; index++) {
+        builder.append("n".repeat(245) + (20 * round + index), "");
+      }
+      scenario.commit(client, builder);
+    }
+    scenario.runFor(5 * SECOND);
+    SimulatedNode node = cluster.getNode(0);
+    MemoryStorage storage = node.getDisk().getStorage();
+    storage.setCapacityBytes(storage.getDiskUsage().usedBytes() + RESERVE_BYTES * 3 / 4);
+    cluster.waitFor(client.admin("retention", "{\"prefix\":\"\",\"max_age_s\":86400}"));
+    cluster.waitUntil("the full disk", () -> isNearlyFull(node));
+
+    cluster.waitUntil("free space", () -> !isNearlyFull(node));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {12, 48})
   void snapshotsWaitForTheCleanerInsteadOfUsingTheReserve(int partitionCount) {

@@ -58,6 +58,7 @@ public final class Cleaner {
   private long garbageEndPosition;
 
   private long scannedPosition;
+  private long stepBytes;
   private boolean hasNewGarbage;
 
   // The pause between scans of the index: its start, the size of the scanned index, and the end
@@ -133,6 +134,7 @@ public final class Cleaner {
     this.recentTrims = recentTrims;
     this.settings = settings;
     intervalNanos = settings.intervalNanos;
+    stepBytes = settings.stepBytes;
     releaser = new LogReleaser(context, logOwner, intervalNanos);
     forecast =
         new SpaceForecast(
@@ -269,6 +271,7 @@ public final class Cleaner {
     CleanerRun.Options options =
         new CleanerRun.Options(
             scannedPosition,
+            stepBytes,
             settings.stepBytes,
             willBeShortOfSpace(),
             request != null || !isPausing(),
@@ -282,6 +285,7 @@ public final class Cleaner {
 
   private void finishRun(CleanerRun.Result result) {
     damagedRecords = result.damagedRecords();
+    stepBytes = result.nextStepBytes();
     hasNewGarbage |= result.needsRepeat() || result.hasMoreToFree();
     if (result.isExhausted()) {
       logOwner.onGarbageExhausted();

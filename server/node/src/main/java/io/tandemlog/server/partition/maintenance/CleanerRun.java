@@ -47,6 +47,11 @@ final class CleanerRun {
 
   private static final int SEGMENT_BYTES_PER_PAGE_BYTE = 1024;
 
+  /**
+   * A move takes up to about 16 times the size of its record, so two runs find a step that fits.
+   */
+  private static final int STEP_REDUCTION_FACTOR = 4;
+
   private final LoopContext context;
   private final SharedLog log;
   private final Cleaner.LogOwner logOwner;
@@ -73,6 +78,7 @@ final class CleanerRun {
    */
   private long denseEndPosition;
 
+  private long nextStepBytes;
   private double startPressure;
   private boolean needsRepeat;
   private boolean hasMoreToFree;
@@ -90,6 +96,7 @@ final class CleanerRun {
    * @param hasMoreToFree whether the run has freed segments, and its copy limit has left others
    * @param isExhausted whether the run has freed all that it can at the highest pressure
    * @param segmentsToErase what {@link Options#census} has selected, whether or not it was freed
+   * @param nextStepBytes the {@link Options#stepBytes} for which the next run's moves should fit
    */
   record Result(
       long scannedChunkCount,
@@ -97,12 +104,14 @@ final class CleanerRun {
       boolean hasMoreToFree,
       boolean isExhausted,
       List<RecordMove> damagedRecords,
-      List<Long> segmentsToErase) {}
+      List<Long> segmentsToErase,
+      long nextStepBytes) {}
 
   /**
    * The start of a run.
    *
    * @param endPosition the position from which the log stays
+   * @param stepBytes about what each step copies, which is at most {@code maxStepBytes}
    * @param allowsScan whether the run may read the whole index
    * @param damagedRecords the {@link Result#damagedRecords} of the preceding run
    * @param keepsTrimsForReads whether running reads keep recently trimmed records in the index
@@ -111,6 +120,7 @@ final class CleanerRun {
   record Options(
       long endPosition,
       long stepBytes,
+      long maxStepBytes,
       boolean isShortOfSpace,
       boolean allowsScan,
       List<RecordMove> damagedRecords,
@@ -133,7 +143,8 @@ final class CleanerRun {
     this.options = options;
     tableCopyCount = logOwner.getTableCopyCount();
     this.listener = listener;
-    maxBatchBytes = Math.min(4 * options.stepBytes, context.largeReads().getMaxSmallBytes());
+    maxBatchBytes = Math.min(4 * options.maxStepBytes, context.largeReads().getMaxSmallBytes());
+    nextStepBytes = options.stepBytes;
     pageBytes = Math.ceilDiv(log.getSegmentBytes(), SEGMENT_BYTES_PER_PAGE_BYTE);
     reader = new CleanerReader(log);
     mover = new RecordMover(context);
@@ -257,9 +268,23 @@ final class CleanerRun {
             chunkCount -> {
               scannedChunkCount = chunkCount;
               denseEndPosition = log.getEndPosition() + Cleaner.getPauseBytes(log);
+              adjustStepBytes(steps, plan);
               runStep(steps, plan, 0);
             })
         .scanRemainingPages();
+  }
+
+  /** Otherwise every run would select and give up the same first step. */
+  private void adjustStepBytes(List<CleaningStep> steps, MovePlan plan) {
+    if (plan.getCompleteStepCount() == 0) {
+      context.counters().increment("cleaner.step_abandoned");
+      nextStepBytes =
+          Math.ceilDiv(
+              Math.min(options.stepBytes, steps.getFirst().liveBytes()), STEP_REDUCTION_FACTOR);
+    } else if (plan.getCompleteStepCount() == steps.size()) {
+      nextStepBytes =
+          Math.clamp(STEP_REDUCTION_FACTOR * options.stepBytes, 1, options.maxStepBytes);
+    }
   }
 
   private void runStep(List<CleaningStep> steps, MovePlan plan, int stepIndex) {
@@ -362,7 +387,8 @@ final class CleanerRun {
             hasMoreToFree && hasCompactedRange,
             options.allowsScan && startPressure == 1 && !(hasMoreToFree && hasCompactedRange),
             damagedRecords,
-            segmentsToErase));
+            segmentsToErase,
+            nextStepBytes));
   }
 
   private void runJob(Runnable work, Runnable completion) {
