@@ -38,7 +38,21 @@ A cluster that had a recovery under release 0.3.0 gets a needless lock once, and
 
 In 200 seeds without damaged bytes, no lock was written where the previous owner was an ancestor by reboots alone.
 
+## The owner's progress
+
+We first held that a copy from volume snapshots cannot be told from a reboot, because it has the same disks, settings and archive. A second look showed that this holds only if the original has left no trace in the archive since the snapshots. A snapshot from Monday, of an original that ran until Friday, deleted four days of objects although the archive could have shown the difference.
+
+| Option | Verdict |
+|---|---|
+| Lock if an unreferenced object is younger than the previous timeline's last entry | An upload that a power loss has interrupted looks the same, so ordinary reboots would need an operator. |
+| Put the leader's entry into each object's footer | A sweep would read every footer before its first deletion. It misses an original that has only committed. |
+| Compare the machine's identity | A volume that moves to another machine is an ordinary reboot, as in Kubernetes. |
+| Each sweep stores the last applied entry in the object `progress`, and a claim that lacks that entry writes the lock (chosen) | A reboot loses no applied entry, so it never gets the lock. |
+
+It costs one upload of 34 bytes for each sweep of a partition that has archived records and a new entry, and one read for each claim. A return to older volume snapshots now gets the lock, like any other restore.
+`ArchiveHistoryTest.copyFromVolumeSnapshotsDeletesNothingOfAnOriginalThatHasContinued` and `copy_deletes_originals_objects.py --snapshot --continued` show it.
+
 ## Limits
 
-- A copy from volume snapshots, at the same addresses and without `disk set-cluster`, has the disks, the settings and the archive of its original after a power loss. Only a lock after every reboot would cover it, and erasure would then depend on an operator in ordinary operation. `copy_deletes_originals_objects.py --snapshot` is expected to fail.
+- No fix is possible if the original stops at the snapshots. Consider two runs. In one, a cluster loses power, starts again, and deletes a stream. In the other, a copy of those disks starts at the same addresses, and deletes it. The nodes have the same inputs in both. `erase-deadline` requires the object's deletion in the first, and the original needs it in the second. Only a lock after every reboot would cover it, and erasure would then depend on an operator in ordinary operation. `copy_deletes_originals_objects.py --snapshot` is expected to fail. An original of release 0.3.0 stores no progress, so its copy cannot tell either.
 - A cluster that starts a timeline more often than twice per `erase-deadline` deletes nothing.

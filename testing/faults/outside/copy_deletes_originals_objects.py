@@ -6,12 +6,14 @@ starts again, and must have every record. It takes 7 minutes. `erase-deadline` i
 24 h.
 
 --snapshot makes the copy as a snapshot of the volume on another machine with the same address, and
-runs no command on it. That is expected to fail, because it has the inputs of a reboot.
+runs no command on it. That is expected to fail, because it has the inputs of a reboot. With
+--continued, the original runs on for a sweep after the snapshot, and the copy must notice that.
 """
 
 import os
 import shutil
 import sys
+import time
 
 from outside_rig import (
     ROOT,
@@ -24,9 +26,25 @@ from outside_rig import (
     wait_until,
     wait_until_indexed,
 )
+from rigs.common import restore_directory
 
 STREAMS = [f"agent-{index}" for index in range(20)]
 ARCHIVE = ROOT / "archive"
+SWEEP_SECONDS = 60
+
+
+def continue_original(cluster):
+    """Leaves the later state in ROOT/original, and the snapshot in the data directory."""
+    directory = cluster.get_data_directory(0)
+    cluster.start_nodes(0)
+    assert cluster.wait_healthy()
+    cluster.commit_transactions(create_appends(["later"]))
+    time.sleep(SWEEP_SECONDS + 15)
+    cluster.stop_nodes(0)
+    shutil.copytree(directory, ROOT / "continued")
+    restore_directory(ROOT / "original", directory, is_snapshot=True)
+    shutil.rmtree(ROOT / "original")
+    shutil.move(ROOT / "continued", ROOT / "original")
 
 
 def check_records_survive():
@@ -40,6 +58,8 @@ def check_records_survive():
     confirmation = ["disk", "set-cluster", "--data-dir", directory, "--cluster-id"]
     shutil.copytree(directory, ROOT / "original")
 
+    if "--continued" in sys.argv:
+        continue_original(cluster)
     if "--snapshot" in sys.argv:
         shutil.rmtree(cluster.continuity_directory)
         os.mkdir(cluster.continuity_directory)

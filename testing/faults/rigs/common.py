@@ -13,7 +13,7 @@ START_TIME = time.monotonic()
 
 def has_records(name) -> bool:
     """Returns False for the objects that name an archive, or the owner of a directory in it."""
-    return "/identity/" not in str(name) and not str(name).endswith("/owner")
+    return "/identity/" not in str(name) and not str(name).endswith(("/owner", "/progress"))
 
 
 def log_step(*parts):

@@ -8,6 +8,8 @@ import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +170,49 @@ class ArchiveHistoryTest extends ArchiveFixture {
     scenario.runFor(2 * SWEEPS_NANOS);
 
     assertTexts(scenario, STREAMS);
+  }
+
+  @Test
+  void copyFromVolumeSnapshotsDeletesNothingOfAnOriginalThatHasContinued() {
+    archiveRounds(3);
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(10 * SECOND);
+    List<SimulatedNode.Snapshot> snapshots =
+        cluster.getNodes().stream().map(SimulatedNode::takeSnapshot).toList();
+    archiveRounds(3);
+    scenario.runFor(10 * SECOND);
+    SortedSet<String> originalNames = listRecordObjects();
+    stopCluster();
+
+    for (int index = 0; index < snapshots.size(); index++) {
+      cluster
+          .getNode(index)
+          .revertToSnapshot(new SimulatedNode.Snapshot(snapshots.get(index).storage(), Map.of()));
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    scenario.runFor(SWEEPS_NANOS);
+
+    assertThat(listRecordObjects()).containsAll(originalNames);
+    assertThat(readStatus(scenario)).contains("identity/deletion-lock");
+    ArchiveContents.unlockDeletions(store);
+    rebootCluster();
+    assertExactObjectsAfterSweeps();
+  }
+
+  @Test
+  void statusAdvisesOnlyTheTrimOfRecordsThatNoObjectHas() {
+    archiveRounds(3);
+    Scenario restored = copyWithSameId();
+    String deletedStream = "s-9";
+    cluster.waitFor(client.delete(deletedStream));
+    scenario.runFor(SWEEPS_NANOS);
+    stopCluster();
+    restored.cluster.getNodes().forEach(SimulatedNode::start);
+
+    restored.cluster.waitUntil("the advice", () -> readStatus(restored).contains("trim"));
+
+    assertThat(readStatus(restored)).contains(deletedStream);
   }
 
   @Test

@@ -141,6 +141,7 @@ final class ArchiveSweeper {
       scheduleSweep(0);
       return;
     }
+    storeProgress();
     long hashEnd =
         listing.names.values().stream()
             .mapToLong(ArchiveNames.ParsedName::hashEnd)
@@ -154,6 +155,17 @@ final class ArchiveSweeper {
       }
     }
     unansweredQueries.forEach(service.upstream::submit);
+  }
+
+  /** A {@link DirectoryClaim} reads it. After a failure the next sweep stores it. */
+  private void storeProgress() {
+    TimelineMark progress = new TimelineMark(history.timelineId, replica.state.getLastEntryIndex());
+    if (progress.value() != history.storedEntryIndex) {
+      service.callArchive(
+          store -> progress.writeTo(store, DirectoryOwner.getProgressName(directory)),
+          _ -> history.storedEntryIndex = progress.value(),
+          _ -> {});
+    }
   }
 
   private void finishSweep(Sweep sweep) {

@@ -1,5 +1,7 @@
 package io.tandemlog.server.partition.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.protocol.ClusterIdentity;
 import io.tandemlog.server.partition.index.ArchiveNames;
@@ -8,8 +10,8 @@ import java.util.Map;
 
 /**
  * Makes a leader's timeline the {@link DirectoryOwner}. Unless only reboots have led from the
- * previous owner to that timeline, another cluster may have the previous owner's state, and the
- * claim first writes the {@link DeletionLock}.
+ * previous owner's last known entry to that timeline, another cluster may have the previous owner's
+ * state, and the claim first writes the {@link DeletionLock}.
  */
 record DirectoryClaim(
     ClusterIdentity cluster, String directory, Timelines timelines, long clusterMicros) {
@@ -20,11 +22,25 @@ record DirectoryClaim(
     DirectoryOwner previous = DirectoryOwner.readFrom(store, directory, sizes);
     if (previous.timelineId() == timelines.id()) {
       return previous;
-    } else if (!timelines.continuesTimeline(previous.timelineId())
-        && (!sizes.isEmpty() || mayHaveUserWithoutOwner(store))) {
+    } else if (timelines.continuesTimeline(previous.timelineId())
+        ? lacksEntryOf(previous, store, sizes)
+        : !sizes.isEmpty() || mayHaveUserWithoutOwner(store)) {
       new DeletionLock(cluster).writeTo(store);
     }
     return new DirectoryOwner(timelines.id(), clusterMicros).writeTo(store, directory);
+  }
+
+  /** A reboot loses no applied entry, but a copy from volume snapshots lacks the later ones. */
+  private boolean lacksEntryOf(DirectoryOwner owner, ObjectStore store, Map<String, Long> sizes) {
+    long lastEntryIndex =
+        requireNonNull(timelines.findAncestor(owner.timelineId())).lastEntryIndex();
+    return TimelineMark.readFrom(store, DirectoryOwner.getProgressName(directory), sizes)
+        .filter(
+            progress ->
+                progress.equals(TimelineMark.MALFORMED)
+                    || (progress.timelineId() == owner.timelineId()
+                        && progress.value() > lastEntryIndex))
+        .isPresent();
   }
 
   /**

@@ -130,20 +130,26 @@ final class ObjectInventory {
     return unreferencedSizes;
   }
 
-  /** Returns a predicate about the partition. */
-  Optional<String> findProblem() {
+  /**
+   * Returns a predicate about the partition. It names a record only if {@code isSearchComplete},
+   * because another object may have it.
+   */
+  Optional<String> findProblem(boolean isSearchComplete) {
     Optional<String> missingProblem =
         missingObjects.entrySet().stream()
             .findFirst()
             .map(
                 first ->
-                    ("needs %d objects that the archive lacks, such as %s with offset %d of stream \"%s\";"
-                            + " put them back, or trim past their records")
-                        .formatted(
-                            missingObjects.size(),
-                            ArchiveNames.getName(cluster, first.getKey()),
-                            first.getValue().offset,
-                            first.getValue().stream));
+                    !isSearchComplete
+                        ? "searches other objects of the archive for the records of %d missing ones"
+                            .formatted(missingObjects.size())
+                        : ("needs %d objects that the archive lacks, such as %s with offset %d of stream \"%s\";"
+                                + " put them back, or trim past their records")
+                            .formatted(
+                                missingObjects.size(),
+                                ArchiveNames.getName(cluster, first.getKey()),
+                                first.getValue().offset,
+                                first.getValue().stream));
     return foreignCount == 0
         ? missingProblem.or(this::describeSubstitutedObjects)
         : Optional.of(

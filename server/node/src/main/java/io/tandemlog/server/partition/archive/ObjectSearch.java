@@ -30,6 +30,7 @@ final class ObjectSearch {
   private final ArchiveService service;
   private final LoopContext context;
   private final ObjectUploader uploader;
+  private final UploadIndexer indexer;
   private final int partitionId;
   private final Runnable onForeignObjectsFound;
   private final ArrayDeque<Map.Entry<String, Long>> candidates = new ArrayDeque<>();
@@ -38,7 +39,10 @@ final class ObjectSearch {
   private final Set<String> examinedNames = new HashSet<>();
 
   /** The examined candidates that seemed missing or damaged, which one response does not prove. */
-  private final Set<String> unreadableNames = new HashSet<>();
+  private Set<String> unreadableNames = new HashSet<>();
+
+  /** The {@link #unreadableNames} of the previous inventory. */
+  private Set<String> earlierUnreadableNames = Set.of();
 
   /** The substitutes that sweeps have listed since the last inventory began. */
   private Set<Long> newSubstituteIds = new HashSet<>();
@@ -51,6 +55,15 @@ final class ObjectSearch {
 
   private Set<ArchivedObject> missingObjects = Set.of();
   private @Nullable String problem;
+
+  /**
+   * The {@link #problem} once all candidates are examined, if {@link #isConclusive} still holds.
+   */
+  private @Nullable String finalProblem;
+
+  /** Whether nothing suggests that a record that the last inventory misses is in another object. */
+  private boolean isConclusive;
+
   private boolean isRequested;
   private long nextInventoryNanos;
 
@@ -62,6 +75,7 @@ final class ObjectSearch {
     this.onForeignObjectsFound = onForeignObjectsFound;
     this.service = service;
     this.uploader = uploader;
+    indexer = owner.indexer;
     partitionId = owner.partitionId;
     context = service.context;
     nextInventoryNanos = context.loop().getNanos();
@@ -105,6 +119,8 @@ final class ObjectSearch {
   /** Runs {@code onFinished} after the step, unless the term ends first. */
   void runStep(Runnable onFinished) {
     if (candidates.isEmpty()) {
+      // The index may still lack the copies of an earlier step.
+      isConclusive = !indexer.isRunning();
       examinedSubstituteIds = newSubstituteIds;
       newSubstituteIds = new HashSet<>();
       scanIndex(
@@ -148,7 +164,8 @@ final class ObjectSearch {
 
   private void acceptInventory(ObjectInventory inventory, Runnable onFinished) {
     isRequested = false;
-    problem = inventory.findProblem().orElse(null);
+    problem = inventory.findProblem(/* isSearchComplete= */ false).orElse(null);
+    finalProblem = inventory.findProblem(/* isSearchComplete= */ true).orElse(null);
     postponeInventory(inventory, service.getRetryDelayNanos(ArchiveService.MAX_BACKOFF_LEVEL));
     if (inventory.hasForeignObjects()) {
       onForeignObjectsFound.run();
@@ -159,7 +176,8 @@ final class ObjectSearch {
     missingObjects = Set.copyOf(inventory.getMissingObjects());
     findObsoleteSubstitutes();
     examinedNames.removeAll(unreadableNames);
-    unreadableNames.clear();
+    earlierUnreadableNames = unreadableNames;
+    unreadableNames = new HashSet<>();
     examinedNames.retainAll(inventory.getCandidateSizes().keySet());
     inventory.getCandidateSizes().entrySet().stream()
         .filter(candidate -> !examinedNames.contains(candidate.getKey()))
@@ -179,6 +197,9 @@ final class ObjectSearch {
   }
 
   private void examineCandidates(int maxCount, Runnable onFinished) {
+    if (candidates.isEmpty() && isConclusive) {
+      problem = finalProblem;
+    }
     if (maxCount == 0 || candidates.isEmpty() || uploader.isClosed()) {
       onFinished.run();
       return;
@@ -188,6 +209,7 @@ final class ObjectSearch {
         candidate.getKey(),
         candidate.getValue(),
         isExamined -> {
+          isConclusive &= isExamined;
           if (isExamined) {
             examinedNames.add(candidate.getKey());
           }
@@ -215,6 +237,7 @@ final class ObjectSearch {
   }
 
   private void skipCandidate(String name, RuntimeException failure, Consumer<Boolean> onExamined) {
+    isConclusive &= earlierUnreadableNames.contains(name);
     unreadableNames.add(name);
     onExamined.accept(ArchiveService.concernsObject(failure));
   }
@@ -233,7 +256,10 @@ final class ObjectSearch {
                 .runBlocking(
                     Priority.MAINTENANCE,
                     () -> matcher.selectRuns(blocks),
-                    runs -> uploader.uploadRuns(runs, releaseMemory, onExamined)),
+                    runs -> {
+                      isConclusive &= runs.isEmpty();
+                      uploader.uploadRuns(runs, releaseMemory, onExamined);
+                    }),
         failure -> {
           releaseMemory.run();
           skipCandidate(name, failure, onExamined);

@@ -19,6 +19,9 @@ final class SweepHistory {
   final long timelineId;
   long nextSweepNanos;
 
+  /** The entry that this replica has last stored as the progress of the directory's owner. */
+  long storedEntryIndex;
+
   /** The message of the last deletion, if that has failed. */
   @Nullable String deletionFailure;
 
