@@ -16,6 +16,7 @@ import io.tandemlog.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -274,6 +275,21 @@ class LogForkTest {
     assertThat(intact.getDisk().getStorage().getForkFiles()).isEmpty();
   }
 
+  /** The streams end up with the cursors that they have after that fork. */
+  @Test
+  void removalOfACursorDuringAnOutageIsNoFork() {
+    fixture.commitRecords();
+    setCursors("stream-", "lost");
+    fixture.runFor(3 * SECOND);
+    intact.kill();
+    changeStreams((transaction, index) -> transaction.removeCursor("stream-" + index, "lost"));
+    setCursors("stream-", "other");
+    returnIntactNodeAfterSplits();
+
+    assertThat(intact.getReplicaStatuses()).noneMatch(status -> status.groupId() < 4);
+    assertThat(intact.getDisk().getStorage().getForkFiles()).isEmpty();
+  }
+
   @Test
   void forkOfCursorsIsSavedBeforeASnapshotReplacesIt() {
     commitAndRevert(() -> setCursors("stream-", "lost"));
@@ -329,9 +345,13 @@ class LogForkTest {
   }
 
   private void setCursors(String prefix, String cursorName) {
+    changeStreams((transaction, index) -> transaction.setCursor(prefix + index, cursorName, 1));
+  }
+
+  private void changeStreams(ObjIntConsumer<Transaction.Builder> change) {
     Transaction.Builder transaction = Transaction.builder();
     IntStream.range(0, ControlFixture.STREAM_COUNT)
-        .forEach(index -> transaction.setCursor(prefix + index, cursorName, 1));
+        .forEach(index -> change.accept(transaction, index));
     TandemClient client = cluster.addClient().client();
     cluster.waitFor(client.commit(transaction.build()));
     client.close();

@@ -416,6 +416,31 @@ class ReplayDamageTest {
     assertRepairedAfterStart();
   }
 
+  /** No disk is faulty: a power loss can store a write's last block without an earlier one. */
+  @Test
+  void tornWritesWithIntactSealsOnAMajorityNeedNoOperator() {
+    appendRecords(2);
+    scenario.runFor(3 * SECOND);
+    third.kill();
+    List<SimulatedNode> holders = List.of(leader, second);
+    holders.forEach(node -> node.getDisk().setHung(true));
+    try (TandemClient writer = scenario.connectClient(leader)) {
+      var _ = writer.commit(appendToAll("uncommitted" + ".".repeat(10_000), "other").build());
+      scenario.runFor(100 * MILLISECOND);
+    }
+    for (SimulatedNode node : holders) {
+      MemoryStorage storage = node.getDisk().getStorage();
+      var _ = storage.writeBatch();
+      storage.syncBatches();
+      node.powerOff();
+      node.getDisk().setHung(false);
+      storage.revertLogBlock(
+          listRecords(node, record -> record.containsText("uncommitted")).getFirst().start());
+    }
+
+    assertRepairedAfterStart();
+  }
+
   /**
    * Both holders of the last entry lose power before a mark covers it. Returns a copy of the second
    * one's disk without that entry.
