@@ -19,7 +19,7 @@ record LossRule(boolean isDamageReported, boolean isGroupRestored, boolean isOld
           case NONE -> false;
           case EMPTY_LOG -> isVoter;
           case OLD_DISK, LOST_WRITES -> !isGroupRestored;
-          case SKIPPED_DAMAGE -> !isGroupRestored;
+          case SKIPPED_DAMAGE -> isOldDiskReported && !isGroupRestored;
           case OLD_CONFIGURATION, DAMAGE -> true;
         };
     return isLossCounted || (isDamageReported && !hasProof);
