@@ -53,7 +53,6 @@ public final class LastRecords {
                   .setIsDeleted(stream.getIsDeleted())
                   .setActivityTimestamp(stream.getLastActivityTimestamp())
                   .setCursorDigest(computeCursorDigest(stream))
-                  .putAllCursors(StreamValueCodec.decodeCursors(stream))
                   .build());
           keys.add(key);
           return keys.size() < PAGE_STREAM_COUNT;
@@ -79,7 +78,7 @@ public final class LastRecords {
             || (expected.getIsDeleted() && !stream.getIsDeleted());
     return (lacksRecord
             || lacksRemoval
-            || ((lacksActivity(stream, expected) || lacksCursor(stream, expected))
+            || (lacksActivity(stream, expected)
                 && (value == null || !mayHaveExpired(stream, expected))))
         && !isUnpublished(store, groupId, expected);
   }
@@ -92,14 +91,6 @@ public final class LastRecords {
             && timestamp > 0
             && expected.hasCursorDigest()
             && expected.getCursorDigest() != computeCursorDigest(stream));
-  }
-
-  /** Returns whether a cursor of {@code expected} is absent or lower in {@code stream}. */
-  private static boolean lacksCursor(StreamValue stream, LastRecord expected) {
-    var cursors = StreamValueCodec.decodeCursors(stream);
-    return !stream.getIsDeleted()
-        && expected.getCursorsMap().entrySet().stream()
-            .anyMatch(cursor -> cursors.getOrDefault(cursor.getKey(), 0L) < cursor.getValue());
   }
 
   /** An expiry keeps the stream's row, but leaves no other trace if it has never had a record. */
