@@ -37,6 +37,10 @@ The review had blamed the first cause for the failure of `forkWithinOneTerm…`,
 | A timestamp for each cursor | It doubles each stored cursor, and a later change or removal of the same cursor still hides the lost one. |
 | The group keeps the hashes that follow an absent member's last acknowledgement, and sparser ones after those | It is exact, but needs new replicated state in entries, checkpoints, snapshots and children. It would only add a report to [a loss that stays](../../decisions/majority-without-evidence.md). |
 
+**An attempt** (81f00252, reverted) sent each cursor's name and value, and took one that was absent or lower on the other side for a fork. The holder then saved its replicas in that test. But it also did in `removalOfACursorDuringAnOutageIsNoFork`, where a client removes the cursor while the node is merely down. The two runs leave the same cursors on both sides, and a later timestamp on the current one, so no comparison of those can separate them. Ordinary outages would have warned of lost records, and kept copies of trimmed ones. Metadata has no order at all, so the attempt did not cover it.
+
+A stream could also store when one of its cursors was last removed or lowered. That would excuse the second run, and hide the fork again after any such change. Release 0.3.0 does not maintain that time, so it needs a start per stream too. It was not built. An exact fix needs the hashes in the table's second row.
+
 A holder that crashed before it logged a publication shows nothing either. A forked replica that its own group rebuilds still saves only the entries after the last shared term, because saving all would copy the whole log after every `trust-disk`. At format level 1 only local descendants can be asked.
 
 **Tests.** The tests of forks in `LogForkTest`, and `recovery/split_hides_fork.py`. In 200 seeds without recoveries, restores and inconsistent leaders, no replica reported a fork.

@@ -54,3 +54,14 @@ We had marked `--reboot --strict` as fixed too early. It lost the record in 5 of
 **Cost.** A commit pays nothing. A start that discards such a tail flushes the store once more. If a power loss tears a write in that way while a second disk of the partition is known to be old, and the third replica has proof, the partition waits for `trust-disk` although it has lost nothing. [An earlier entry](restart-forgets-skipped-damage.md) had rejected that cost. The simulator's operator now runs the command in that state, and its checker still requires every acknowledged record.
 
 **What remains.** The record is still lost without a report if the damage includes the end of the seal, if no node knows that B's disk is old, or if C has rebooted too.
+
+## The same last entry damaged on both holders
+
+That fix does not cover `two-flips --reboot`, which has no old disk. An attempt (6309de3d, reverted) counted skipped damage and sealed tails without one. The script's partition then waited, in its one run, with a discarded tail on both nodes.
+
+But so did the partition of `ReplayDamageTest.tornWritesWithIntactSealsOnAMajorityNeedNoOperator`, in which no disk is faulty. Two machines lose power during a write of several blocks, and each has stored the last block without the first. A power loss of one rack would thus need an operator, to prevent a loss that takes two faulty disks within the same 20 ms. The case stays open.
+
+| Narrower rule, not built | Why not |
+|---|---|
+| Count a tail only if its damage lies in sectors that also have intact frames | It would pass the script, whose record is small. A record of a few sectors would still be lost. |
+| Count only damage that a mark covers | It misses the run above, and unrelated damage on two disks would stop every idle partition. |
