@@ -232,6 +232,25 @@ async def test_isolated_attempt_sends_heartbeats_while_it_blocks_the_loop(group)
         assert await group.take_replies(1) == ["suspect"]
 
 
+async def test_isolated_attempt_waits_for_its_first_background_heartbeat(group, monkeypatch):
+    cursors_at_failures = []
+    start_heartbeat = _attempt.BackgroundHeartbeat.start
+
+    async def fail_twice(heartbeat):
+        if len(cursors_at_failures) == 2:
+            return await start_heartbeat(heartbeat)
+        cursors_at_failures.append(await group.read_cursors("a"))
+        return False
+
+    monkeypatch.setattr(_attempt.BackgroundHeartbeat, "start", fail_twice)
+    await group.send_input("suspect", "a")
+    await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 2})
+    initial_cursors = await group.read_cursors("a")
+    async with group.join():
+        assert await group.take_replies(1) == ["suspect"]
+    assert cursors_at_failures == [initial_cursors] * 2
+
+
 async def test_suspect_waits_for_an_owner_with_background_heartbeats(group):
     stream = f"consumer-groups/hosts/members/{group.prefix}"
     await group.client.commit(Transaction().set_cursor(stream, "6", -1))

@@ -56,7 +56,9 @@ function startHeartbeatWorker(
   });
   worker.on("error", () => {});
   return {
-    started: once(worker, "message").finally(() => worker.unref()),
+    started: once(worker, "message")
+      .then(([hasCommitted]) => hasCommitted === true)
+      .finally(() => worker.unref()),
     stop: () => worker.postMessage("stop"),
   };
 }

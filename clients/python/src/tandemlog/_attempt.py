@@ -171,9 +171,13 @@ class Attempt:
             await inbox.sleep(None)
         if slot.is_granted and slot.is_isolated:
             logger.warning("%s was in progress when several hosts died, and runs alone", self)
-            self._isolation_timer = asyncio.create_task(self._end_isolation_later(slot))
             self._background_heartbeat = BackgroundHeartbeat(self._context)
-            await self._background_heartbeat.start()
+            if not await self._background_heartbeat.start():
+                # Without those heartbeats, a handler that blocks would count as this host's death.
+                raise TandemError(
+                    ErrorCode.UNAVAILABLE, f"{self} waits for a second connection for heartbeats"
+                )
+            self._isolation_timer = asyncio.create_task(self._end_isolation_later(slot))
         return slot
 
     async def _end_isolation_later(self, slot: AttemptSlot) -> None:

@@ -27,15 +27,15 @@ class BackgroundHeartbeat:
         self._settings = context.core.settings
         self._stream = context.settings.get_members_stream()
         self._cursor_name = str(get_background_id(context.host_id))
-        self._first_result: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self._first_result: concurrent.futures.Future[bool] = concurrent.futures.Future()
         self._is_stopped = False
 
-    async def start(self) -> None:
-        """Returns once the first heartbeat has committed or failed."""
+    async def start(self) -> bool:
+        """Returns whether the first heartbeat has committed."""
         # A running future cannot be cancelled, so the thread can always complete it.
         self._first_result.set_running_or_notify_cancel()
         threading.Thread(target=self._run_thread, name="tandemlog-heartbeat", daemon=True).start()
-        await asyncio.wrap_future(self._first_result)
+        return await asyncio.wrap_future(self._first_result)
 
     def stop(self) -> None:
         self._is_stopped = True
@@ -44,7 +44,7 @@ class BackgroundHeartbeat:
         try:
             asyncio.run(self._send_heartbeats())
         finally:
-            self._report_result()
+            self._report_result(False)
 
     async def _send_heartbeats(self) -> None:
         core = ClientCore(self._addresses, self._settings)
@@ -54,9 +54,10 @@ class BackgroundHeartbeat:
             )
             try:
                 await core.commits.submit_for_host(heartbeat, _TIMEOUT_SECONDS, None)
+                self._report_result(True)
             except TandemError as error:
                 logger.warning("a background heartbeat to %s has failed: %s", self._stream, error)
-            self._report_result()
+                self._report_result(False)
             await asyncio.sleep(_INTERVAL_SECONDS)
             if self._is_stopped:
                 break
@@ -70,6 +71,6 @@ class BackgroundHeartbeat:
     def _create_transaction(self) -> Transaction:
         return Transaction(sender=self._stream, ordered=False)
 
-    def _report_result(self) -> None:
+    def _report_result(self, has_committed: bool) -> None:
         if not self._first_result.done():
-            self._first_result.set_result(None)
+            self._first_result.set_result(has_committed)

@@ -169,10 +169,10 @@ export class Attempt {
       options.logger.warn(
         `${this.#describeInput()} was in progress when several hosts died, and runs alone`,
       );
+      await this.#startBackgroundHeartbeat();
       // The higher level lets the other suspects run first, even if this handler hangs.
       this.#isolationTimer = setTimeout(() => this.#endIsolation(level + 1), slot.getPeriodMs());
       this.#context.onRemoved = () => this.#endIsolationUnlessOwner();
-      await this.#startBackgroundHeartbeat();
     }
     return slot;
   }
@@ -182,10 +182,16 @@ export class Attempt {
     try {
       const cursorName = `${getBackgroundId(hostId)}`;
       this.#backgroundHeartbeat = startBackgroundHeartbeat(membersStream, cursorName);
-      await this.#backgroundHeartbeat?.started;
+      if ((await this.#backgroundHeartbeat?.started) !== false) return;
     } catch (error) {
       options.logger.warn(`${this.#describeInput()} runs without background heartbeats`, error);
+      return;
     }
+    // Without those heartbeats, a handler that blocks would count as this host's death.
+    throw new TandemError(
+      "UNAVAILABLE",
+      `${this.#describeInput()} waits for a second connection for heartbeats`,
+    );
   }
 
   async #releaseSlot(): Promise<void> {

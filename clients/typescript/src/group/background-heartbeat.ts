@@ -6,8 +6,8 @@ export interface HeartbeatTarget {
 }
 
 export interface BackgroundHeartbeat {
-  /** Resolves once the first heartbeat has committed or failed, and rejects if the thread ends. */
-  started: Promise<unknown>;
+  /** Whether the first heartbeat has committed. It rejects if the thread cannot run. */
+  started: Promise<boolean>;
   stop(): void;
 }
 

@@ -16,12 +16,19 @@ parentPort?.once("message", () => {
   isStopped = true;
 });
 
-const client = await connect(addresses, settings);
+const client = await connect(addresses, { ...settings, timeoutMs: TIMEOUT_MS }).catch(() => {
+  parentPort?.postMessage(false);
+  // This ends only the worker.
+  process.exit();
+});
 const tryCommit = (transaction: Transaction) =>
-  client.commit(transaction, { timeoutMs: TIMEOUT_MS }).catch(() => {});
+  client.commit(transaction, { timeoutMs: TIMEOUT_MS }).then(
+    () => true,
+    () => false,
+  );
 for (let count = 1; !isStopped; count++) {
-  await tryCommit(createTransaction().setCursor(stream, cursorName, -count));
-  if (count === 1) parentPort?.postMessage("started");
+  const hasCommitted = await tryCommit(createTransaction().setCursor(stream, cursorName, -count));
+  if (count === 1) parentPort?.postMessage(hasCommitted);
   await sleep(INTERVAL_MS);
 }
 // If this fails, the hosts remove the cursor after their timeout.
