@@ -1,6 +1,7 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,6 +21,11 @@ final class ReadCall {
 
   /** Whether it has delivered a record, or has a start that the snapshot itself has trimmed. */
   private volatile boolean isFinal;
+
+  /** The snapshot of named streams, or one for each page of a prefix, if the read repeats. */
+  private final List<RequestSubmitter.SnapshotResult> snapshots = new ArrayList<>();
+
+  private boolean keepsSnapshots;
 
   record Query(Position start, Position end, long limitPerStream) {
     Query {
@@ -60,6 +66,25 @@ final class ReadCall {
                 page -> readSnapshot(CompletableFuture.completedFuture(page))));
   }
 
+  /** Runs {@code firstPass}, and then passes the records of the same snapshots to a second consumer. */
+  CompletableFuture<?> readTwice(
+      Supplier<CompletableFuture<?>> firstPass, Supplier<Consumer<StreamRecord>> secondConsumer) {
+    keepsSnapshots = true;
+    return firstPass
+        .get()
+        .thenCompose(
+            unused -> {
+              var second = new ReadCall(requests, table, timeoutNanos, query, secondConsumer.get());
+              CompletableFuture<Snapshot> last = CompletableFuture.completedFuture(null);
+              for (RequestSubmitter.SnapshotResult snapshot : snapshots) {
+                last =
+                    last.thenCompose(
+                        previous -> second.readSnapshot(CompletableFuture.completedFuture(snapshot)));
+              }
+              return last;
+            });
+  }
+
   private <T> CompletableFuture<T> runAttempts(Supplier<CompletableFuture<T>> starter) {
     Position checked = query.start.history != null ? query.start : query.end;
     if (checked.history != null) {
@@ -68,7 +93,10 @@ final class ReadCall {
           TandemException.ofFailure(ErrorCode.INVALID_REQUEST, message));
     }
     return SnapshotAttempts.runAttempts(
-        starter,
+        () -> {
+          snapshots.clear();
+          return starter.get();
+        },
         code ->
             !isFinal && (code == ErrorCode.OFFSET_TRIMMED || code == ErrorCode.SNAPSHOT_EXPIRED));
   }
@@ -90,6 +118,9 @@ final class ReadCall {
 
   private void readRecords(
       RequestSubmitter.SnapshotResult snapshot, CompletableFuture<Snapshot> future) {
+    if (keepsSnapshots) {
+      snapshots.add(snapshot);
+    }
     try {
       new SnapshotReader(table, snapshot, query, this::deliverRecord, future).start(timeoutNanos);
     } catch (Throwable e) {
