@@ -225,24 +225,6 @@ final class DefaultClient implements TandemClient {
     return PrefixScan.listLags(requests, prefix, Position.cursor(cursorName), limit);
   }
 
-  @Override
-  public CompletableFuture<?> readTwice(
-      List<String> streams,
-      String prefix,
-      Position start,
-      Position end,
-      long limitPerStream,
-      Consumer<StreamRecord> firstConsumer,
-      java.util.function.Supplier<Consumer<StreamRecord>> secondConsumer) {
-    ReadCall call = createRead(new ReadCall.Query(start, end, limitPerStream), firstConsumer);
-    return call.readTwice(
-        () ->
-            streams.isEmpty()
-                ? call.readPrefix(prefix)
-                : call.readStreams(List.copyOf(streams), /* needsAllValues= */ false),
-        secondConsumer);
-  }
-
   private ReadCall createRead(ReadCall.Query query, Consumer<StreamRecord> consumer) {
     return new ReadCall(requests, core.follows, requestTimeoutNanos, query, consumer);
   }

@@ -1,7 +1,6 @@
 package io.tandemlog.client;
 
 import io.tandemlog.protocol.ErrorCode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,11 +20,6 @@ final class ReadCall {
 
   /** Whether it has delivered a record, or has a start that the snapshot itself has trimmed. */
   private volatile boolean isFinal;
-
-  /** The snapshot of named streams, or one for each page of a prefix, if the read repeats. */
-  private final List<RequestSubmitter.SnapshotResult> snapshots = new ArrayList<>();
-
-  private boolean keepsSnapshots;
 
   record Query(Position start, Position end, long limitPerStream) {
     Query {
@@ -66,25 +60,6 @@ final class ReadCall {
                 page -> readSnapshot(CompletableFuture.completedFuture(page))));
   }
 
-  /** Runs {@code firstPass}, and then passes the records of the same snapshots to a second consumer. */
-  CompletableFuture<?> readTwice(
-      Supplier<CompletableFuture<?>> firstPass, Supplier<Consumer<StreamRecord>> secondConsumer) {
-    keepsSnapshots = true;
-    return firstPass
-        .get()
-        .thenCompose(
-            unused -> {
-              var second = new ReadCall(requests, table, timeoutNanos, query, secondConsumer.get());
-              CompletableFuture<Snapshot> last = CompletableFuture.completedFuture(null);
-              for (RequestSubmitter.SnapshotResult snapshot : snapshots) {
-                last =
-                    last.thenCompose(
-                        previous -> second.readSnapshot(CompletableFuture.completedFuture(snapshot)));
-              }
-              return last;
-            });
-  }
-
   private <T> CompletableFuture<T> runAttempts(Supplier<CompletableFuture<T>> starter) {
     Position checked = query.start.history != null ? query.start : query.end;
     if (checked.history != null) {
@@ -93,10 +68,7 @@ final class ReadCall {
           TandemException.ofFailure(ErrorCode.INVALID_REQUEST, message));
     }
     return SnapshotAttempts.runAttempts(
-        () -> {
-          snapshots.clear();
-          return starter.get();
-        },
+        starter,
         code ->
             !isFinal && (code == ErrorCode.OFFSET_TRIMMED || code == ErrorCode.SNAPSHOT_EXPIRED));
   }
@@ -118,9 +90,6 @@ final class ReadCall {
 
   private void readRecords(
       RequestSubmitter.SnapshotResult snapshot, CompletableFuture<Snapshot> future) {
-    if (keepsSnapshots) {
-      snapshots.add(snapshot);
-    }
     try {
       new SnapshotReader(table, snapshot, query, this::deliverRecord, future).start(timeoutNanos);
     } catch (Throwable e) {

@@ -296,14 +296,4 @@ public interface TandemClient extends AutoCloseable {
    */
   @Override
   void close();
-
-  /** Reads one snapshot of {@code streams}, or without any of {@code prefix}, twice. */
-  CompletableFuture<?> readTwice(
-      List<String> streams,
-      String prefix,
-      Position start,
-      Position end,
-      long limitPerStream,
-      Consumer<StreamRecord> firstConsumer,
-      java.util.function.Supplier<Consumer<StreamRecord>> secondConsumer);
 }

@@ -294,7 +294,7 @@ final class HttpCall {
   }
 
   /** Keeps a later call from taking this call's client, because the response has started. */
-  void preventPreemption() {
+  private void preventPreemption() {
     if (client != null) {
       connection.pool.preventPreemption(client);
     }
@@ -359,16 +359,7 @@ final class HttpCall {
     }
   }
 
-  /** Starts a response of JSON lines that has {@code contentLength} bytes. */
-  void beginMeasuredJsonLines(long contentLength) {
-    HttpResponse response =
-        new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
-    HttpUtil.setContentLength(response, contentLength);
-    beginResponse(response, JSON_LINES);
-    channel.write(response);
-  }
-
-  boolean supportsChunks() {
+  private boolean supportsChunks() {
     return !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
   }
 

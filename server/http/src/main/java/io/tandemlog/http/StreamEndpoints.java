@@ -79,28 +79,8 @@ final class StreamEndpoints {
             end.complete(e);
           }
         };
-    long[] contentLength = {0};
-    io.netty.buffer.ByteBuf line = Unpooled.buffer();
     CompletableFuture<?> read =
-        !call.supportsChunks()
-            ? call.getClient()
-                .readTwice(
-                    streams,
-                    parameters.getString("prefix", ""),
-                    start,
-                    endPosition,
-                    limit,
-                    record -> {
-                      call.preventPreemption();
-                      JsonOutput.writeLine(
-                          line.clear(), json -> JsonOutput.writeRecord(json, record));
-                      contentLength[0] += line.readableBytes();
-                    },
-                    () -> {
-                      call.beginMeasuredJsonLines(contentLength[0]);
-                      return consumer;
-                    })
-            : hasPrefix
+        hasPrefix
             ? call.getClient()
                 .readPrefix(parameters.getString("prefix", ""), start, endPosition, limit, consumer)
             : call.getClient().readRecords(streams, start, endPosition, limit, consumer);
