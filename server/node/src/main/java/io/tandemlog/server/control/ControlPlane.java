@@ -485,7 +485,7 @@ public final class ControlPlane {
             requester.hasRejoined() && localCondition.isHealthy() && !localCondition.isAvoided());
     probes.setOwnDelay(delay);
     boolean wasSlow = slowNodeDetector.isSlow();
-    slowNodeDetector.setLinkDelay(delays.getLinkDelayMicros(), delays.hasLongMessage());
+    slowNodeDetector.setLinkDelayMicros(delays.getLinkDelayMicros());
     slowNodeDetector.onTick(delay, context.getNanos());
     if (LOGGER.isDebugEnabled()) {
       LOGGER.debug(

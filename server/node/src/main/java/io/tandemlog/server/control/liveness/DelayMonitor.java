@@ -188,16 +188,16 @@ public final class DelayMonitor {
         isAvailable && isMeasured);
   }
 
-  /** Returns the part of the last delay that this node's own waits do not explain. */
+  /**
+   * Returns the part of the last delay that this node's own waits do not explain. It is 0 while a
+   * long message may have caused it, because a handover would discard that message, and its retry
+   * would delay the successor in the same way.
+   */
   public long getLinkDelayMicros() {
-    return TimeUnit.NANOSECONDS.toMicros(linkDelayNanos);
-  }
-
-  /** Returns whether a long message may have caused {@link #getLinkDelayMicros}. */
-  public boolean hasLongMessage() {
     long fragmentAgeNanos = context.getNanos() - sessions.getLastLongFragmentNanos();
     // A fragment leaves the link's queue after one delay, and a probe behind it after another.
-    return fragmentAgeNanos < 2 * linkDelayNanos + SAMPLE_EFFECT_NANOS;
+    boolean isExplained = fragmentAgeNanos < 2 * linkDelayNanos + SAMPLE_EFFECT_NANOS;
+    return isExplained ? 0 : TimeUnit.NANOSECONDS.toMicros(linkDelayNanos);
   }
 
   /** Returns the loss rate of the best link, in either direction. */

@@ -137,12 +137,6 @@ public final class SlowNodeDetector {
 
   private boolean hasInheritedWork;
   private long linkDelayMicros;
-  private boolean hasLongMessage;
-
-  /** When the report of any node last changed from available to unavailable. */
-  private @Nullable Long lastHandoverNanos;
-
-  private long lastTickNanos;
   private int starvedTickCount;
   private boolean isStarved;
   private @Nullable Long lastStarvedNanos;
@@ -214,9 +208,8 @@ public final class SlowNodeDetector {
     this.hasInheritedWork = hasInheritedWork;
   }
 
-  /** Records {@link DelayMonitor#getLinkDelayMicros} and {@link DelayMonitor#hasLongMessage}. */
-  public void setLinkDelay(long linkDelayMicros, boolean hasLongMessage) {
-    this.hasLongMessage = hasLongMessage;
+  /** Records the result of {@link DelayMonitor#getLinkDelayMicros}. */
+  public void setLinkDelayMicros(long linkDelayMicros) {
     this.linkDelayMicros = linkDelayMicros;
   }
 
@@ -243,10 +236,7 @@ public final class SlowNodeDetector {
   }
 
   public void recordDelay(int nodeId, NodeDelay delay) {
-    NodeDelay previous = delaysByNode.putLast(nodeId, delay);
-    if (previous != null && previous.isAvailable() && !delay.isAvailable()) {
-      lastHandoverNanos = lastTickNanos;
-    }
+    delaysByNode.putLast(nodeId, delay);
     if (delaysByNode.size() > MAX_REPORT_COUNT) {
       delaysByNode.pollFirstEntry();
     }
@@ -254,7 +244,6 @@ public final class SlowNodeDetector {
 
   /** Called every {@link PeerMonitor#INTERVAL_NANOS}. */
   public void onTick(NodeDelay ownDelay, long nowNanos) {
-    lastTickNanos = nowNanos;
     delaysByNode.keySet().removeIf(nodeId -> zoneFinder.apply(nodeId) == null);
     recordDelay(localNodeId, ownDelay);
     List<NodeDelay> clusterDelays = List.copyOf(delaysByNode.values());
@@ -392,10 +381,6 @@ public final class SlowNodeDetector {
    * links are saturated, the queue moves on from a node that sheds, so only one sheds early.
    */
   private boolean isLinkBottleneck() {
-    // A handover discards a long message, and its retry delays the successor in the same way.
-    if (hasLongMessage && isRecent(lastHandoverNanos, REPEAT_NANOS, lastTickNanos)) {
-      return false;
-    }
     boolean areOthersAvailable = countOtherAvailableNodes(_ -> true) == delaysByNode.size() - 1;
     long minDelayMicros = areOthersAvailable ? FULL_LINK_DELAY_MICROS : FAULTY_LINK_DELAY_MICROS;
     long saturatedMicros = PEAK_BASELINE_FACTOR * congestion.getPeakBaselineMicros();

@@ -142,7 +142,7 @@ class SlowNodeDetectorTest {
     for (int index = 0; index < 5; index++) {
       detector.recordDelay(2 + index, new NodeDelay(1000 * otherMillis, 90, 0, index >= slowCount));
     }
-    detector.setLinkDelay(1000L * linkMillis, false);
+    detector.setLinkDelayMicros(1000L * linkMillis);
     for (int tick = 0; tick < 15; tick++) {
       detector.onTick(
           new NodeDelay(1000 * linkMillis, 20, 0, true), tick * PeerMonitor.INTERVAL_NANOS);
