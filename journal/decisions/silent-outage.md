@@ -81,6 +81,7 @@ The [next run on 48 machines](../measurements/main-job-on-48-machines.md) had 94
 ## Costs and limits
 
 - The simulated p99 without a fault is 77 to 82 ms, against 76 to 81, and 0.2 to 0.3% of the exchanges take over 100 ms, against 0.1%. Most of those are from fast senders.
+- On 48 machines, 61 to 94% of the unaffected exchanges were on time while the backlog drained. The simulator does not show that, probably because its nodes need no CPU time for a commit. In one seed with 12 nodes, 10,000 exchanges a second and an outage of 6 s, the backlog of 21,000 drained within a second, and 99% were on time.
 - About 18% of the exchanges of `peak` wait in a busy inbox's leader, which copies their payload, and about 3% at the gateway.
 - A sender that pipelines into a busy inbox, or writes to three partitions at once, can still leave that inbox in doubt.
 - The counters `commit.blocked_as_receiver`, `commit.blocked_as_sender` and `commit.blocked_by_inherited` divide the refused writes by cause, and a leader logs each blocked stream that has 16 waiting writes.

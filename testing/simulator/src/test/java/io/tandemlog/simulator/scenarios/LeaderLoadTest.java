@@ -31,6 +31,9 @@ class LeaderLoadTest {
   /** One stream of each partition. A weight of 1 is 200 records per second. */
   private final Map<String, Integer> weightsByStream = createEqualWeights();
 
+  /** The records of any other stream have one byte. */
+  private final Map<String, String> dataByStream = new HashMap<>();
+
   @Test
   void loadOfTwoSlowNeighborsPassesOnAndReturns() {
     setUtilization(0.3);
@@ -83,6 +86,15 @@ class LeaderLoadTest {
     assertNoTransferFor(6);
   }
 
+  /** If the node passes its other partition on, invert this test and remove the known issue. */
+  @Test
+  void largeRecordsCountNoMoreThanSmallOnes() {
+    setUtilization(0.3);
+    dataByStream.put(findStream(nodes.get(1)), "x".repeat(1000));
+
+    assertNoTransferFor(10);
+  }
+
   @Test
   void nearlyIdleNodesMoveNothing() {
     setUtilization(0.05);
@@ -109,13 +121,16 @@ class LeaderLoadTest {
   }
 
   private String makeOnePartitionBusy(SimulatedNode node) {
-    String busyStream =
-        weightsByStream.keySet().stream()
-            .filter(stream -> node.equals(scenario.findLeader(stream)))
-            .findFirst()
-            .orElseThrow();
+    String busyStream = findStream(node);
     weightsByStream.put(busyStream, 4);
     return busyStream;
+  }
+
+  private String findStream(SimulatedNode leader) {
+    return weightsByStream.keySet().stream()
+        .filter(stream -> leader.equals(scenario.findLeader(stream)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void runLoad(int seconds) {
@@ -124,7 +139,7 @@ class LeaderLoadTest {
           (stream, weight) -> {
             Transaction.Builder builder = Transaction.builder();
             IntStream.range(0, weight * RECORDS_PER_WEIGHT)
-                .forEach(_ -> builder.append(stream, "x"));
+                .forEach(_ -> builder.append(stream, dataByStream.getOrDefault(stream, "x")));
             var _ = client.commit(builder.build());
           });
       scenario.runFor(INTERVAL_NANOS);
