@@ -131,6 +131,20 @@ async def test_quota_refusal_is_retried_and_then_drops_a_keyed_transaction(clust
     await assert_nothing_sent(cluster, client)
 
 
+async def test_quota_drops_nothing_once_the_sender_has_committed_again(cluster, client):
+    client.commit(create_transaction("x"))
+    (await cluster.take_commits(1))[0].answer(REFUSED, QUOTA)
+    (first,) = await cluster.take_commits(1)
+    commit_texts(client, "yz")
+    await client.stat("a")
+    first.answer_offset()
+    await cluster.take_commits(2)
+    # The sender's window is 2, so this transaction is unsent at its timeout.
+    last = client.commit(create_transaction("w"), timeout=0.2)
+    await asyncio.wait([last])
+    assert last.exception().code == ErrorCode.TIMEOUT
+
+
 async def test_fail_fast_ends_a_commit_over_quota(cluster, create_client):
     client = await create_client(fail_fast=True)
     (future,) = commit_texts(client, "a")

@@ -421,6 +421,7 @@ export class CommitPipeline implements ConnectionListener {
   #finishCommit(commit: PendingCommit, outcome: CommitOutcome): void {
     commit.chain.window++;
     commit.chain.failureCount = 0;
+    commit.chain.lastError = undefined;
     this.#removeCommit(commit, outcome);
   }
 
