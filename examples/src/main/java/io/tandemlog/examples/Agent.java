@@ -65,6 +65,12 @@ public final class Agent {
   private static final long UNCHANGED_POSITION = -1;
   private static final int MAX_PENDING_REPLIES = 1024;
 
+  /** Bounds the inputs and answers of the pending replies. The heap has several copies of each. */
+  private static final long MAX_PENDING_BYTES = 16 << 20;
+
+  /** The inputs that are requested before their sizes are known, and can exceed that bound. */
+  private static final int MAX_REQUESTED_INPUTS = 16;
+
   private final TandemClient client;
   private final long claimBase;
   private final String inbox;
@@ -113,7 +119,8 @@ public final class Agent {
 
   private record Answer(InputId inputId, String text) {}
 
-  private record Reply(StreamRecord input, Transaction.Builder builder, boolean isSenderEnded) {}
+  private record Reply(
+      StreamRecord input, Transaction.Builder builder, boolean isSenderEnded, long byteCount) {}
 
   /** Answers the inputs under one epoch. */
   private final class InputHandler implements FollowHandler {
@@ -131,6 +138,11 @@ public final class Agent {
     /** Handles the results in order, because the first failure causes the later ones. */
     private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
 
+    // The lock of this object guards these three.
+    private int requestedCount = MAX_REQUESTED_INPUTS;
+    private int pendingCount;
+    private long pendingBytes;
+
     InputHandler(long epoch) {
       this.epoch = epoch;
     }
@@ -138,7 +150,7 @@ public final class Agent {
     /** The position is resolved after the claim, when no predecessor can move it any more. */
     void followInbox() {
       FollowOptions options = FollowOptions.from(Position.cursor(POSITION_CURSOR));
-      follow.complete(client.follow(inbox, options.withManualDemand(MAX_PENDING_REPLIES), this));
+      follow.complete(client.follow(inbox, options.withManualDemand(MAX_REQUESTED_INPUTS), this));
     }
 
     @Override
@@ -153,11 +165,35 @@ public final class Agent {
       // A reply gets no reply, or two agents would answer each other forever.
       boolean needsAnswer = !input.getHeaders().containsKey(IN_REPLY_TO_HEADER);
       boolean isSenderEnded = needsAnswer && (endedSenders.contains(sender) || wasRefused(input));
+      long byteCount = input.getDataLength();
       if (needsAnswer && !isSenderEnded) {
-        appendAnswer(reply, input);
+        byteCount += appendAnswer(reply, input);
       }
-      unconfirmedReplies.add(new Reply(input, reply, isSenderEnded));
+      addPendingReply(byteCount);
+      unconfirmedReplies.add(new Reply(input, reply, isSenderEnded, byteCount));
       lastSubmission = lastSubmission.thenCompose(unused -> submitBatch());
+    }
+
+    private synchronized void addPendingReply(long byteCount) {
+      requestedCount--;
+      pendingCount++;
+      pendingBytes += byteCount;
+      requestInputs();
+    }
+
+    private synchronized void removePendingReply(long byteCount) {
+      pendingCount--;
+      pendingBytes -= byteCount;
+      requestInputs();
+    }
+
+    private synchronized void requestInputs() {
+      int inputCount =
+          Math.min(MAX_REQUESTED_INPUTS, MAX_PENDING_REPLIES - pendingCount) - requestedCount;
+      if (inputCount > 0 && pendingBytes < MAX_PENDING_BYTES) {
+        requestedCount += inputCount;
+        follow.join().request(inputCount);
+      }
     }
 
     private CompletableFuture<Void> submitBatch() {
@@ -219,7 +255,7 @@ public final class Agent {
             inbox);
       }
       pendingAnswers.headMap(reply.input().getOffset(), true).clear();
-      follow.join().request(1);
+      removePendingReply(reply.byteCount());
     }
 
     private void handleResult(CompletableFuture<?> step, Reply reply, Runnable onSuccess) {
@@ -322,9 +358,11 @@ public final class Agent {
     return answer.text();
   }
 
-  private void appendAnswer(Transaction.Builder reply, StreamRecord input) {
+  /** Returns the size of the answer. */
+  private int appendAnswer(Transaction.Builder reply, StreamRecord input) {
     String text = getOrComputeAnswer(input);
     byte[] answer = text.getBytes(UTF_8);
+    int answerBytes = answer.length;
     Map<String, String> headers = new HashMap<>();
     headers.put(IN_REPLY_TO_HEADER, Long.toString(input.getOffset()));
     if (answer.length > Limits.MAX_RECORD_DATA_BYTES) {
@@ -335,6 +373,7 @@ public final class Agent {
       answer = new byte[0];
     }
     reply.append(input.getSender(), answer, headers);
+    return answerBytes;
   }
 
   /** Reads whether {@code sender} is deleted or closed, and updates {@link #endedSenders}. */

@@ -71,6 +71,32 @@ class AgentInputTest {
   }
 
   @Test
+  void computesOnlyTheAnswersThatFitItsMemory() {
+    for (int index = 0; index < 60; index++) {
+      sendInput("sender", "input");
+    }
+    int[] answerCount = {0};
+    UnaryOperator<String> responder =
+        _ -> {
+          answerCount[0]++;
+          return "x".repeat(1 << 20);
+        };
+    // Only the claim commits.
+    int[] commitCount = {0};
+    TandemClient host =
+        createProxy(
+            (_, method, arguments) ->
+                method.getName().equals("commit") && ++commitCount[0] > 1
+                    ? new CompletableFuture<>()
+                    : method.invoke(client, arguments));
+
+    cluster.waitFor(Agent.start(host, "inbox", responder));
+    scenario.runFor(5 * SECOND);
+
+    assertThat(answerCount[0]).isBetween(16, 32);
+  }
+
+  @Test
   void continuesAfterEndedSendersThatItCannotRead() {
     scenario.commit(client, appendToAll("input", "deleted", "inbox"));
     sendInput("deleted", "second input");
@@ -140,18 +166,19 @@ class AgentInputTest {
             method.getName().equals("commit") && ++commitCount[0] == 5
                 ? failAfterRoundTrip()
                 : method.invoke(client, arguments);
-    var host =
-        (TandemClient)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {TandemClient.class},
-                refuseSecondReply);
+    TandemClient host = createProxy(refuseSecondReply);
     scenario.awaitError(cluster.waitFor(Agent.start(host, "inbox", text -> text)).whenFenced());
 
     cluster.waitFor(Agent.start(client, "inbox", text -> text));
     scenario.runFor(5 * SECOND);
 
     assertThat(scenario.readTexts("sender")).containsExactly("first", "second", "third");
+  }
+
+  private TandemClient createProxy(InvocationHandler handler) {
+    return (TandemClient)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {TandemClient.class}, handler);
   }
 
   private CompletableFuture<?> failAfterRoundTrip() {
