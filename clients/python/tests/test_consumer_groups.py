@@ -598,6 +598,22 @@ async def test_expired_inboxes_are_reported_page_by_page(group, caplog, monkeypa
     assert group.dead_letters not in caplog.text
 
 
+async def test_refused_check_of_an_input_is_no_failure(group, monkeypatch):
+    resolve_position, errors = _attempt.resolve_position, [ErrorCode.LIMIT_EXCEEDED]
+
+    async def refuse_once(*arguments):
+        if errors:
+            raise TandemError(errors.pop(), "the token has too many follows")
+        return await resolve_position(*arguments)
+
+    monkeypatch.setattr(_attempt, "resolve_position", refuse_once)
+    monkeypatch.setattr(_attempt.InputFollow, "get_checked_connection_number", lambda self: -1)
+    monkeypatch.setattr(_inbox, "_ERROR_DELAY_SECONDS", 0.01)
+    await group.send_input("input", "a")
+    async with group.join(max_attempts=1):
+        assert await group.take_replies(1) == ["input"]
+
+
 async def test_input_stays_if_its_dead_letter_is_refused(group, caplog, monkeypatch):
     monkeypatch.setattr(_inbox, "_ERROR_DELAY_SECONDS", 0.01)
     await group.send_input("input", "a", "failed")

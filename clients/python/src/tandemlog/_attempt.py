@@ -38,6 +38,7 @@ class Attempt:
         "_has_isolation_ended",
         "_inbox",
         "_input_id",
+        "_is_checking_input",
         "_isolation_timer",
         "_offset",
         "_reservations",
@@ -60,6 +61,8 @@ class Attempt:
         self._slot: AttemptSlot | None = None
         self._isolation_timer: asyncio.Task[None] | None = None
         self._has_isolation_ended = self._has_exited = False
+        # It stays set after an error of that check, which says nothing about the reply.
+        self._is_checking_input = False
         self._reserved_reply_bytes = 0
         self._background_heartbeat: BackgroundHeartbeat | None = None
 
@@ -253,7 +256,8 @@ class Attempt:
                 await self._commit_outcome(outcome, answered, last_id)
                 return
             except TandemError as error:
-                if is_transient(error) or error.code == ErrorCode.CLIENT_CLOSED:
+                is_closed = error.code == ErrorCode.CLIENT_CLOSED
+                if is_transient(error) or is_closed or self._is_checking_input:
                     raise
                 failure = error
         if has_transient_cause(failure):
@@ -392,9 +396,11 @@ class Attempt:
             while True:
                 connection_number = context.get_connection_number()
                 try:
-                    if checked_number != connection_number or inbox.is_stale:
+                    self._is_checking_input = checked_number != connection_number or inbox.is_stale
+                    if self._is_checking_input:
                         position = self._get_end_position()
                         await resolve_position(context, inbox.stream, position, timeout)
+                        self._is_checking_input = False
                     await context.commit_on_inbox(transaction, connection_number, timeout)
                     return
                 except TandemError as error:

@@ -45,6 +45,8 @@ export class Attempt {
   #batch: StreamRecord[];
   readonly #reservations: Reservation[];
   #reservedReplyBytes = 0;
+  /** It stays set after an error of that check, which says nothing about the reply. */
+  #isCheckingInput = false;
   #isolationTimer: ReturnType<typeof setTimeout> | undefined;
   #hasIsolationEnded = false;
   #backgroundHeartbeat: BackgroundHeartbeat | undefined;
@@ -326,7 +328,8 @@ export class Attempt {
       await this.#commitOutcome(reply, answered);
       return undefined;
     } catch (cause) {
-      if (isTransient(cause) || hasCode(cause, "CLIENT_CLOSED")) throw cause;
+      if (isTransient(cause) || hasCode(cause, "CLIENT_CLOSED") || this.#isCheckingInput)
+        throw cause;
       return { cause };
     }
   }
@@ -384,8 +387,9 @@ export class Attempt {
         const connectionNumber = context.commits.connectionNumber;
         const timeoutMs = stalledBytes > 0 ? CALL_OPTIONS.timeoutMs : STALL_MS;
         try {
-          if (checkedNumber !== connectionNumber || inbox.isStale)
-            await resolveStart(context, inbox.stream, end, timeoutMs);
+          this.#isCheckingInput = checkedNumber !== connectionNumber || inbox.isStale;
+          if (this.#isCheckingInput) await resolveStart(context, inbox.stream, end, timeoutMs);
+          this.#isCheckingInput = false;
           return await context.commitOnInbox(transaction, connectionNumber, timeoutMs);
         } catch (error) {
           if (!(error instanceof TandemError)) throw error;

@@ -429,7 +429,8 @@ final class GroupAttempt {
 
   private void commitForInput(
       Transaction transaction, Consumer<CommitResult> onResult, Consumer<TandemException> onError) {
-    new InputCommit(inbox, transaction, endPosition, this::dropInputs, onResult, onError)
+    new InputCommit(
+            inbox, transaction, endPosition, this::dropInputs, onResult, onError, this::endAttempt)
         .start(follow.getCheckedConnectionNumber());
   }
 

@@ -20,22 +20,28 @@ final class InputCommit {
   private final Runnable onStalled;
   private final Consumer<CommitResult> onResult;
   private final Consumer<TandemException> onError;
+  private final Consumer<TandemException> onCheckError;
   private int stalledBytes;
 
-  /** {@code endPosition} names the last input that {@code transaction} answers. */
+  /**
+   * {@code endPosition} names the last input that {@code transaction} answers. {@code onCheckError}
+   * gets the errors of its check, which say nothing about {@code transaction}.
+   */
   InputCommit(
       InboxState inbox,
       Transaction transaction,
       Position endPosition,
       Runnable onStalled,
       Consumer<CommitResult> onResult,
-      Consumer<TandemException> onError) {
+      Consumer<TandemException> onError,
+      Consumer<TandemException> onCheckError) {
     this.inbox = inbox;
     this.transaction = transaction;
     this.endPosition = endPosition;
     this.onStalled = onStalled;
     this.onResult = onResult;
     this.onError = onError;
+    this.onCheckError = onCheckError;
   }
 
   /** Checks the inputs first, unless {@code checkedNumber} is that of the current connection. */
@@ -45,12 +51,20 @@ final class InputCommit {
     Runnable commit =
         () ->
             inbox.context.commitOnInbox(
-                transaction, connectionNumber, timeoutNanos, this::finishCommit, this::retryOrFail);
+                transaction,
+                connectionNumber,
+                timeoutNanos,
+                this::finishCommit,
+                error -> retryOrFail(error, onError));
     if (checkedNumber == connectionNumber && !inbox.isStale) {
       commit.run();
     } else {
       PositionProbe.resolvePosition(
-          inbox, endPosition, timeoutNanos, offset -> commit.run(), this::retryOrFail);
+          inbox,
+          endPosition,
+          timeoutNanos,
+          offset -> commit.run(),
+          error -> retryOrFail(error, onCheckError));
     }
   }
 
@@ -59,7 +73,7 @@ final class InputCommit {
     onResult.accept(result);
   }
 
-  private void retryOrFail(TandemException error) {
+  private void retryOrFail(TandemException error, Consumer<TandemException> onFailure) {
     boolean canRetry =
         error.getCode() == ErrorCode.EXPIRED || (error.isRetryable() && !inbox.isStopped);
     if (error.isRetryable() && stalledBytes == 0) {
@@ -77,7 +91,7 @@ final class InputCommit {
       inbox.waitThen(InboxState.MIN_WAIT_NANOS, () -> start(InputFollow.NO_CONNECTION));
     } else {
       inbox.context.freeStalledBytes += stalledBytes;
-      onError.accept(error);
+      onFailure.accept(error);
     }
   }
 }

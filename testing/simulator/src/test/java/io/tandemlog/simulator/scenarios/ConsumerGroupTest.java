@@ -268,6 +268,28 @@ class ConsumerGroupTest {
     assertThat(scenario.readTexts("caller")).containsExactly("input", "later");
   }
 
+  /** The check after a stalled reply needs a second follow, which the token does not admit. */
+  @Test
+  void refusedCheckOfAnInputIsNoFailure() {
+    cluster.waitFor(
+        client.admin(
+            "token.create",
+            """
+            {"name":"a","sha256":"%s","max_follows":1,"grants":["read,sender,append:"]}"""
+                .formatted(Tokens.hashToken("tdm_a"))));
+    cluster.waitFor(client.admin("quota", "{\"prefix\":\"caller\",\"max_stored\":1}"));
+    scenario.commit(client, appendToAll("filler", "caller"));
+    scenario.runFor(5 * SECOND);
+    sendInput("input", "inbox/a");
+    consumeWithToken("a");
+    scenario.runFor(40 * SECOND);
+    assertThat(scenario.readTexts("caller")).containsExactly("filler");
+    cluster.waitFor(client.admin("quota", "{\"prefix\":\"caller\",\"remove\":true}"));
+    scenario.runFor(20 * SECOND);
+
+    assertThat(scenario.readTexts("caller")).containsExactly("filler", "input");
+  }
+
   @Test
   void inputStaysIfItsDeadLetterIsRefusedAndAMissingRightEndsTheHost() {
     createToken("limited", "read,sender:inbox/\",\"read,sender:consumer-groups/hosts/");
