@@ -291,6 +291,24 @@ async def test_isolation_ends_after_its_period_without_a_count(group, monkeypatc
     await asyncio.wait([task])
 
 
+async def test_stalled_reply_is_no_suspect_and_prevents_no_isolation(group, monkeypatch):
+    commit_on_inbox = GroupContext.commit_on_inbox
+
+    async def refuse_replies(self, transaction, connection_number=None, timeout=None):
+        if timeout:
+            raise TandemError(ErrorCode.QUOTA_EXCEEDED, "the receiver's quota is full")
+        await commit_on_inbox(self, transaction, connection_number)
+
+    monkeypatch.setattr(GroupContext, "commit_on_inbox", refuse_replies)
+    monkeypatch.setattr(_attempt_scheduler, "_MIN_PERIOD_SECONDS", 3600)
+    for inbox, count in ("a", 0), ("b", 2), ("c", 3):
+        await group.send_input(inbox, inbox)
+        await group.set_cursors(inbox, owner=7, counted=1, **{"suspect-attempts": count})
+    async with group.join():
+        await wait_until(lambda: len(group.calls) == 3)
+        assert "hosts/suspect-attempts" not in await group.read_cursors("b")
+
+
 async def test_suspect_beside_a_running_attempt_is_not_isolated(monkeypatch):
     monkeypatch.setattr(_attempt_scheduler, "_MIN_PERIOD_SECONDS", 0.01)
     scheduler = _attempt_scheduler.AttemptScheduler(asyncio.get_running_loop())

@@ -44,6 +44,7 @@ class Attempt:
         "_reservations",
         "_reserved_reply_bytes",
         "_slot",
+        "_slot_release",
     )
 
     def __init__(
@@ -59,6 +60,7 @@ class Attempt:
         self._batch = [record]
         self._reservations = [reservation]
         self._slot: AttemptSlot | None = None
+        self._slot_release: asyncio.Task[None] | None = None
         self._isolation_timer: asyncio.Task[None] | None = None
         self._has_isolation_ended = self._has_exited = False
         # It stays set after an error of that check, which says nothing about the reply.
@@ -77,7 +79,7 @@ class Attempt:
                 await self._run_as_owner(cursors)
         finally:
             self._drop_inputs()
-            await self._release_slot()
+            await self._release_slot(has_counts=self._isolation_timer is not None)
         is_consumed = self._offset < inbox.skipped_end_offset
         if is_consumed:
             inbox.unanswered_offset = inbox.exhausted_input = None
@@ -204,13 +206,21 @@ class Attempt:
             return False
         return state.cursors.get(context.cursor_names.owner) == context.host_id
 
-    async def _release_slot(self) -> None:
+    def _release_stalled_slot(self, slot: AttemptSlot) -> None:
+        """The handler has returned, so this input is no suspect, and prevents no isolation."""
+        if not slot.is_isolated:
+            self._context.attempts.release_slot(slot)
+        if slot.level > 0:
+            self._slot_release = asyncio.create_task(self._release_slot(has_counts=True))
+
+    async def _release_slot(self, *, has_counts: bool) -> None:
         context = self._context
         try:
             if self._isolation_timer:
                 self._isolation_timer.cancel()
-                if self._inbox.cursors is None and not (context.is_ended or self._has_exited):
-                    await self._withdraw_counts(0)
+            is_ending = context.is_ended or self._has_exited
+            if has_counts and self._inbox.cursors is None and not is_ending:
+                await self._withdraw_counts(0)
         finally:
             if self._background_heartbeat:
                 self._background_heartbeat.stop()
@@ -407,6 +417,8 @@ class Attempt:
                     if error.is_retryable and not stalled_bytes:
                         self._end_position = self._get_end_position()
                         self._drop_inputs()
+                        if self._slot:
+                            self._release_stalled_slot(self._slot)
                         timeout = COMMIT_TIMEOUT_SECONDS
                         stalled_bytes = transaction._encode_content().get_buffer_bytes()
                         has_room = context.free_stalled_bytes > 0

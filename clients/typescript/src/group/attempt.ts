@@ -196,6 +196,16 @@ export class Attempt {
     );
   }
 
+  /** The handler has returned, so this input is no suspect, and prevents no other's isolation. */
+  async #releaseStalledSlot(slot: AttemptSlot): Promise<void> {
+    const { attempts } = this.#context;
+    this.#hasIsolationEnded = true;
+    this.#backgroundHeartbeat?.stop();
+    if (!slot.isIsolated) attempts.releaseSlot(slot);
+    if (slot.level > 0) await this.#withdrawCounts(0);
+    attempts.releaseSlot(slot);
+  }
+
   async #releaseSlot(): Promise<void> {
     clearTimeout(this.#isolationTimer);
     const hasCounts = this.#isolationTimer && !this.#inbox.cursors;
@@ -395,6 +405,7 @@ export class Attempt {
           if (!(error instanceof TandemError)) throw error;
           if (error.isRetryable && stalledBytes === 0) {
             this.#dropInputs();
+            if (inbox.slot) this.#releaseStalledSlot(inbox.slot);
             const hasRoom = context.freeStalledBytes > 0;
             stalledBytes = transaction.encodeContent().body.length;
             context.freeStalledBytes -= stalledBytes;

@@ -430,8 +430,25 @@ final class GroupAttempt {
   private void commitForInput(
       Transaction transaction, Consumer<CommitResult> onResult, Consumer<TandemException> onError) {
     new InputCommit(
-            inbox, transaction, endPosition, this::dropInputs, onResult, onError, this::endAttempt)
+            inbox, transaction, endPosition, this::onStalled, onResult, onError, this::endAttempt)
         .start(follow.getCheckedConnectionNumber());
+  }
+
+  /** The handler has returned, so this input is no suspect, and prevents no other's isolation. */
+  private void onStalled() {
+    dropInputs();
+    Slot stalled = slot;
+    if (stalled == null) {
+      return;
+    }
+    hasIsolationEnded = true;
+    Runnable release = () -> context.attempts.releaseSlot(stalled);
+    if (stalled.level > 0) {
+      context.commit(createWithdrawal(0), result -> release.run(), error -> release.run());
+    }
+    if (!stalled.isIsolated) {
+      release.run();
+    }
   }
 
   private void dropInputs() {

@@ -179,6 +179,22 @@ class GroupDeadLetterTest {
   }
 
   @Test
+  void fatalInputIsFoundBesideRepliesThatWait() {
+    cluster.waitFor(client.admin("quota", "{\"prefix\":\"caller\",\"max_stored\":1}"));
+    scenario.commit(client, appendToAll("filler", "caller"));
+    scenario.runFor(5 * SECOND);
+    sendInput("sleep 0", listInboxes(12));
+    sendInput("crash 50", "inbox/fatal");
+    setSuspectAttempts(1, listInboxes(12));
+    setSuspectAttempts(2, "inbox/fatal");
+
+    restartHostsUntil(() -> !readDeadLetters().isEmpty(), 90);
+
+    assertThat(crashCount).isEqualTo(2);
+    assertThat(readDeadLetters()).containsExactly("crash 50");
+  }
+
+  @Test
   void orderlyClosesAndPausesAreNoDeaths() {
     sendInput("sleep 40000", "inbox/a");
     for (int index = 0; index < 4; index++) {
