@@ -22,7 +22,7 @@ checked each against the code. Nothing was built for a row that says "checked ar
 | KN17, W5 | Unrelated clients' commits are inverted. | Checked argument | The order needs a bound on clocks, or a quorum that all commits share. Each gives up another promise. | `unrelated_clients_keep_order.py --strict` |
 | KN19 | A cloned client's transaction overtakes a refused one after a leader change. | **Fixed** | A transaction [names its predecessor's submit time](../bugs/commits/reused-transaction-id.md#successors-of-a-transaction-that-the-leader-has-not-seen), and its gateway adds the digest. | None |
 | KN20 | A keyed request that a proxy holds past the key window is stored twice. | Checked argument | It has the bytes of a permitted reuse of the key. A time in the request helps only callers that send it, and keys that never expire need unbounded storage. See [below](#a-request-that-outlives-its-key). | `delayed_request_outlives_key_window.py` |
-| KN21 | A cut HTTP/1.0 read looks complete behind a relay that hides resets. | One attempt failed, and a variant is left | Every prefix of whole lines is a valid body. A length needs [a second pass](../bugs/http/truncated-read-looks-complete.md#an-attempt-with-content-length) over the snapshot, a last line breaks callers, and refusing HTTP/1.0 breaks nginx's defaults. | `read_truncated_behind_nginx.py --strict` |
+| KN21 | A cut HTTP/1.0 read looks complete behind a relay that hides resets. | Two attempts failed | Every prefix of whole lines is a valid body. A length needs [a second pass](../bugs/http/truncated-read-looks-complete.md#an-attempt-with-content-length) over the snapshot, a last line breaks callers, and refusing HTTP/1.0 breaks nginx's defaults. | `read_truncated_behind_nginx.py --strict` |
 | KN22 | `--max-bytes` trims after a delete has made room. | Checked argument | `findSizeCutoff` counts only bytes that were stored at once, so prompter retention would have trimmed the same records. To cancel permits, a delete would have to wait for every partition's leader. | None, because no promised record is lost |
 
 W1 consists of KN2, KN3 and KN5 to KN8.

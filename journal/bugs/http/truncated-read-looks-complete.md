@@ -42,4 +42,19 @@ But the second pass is another snapshot. That commit's `edge/http10_read_beside_
 
 So behind a default nginx, which the reset already protects, a long read of a stream under retention would fail without any fault. That is worse than the remaining bug.
 
-One variant is left to try: both passes inside `ReadCall`, on one snapshot, whose records a leader serves for a while after a trim. A read by prefix would then have to keep the states of all its pages. Any variant doubles the work, and sends nothing during the first pass, for which nginx allows 60 s.
+## An attempt with two passes over one snapshot
+
+Commit bc9b6997, which the next one reverts, made both passes inside `ReadCall`, and kept the states of every page for the second. Each row is one run on a saturated machine, with that commit's scripts.
+
+| Check | Result |
+|---|---|
+| `edge/read_truncated_behind_nginx.py --strict` | It passed: curl exited with 18 in 3 of 3 cut reads. |
+| The reads of the table above | None of 60 failed. |
+| About 3 GB from `earliest`, beside a trim every second, twice in each way | Over HTTP/1.1 the first byte came within 0.4 s, and the last after 34 and 35 s. With two passes the first came after 27 and 30 s, and the last after 58 and 64 s. |
+| 24 GB of JSON behind a default nginx | **504 after 60 s** |
+
+We had expected the trims to break the second pass, and they did not. But every read behind a default nginx took nearly twice as long, and one whose first pass exceeds nginx's timeout can never succeed. By the third row, that is about 6 GB there, and it would be far less from a slow archive. Those callers are safe today, so this too is worse than the bug.
+
+## Why no variant is left
+
+Behind such a relay, only a length in the header tells a whole response from a cut one, because every prefix of whole lines is a valid body. That length depends on every record's bytes, through JSON's escapes, and so no byte can leave before all are read. That holds for a copy on disk as well, which would also need unbounded space. A first pass with a timeout would pass the case, but leave the bug in the long reads, which are the likeliest to be cut.

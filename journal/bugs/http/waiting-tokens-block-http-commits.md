@@ -4,7 +4,7 @@ A reviewer (a model) suspected that timed-out commits could hold all of `http-ma
 
 ## Cause
 
-A credential has one shared client on each HTTP thread, and `http-max-clients` bounded their number, which was 24 there. The suspicion was not quite right: a client with only timed-out commits was closed for a new one, and the same commits succeeded after the timeouts. But a client with a waiting request could not be closed. By reading, a thread could also close only its own clients, although all threads shared the limit.
+A credential has one shared client on each HTTP thread, and `http-max-clients` bounded their number, which was 24 there. A client with only timed-out commits was closed for a new one, so the same commits succeeded after the timeouts. But a client with a waiting request could not be closed. A thread could also close only its own clients, although all threads shared the limit. The tester of the clients (a model) showed that as CT4-7: with timed-out commits on one of four threads, 30 of 40 healthy commits got 503.
 
 ## Fix
 
@@ -14,7 +14,7 @@ Ending a waiting commit for a new credential, as a new read ends a waiting one, 
 
 ## Tests
 
-`SharedClientTest`, `ClientPoolTest` and `clients/waiting_tokens_block_http_commits.py`.
+`SharedClientTest`, `ClientPoolTest`, `clients/waiting_tokens_block_http_commits.py` and `groups/timed_out_commits_hold_clients.py`.
 
 ## Limits
 
