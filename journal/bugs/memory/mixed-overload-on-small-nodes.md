@@ -71,3 +71,7 @@ Three nodes, on shared and starved cores. No node exited, and every record was r
 - A node of 200 MB reads one record of 4 MiB at a time.
 - The budgets still have no common root, so the slack is measured and not proven. Snapshots keep their own budgets, a batch that waits for a congested peer counts only in the
   `TransferBudget`, and the bitmaps have none. The script has no rebuild from an empty disk, and it counts only anonymous memory, without the mapped libraries.
+
+## A run that did not drain
+
+On a saturated machine, `mixed_overload.py` once ended with 8 of its 12 pipelines unfinished, 120 s after the load. It was no hang: 43,771 of their 60,000 waiting transactions had committed in the last minute. In a second run, which drained in 72 s, each node's loop computed for 4 to 5 s of every 15, and waited about 6 s for a core. The collector took at most 0.4 s of them.
