@@ -168,9 +168,25 @@ final class HttpCall {
                   if (!isViewer()) {
                     countCall(services.requests(), caller.credential());
                   }
+                  if (requireNonNull(route).clientUse() == Route.ClientUse.QUERY) {
+                    countQuery();
+                  }
                   keepConnection();
                   admit();
                 }));
+  }
+
+  /**
+   * Each client repeats the queries that its gateway has no memory for, so with too many clients
+   * none would finish.
+   */
+  private void countQuery() {
+    BridgedClient queryClient = getBridgedClient();
+    Quota quota = services.queryClients();
+    if (!queryClient.tryBeginQuery(quota)) {
+      throw new HttpError(quota.createError());
+    }
+    addEndListener(() -> queryClient.endQuery(quota));
   }
 
   void onContent(HttpContent content) {

@@ -26,6 +26,7 @@ record HttpServices(
     Quota clients,
     TokenShares startedReads,
     Quota sharedClients,
+    Quota queryClients,
     Quota requestBytes,
     TokenShares commitShares,
     Quota largeRecordBytes,
@@ -74,6 +75,7 @@ record HttpServices(
             settings.getMaxConnectionCount() + settings.maxClientCount(),
             pool,
             CLIENT_HEAP_BYTES),
+        new Quota("query_clients", settings.maxClientCount()),
         new Quota("request_bytes", settings.getRequestBudgetBytes(), pool, 1),
         new TokenShares(
             new Quota("commit_bytes", settings.getRequestBudgetBytes(), pool, 2), isToken),
@@ -121,6 +123,7 @@ record HttpServices(
         tunnelInputs.quota,
         clients,
         sharedClients,
+        queryClients,
         requestBytes,
         commitShares.quota,
         largeRecordBytes,

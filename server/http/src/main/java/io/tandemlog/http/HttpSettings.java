@@ -10,8 +10,8 @@ import java.util.Set;
  * @param listenAddress HOST:PORT; port 0 selects a free port
  * @param allowedHosts the names that a Host header may have, besides localhost and IP addresses
  * @param allowedOrigins the origins of other sites whose pages may call the API
- * @param maxClientCount bounds the running reads, and separately the shared clients that stay open
- *     without a running request: one for each credential and thread
+ * @param maxClientCount bounds the running reads, the clients with a running query, and the shared
+ *     clients that stay open without a running request: one for each credential and thread
  * @param maxViewerCount bounds the event streams and WebSockets
  * @param compression applies to the records of commits
  * @param memoryBytes the heap size from which the other limits derive

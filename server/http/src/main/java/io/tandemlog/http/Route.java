@@ -19,6 +19,8 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
   enum ClientUse {
     NONE,
     SHARED,
+    /** A shared client, whose gateway collects a result that can be large. */
+    QUERY,
     READ,
     VIEWER
   }
@@ -39,9 +41,9 @@ record Route(List<HttpMethod> methods, ClientUse clientUse, Consumer<HttpCall> h
           Map.entry(
               "/v1/read", new Route(GET_OR_POST, ClientUse.READ, StreamEndpoints::readStreams)),
           Map.entry(
-              "/v1/stat", new Route(GET_OR_POST, ClientUse.SHARED, StreamEndpoints::statStreams)),
-          Map.entry("/v1/lag", new Route(GET, ClientUse.SHARED, StreamEndpoints::listLags)),
-          Map.entry("/v1/streams", new Route(GET, ClientUse.SHARED, StreamEndpoints::listStreams)),
+              "/v1/stat", new Route(GET_OR_POST, ClientUse.QUERY, StreamEndpoints::statStreams)),
+          Map.entry("/v1/lag", new Route(GET, ClientUse.QUERY, StreamEndpoints::listLags)),
+          Map.entry("/v1/streams", new Route(GET, ClientUse.QUERY, StreamEndpoints::listStreams)),
           Map.entry(
               "/v1/explain", new Route(GET, ClientUse.SHARED, StreamEndpoints::explainStream)),
           Map.entry(EventStream.PATH, new Route(GET_OR_POST, ClientUse.VIEWER, EventStream::start)),

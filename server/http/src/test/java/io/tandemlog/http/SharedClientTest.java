@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class SharedClientTest {
   @Test
-  void waitingCommitsOfManyCredentialsLeaveRoomForOthers(@TempDir Path directory) throws Exception {
+  void onlyQueriesAreRefusedForTheNumberOfCredentials(@TempDir Path directory) throws Exception {
     try (HttpCluster cluster = new HttpCluster(directory, 3, false, 24 << 20).initialize(1)) {
       String healthyStream = cluster.findStreamLedBy(0);
       String unavailableStream = cluster.findStreamLedBy(1);
@@ -37,9 +37,26 @@ class SharedClientTest {
       assertThat(cluster.send("/v1/commit", formatAppend(healthyStream, "")).body())
           .contains("committed");
 
+      String statPath = "/v1/stat?stream=" + healthyStream;
+      assertThat(cluster.send(statPath, null).statusCode()).isEqualTo(200);
+      waitUntil(() -> requests.getUsedAmount() == maxClientCount);
+
+      // These stats wait for their bodies. The second of each credential takes no further client.
+      for (int index = 0; index < 2 * maxClientCount; index++) {
+        sockets.add(
+            cluster.sendRaw(
+                "POST /v1/stat HTTP/1.1\r\nContent-Length: 2\r\nAuthorization: Bearer reader-"
+                    + (index / 2 + "\r\n\r\n")));
+      }
+      waitUntil(() -> requests.getUsedAmount() == 3L * maxClientCount);
+      assertThat(cluster.send(statPath, null).body()).contains("OVERLOADED", "query clients");
+      assertThat(cluster.send("/v1/commit", formatAppend(healthyStream, "")).body())
+          .contains("committed");
+
       for (Socket socket : sockets) {
         socket.close();
       }
+      waitUntil(() -> cluster.getServices().queryClients().getUsedAmount() == 0);
       waitUntil(() -> sharedClients.getUsedAmount() <= maxClientCount);
     }
   }

@@ -50,6 +50,7 @@ public final class BridgedClient {
   private final boolean isExclusive;
   private final long pageBufferBytes;
   private IntConsumer responseListener = _ -> {};
+  private int queryCount;
   boolean isClusterInitialized;
 
   /** Set while a refusal, or the lack of a WELCOME, closes the client. */
@@ -103,6 +104,21 @@ public final class BridgedClient {
   /** Counts the transactions that the client still tries, even if their requests have ended. */
   public AtomicLong getPendingCommitCount() {
     return pendingCommitCount;
+  }
+
+  /** This client takes one unit of {@code quota} from its first running query until its last. */
+  public boolean tryBeginQuery(Quota quota) {
+    if (queryCount == 0 && !quota.tryAcquire(1)) {
+      return false;
+    }
+    queryCount++;
+    return true;
+  }
+
+  public void endQuery(Quota quota) {
+    if (--queryCount == 0) {
+      quota.release(1);
+    }
   }
 
   public boolean isClusterInitialized() {
