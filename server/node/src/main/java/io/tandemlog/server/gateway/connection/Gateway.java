@@ -21,6 +21,7 @@ import io.tandemlog.server.gateway.follow.FollowService;
 import io.tandemlog.server.gateway.output.Coalescer;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.gateway.request.ExplainRequests;
+import io.tandemlog.server.gateway.request.GrowingRequests;
 import io.tandemlog.server.gateway.request.RequestServices;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.Budget;
@@ -89,7 +90,12 @@ public final class Gateway {
         new GatewayServices(
             context,
             follows,
-            new RequestServices(context, upstream, new ExplainRequests(context), backupCalls),
+            new RequestServices(
+                context,
+                upstream,
+                new ExplainRequests(context),
+                backupCalls,
+                new GrowingRequests()),
             new CommitServices(
                 context,
                 upstream,

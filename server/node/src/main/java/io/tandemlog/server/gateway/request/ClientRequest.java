@@ -123,8 +123,16 @@ final class ClientRequest {
     return owner.getMaxResultBytes();
   }
 
+  boolean isDone() {
+    return isDone;
+  }
+
+  boolean exceedsMinimumShare() {
+    return !isDone && chargedBytes > ConnectionRequests.MINIMUM_SHARE_BYTES;
+  }
+
   boolean isHardLimitExceeded() {
-    return owner.isHardLimitExceeded(chargedBytes);
+    return exceedsMinimumShare() && owner.isHardLimitExceeded(chargedBytes);
   }
 
   void succeed(Consumer<ByteBuf> resultWriter) {

@@ -17,7 +17,8 @@ public record RequestServices(
     LoopContext context,
     UpstreamRequests upstream,
     ExplainRequests explains,
-    BackupCalls backupCalls) {
+    BackupCalls backupCalls,
+    GrowingRequests growingRequests) {
   /** The timestamp of a snapshot of partitions whose clocks are still 0. */
   static final long MIN_TIMESTAMP = 1;
 

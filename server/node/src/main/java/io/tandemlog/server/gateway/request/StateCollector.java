@@ -88,12 +88,9 @@ final class StateCollector {
               "the size of the streams' cursors and metadata",
               getResultBytes(),
               request.getMaxResultBytes()));
-    } else if (request.isHardLimitExceeded()) {
-      request.fail(ClientRequest.MEMORY_EXHAUSTED);
-    } else {
-      return true;
+      return false;
     }
-    return false;
+    return services.growingRequests().tryMakeRoom(request);
   }
 
   HistoryBranch getBranch(int index) {
@@ -144,7 +141,8 @@ final class StateCollector {
     }
 
     void sendRequests() {
-      while (nextIndex < encodedStates.length && outstandingCount < MAX_OUTSTANDING_STREAMS) {
+      int maxOutstandingCount = services.growingRequests().getMaxOutstandingCount();
+      while (nextIndex < encodedStates.length && outstandingCount < maxOutstandingCount) {
         sendStatAt(nextIndex++);
       }
       if (outstandingCount == 0) {
