@@ -21,7 +21,6 @@ import io.tandemlog.server.gateway.follow.FollowService;
 import io.tandemlog.server.gateway.output.Coalescer;
 import io.tandemlog.server.gateway.output.OutputMonitor;
 import io.tandemlog.server.gateway.request.ExplainRequests;
-import io.tandemlog.server.gateway.request.GrowingRequests;
 import io.tandemlog.server.gateway.request.RequestServices;
 import io.tandemlog.server.kernel.AdminService;
 import io.tandemlog.server.kernel.Budget;
@@ -90,12 +89,7 @@ public final class Gateway {
         new GatewayServices(
             context,
             follows,
-            new RequestServices(
-                context,
-                upstream,
-                new ExplainRequests(context),
-                backupCalls,
-                new GrowingRequests()),
+            new RequestServices(context, upstream, new ExplainRequests(context), backupCalls),
             new CommitServices(
                 context,
                 upstream,

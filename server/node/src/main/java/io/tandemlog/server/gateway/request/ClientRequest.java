@@ -123,16 +123,8 @@ final class ClientRequest {
     return owner.getMaxResultBytes();
   }
 
-  boolean isDone() {
-    return isDone;
-  }
-
-  boolean exceedsMinimumShare() {
-    return !isDone && chargedBytes > ConnectionRequests.MINIMUM_SHARE_BYTES;
-  }
-
   boolean isHardLimitExceeded() {
-    return exceedsMinimumShare() && owner.isHardLimitExceeded(chargedBytes);
+    return owner.isHardLimitExceeded(chargedBytes);
   }
 
   void succeed(Consumer<ByteBuf> resultWriter) {

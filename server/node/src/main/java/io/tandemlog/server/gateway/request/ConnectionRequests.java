@@ -71,7 +71,7 @@ public final class ConnectionRequests {
 
   private static final int MIN_RESULT_LIMIT_BYTES = 8 << 20;
   private static final int MAX_RESULT_BYTES = Limits.MAX_FRAME_BYTES - 1024;
-  static final int MINIMUM_SHARE_BYTES = REQUEST_BYTES + SMALL_FRAME_BYTES;
+  private static final int MINIMUM_SHARE_BYTES = REQUEST_BYTES + SMALL_FRAME_BYTES;
 
   final Budget budget;
   private final Budget loopBudget;
@@ -180,9 +180,6 @@ public final class ConnectionRequests {
 
   void remove(ClientRequest request) {
     requests.remove(request);
-    if (services != null) {
-      services.growingRequests().removeRequest(request);
-    }
     streamCount -= request.getWeight();
     if (waiter != null
         && waiter.remainingRequests.remove(request)
@@ -226,10 +223,11 @@ public final class ConnectionRequests {
         : Math.max(2 * loopBudgetBytes, MIN_RESULT_LIMIT_BYTES);
   }
 
-  /** Returns whether the requests beside one that holds {@code requestBytes} take too much. */
+  /** Returns whether a request that holds {@code requestBytes} must stop collecting results. */
   boolean isHardLimitExceeded(long requestBytes) {
     long othersExcessBytes = -loopBudget.getFreeBytes() - requestBytes;
-    return othersExcessBytes > Math.min(loopBudget.getLimitBytes(), Limits.MAX_FRAME_BYTES);
+    return requestBytes > MINIMUM_SHARE_BYTES
+        && othersExcessBytes > Math.min(loopBudget.getLimitBytes(), Limits.MAX_FRAME_BYTES);
   }
 
   /** The memory of a listing does not depend on the size of its request. */

@@ -17,8 +17,7 @@ public record RequestServices(
     LoopContext context,
     UpstreamRequests upstream,
     ExplainRequests explains,
-    BackupCalls backupCalls,
-    GrowingRequests growingRequests) {
+    BackupCalls backupCalls) {
   /** The timestamp of a snapshot of partitions whose clocks are still 0. */
   static final long MIN_TIMESTAMP = 1;
 

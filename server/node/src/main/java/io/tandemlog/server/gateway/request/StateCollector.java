@@ -88,9 +88,12 @@ final class StateCollector {
               "the size of the streams' cursors and metadata",
               getResultBytes(),
               request.getMaxResultBytes()));
-      return false;
+    } else if (request.isHardLimitExceeded()) {
+      request.fail(ClientRequest.MEMORY_EXHAUSTED);
+    } else {
+      return true;
     }
-    return services.growingRequests().tryMakeRoom(request);
+    return false;
   }
 
   HistoryBranch getBranch(int index) {
@@ -141,8 +144,7 @@ final class StateCollector {
     }
 
     void sendRequests() {
-      int maxOutstandingCount = services.growingRequests().getMaxOutstandingCount();
-      while (nextIndex < encodedStates.length && outstandingCount < maxOutstandingCount) {
+      while (nextIndex < encodedStates.length && outstandingCount < MAX_OUTSTANDING_STREAMS) {
         sendStatAt(nextIndex++);
       }
       if (outstandingCount == 0) {
