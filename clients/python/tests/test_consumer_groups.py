@@ -233,12 +233,14 @@ async def test_isolated_attempt_sends_heartbeats_while_it_blocks_the_loop(group)
 
 
 async def test_isolated_attempt_waits_for_its_first_background_heartbeat(group, monkeypatch):
-    cursors_at_failures = []
+    monkeypatch.setattr(_attempt, "_HEARTBEAT_RETRY_SECONDS", 0.01)
+    cursors_at_failures, isolated_slots = [], []
     start_heartbeat = _attempt.BackgroundHeartbeat.start
 
     async def fail_twice(heartbeat):
         if len(cursors_at_failures) == 2:
             return await start_heartbeat(heartbeat)
+        isolated_slots.append(member._context.attempts._isolated_slot)
         cursors_at_failures.append(await group.read_cursors("a"))
         return False
 
@@ -246,9 +248,11 @@ async def test_isolated_attempt_waits_for_its_first_background_heartbeat(group, 
     await group.send_input("suspect", "a")
     await group.set_cursors("a", owner=7, counted=1, **{"suspect-attempts": 2})
     initial_cursors = await group.read_cursors("a")
-    async with group.join():
+    member = group.join()
+    async with member:
         assert await group.take_replies(1) == ["suspect"]
     assert cursors_at_failures == [initial_cursors] * 2
+    assert isolated_slots[1] is None
 
 
 async def test_suspect_waits_for_an_owner_with_background_heartbeats(group):

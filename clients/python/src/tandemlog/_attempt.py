@@ -23,6 +23,7 @@ _MAX_RETRY_DELAY_SECONDS = 60
 # A transaction that takes longer waits for an outage or a quota, and so is stalled.
 _STALL_SECONDS = 5
 _DISCARDED_REPLY_DELAY_SECONDS = 30
+_HEARTBEAT_RETRY_SECONDS = 5
 _MAX_ERROR_CHARACTERS = 1000
 _MAX_COPIED_HEADER_BYTES = 60_000
 
@@ -84,7 +85,7 @@ class Attempt:
         if is_consumed:
             inbox.unanswered_offset = inbox.exhausted_input = None
             inbox.postponement_count = inbox.discarded_reply_bytes = 0
-            inbox.has_reply_stalled = False
+            inbox.has_reply_stalled = inbox.has_heartbeat_failed = False
         return is_consumed
 
     async def _claim_inbox(self) -> InboxCursors | None:
@@ -171,26 +172,35 @@ class Attempt:
     async def _acquire_slot(self, level: int) -> AttemptSlot:
         """Returns once the slot is granted, or the inbox is stopped."""
         inbox = self._inbox
+        if level > 0 and inbox.has_heartbeat_failed:
+            # An isolated slot would stop the other inboxes at each further failure.
+            await self._start_background_heartbeat()
         slot = self._slot = self._context.attempts.request_slot(level, inbox.end_sleep)
         while not (slot.is_granted or inbox.is_stopped):
             await inbox.sleep(None)
         if slot.is_granted and slot.is_isolated:
             logger.warning("%s was in progress when several hosts died, and runs alone", self)
-            self._background_heartbeat = BackgroundHeartbeat(self._context)
-            if not await self._background_heartbeat.start():
-                # Without those heartbeats, a handler that blocks would count as this host's death.
-                raise TandemError(
-                    ErrorCode.UNAVAILABLE, f"{self} waits for a second connection for heartbeats"
-                )
-            self._isolation_timer = asyncio.create_task(self._end_isolation_later(slot))
+            end_time = asyncio.get_running_loop().time() + slot.get_period_seconds()
+            if not self._background_heartbeat:
+                await self._start_background_heartbeat()
+            self._isolation_timer = asyncio.create_task(self._end_isolation_at(slot, end_time))
         return slot
 
-    async def _end_isolation_later(self, slot: AttemptSlot) -> None:
+    async def _start_background_heartbeat(self) -> None:
+        """Without those heartbeats, a handler that blocks would count as this host's death."""
+        self._background_heartbeat = BackgroundHeartbeat(self._context)
+        if not await self._background_heartbeat.start():
+            self._inbox.has_heartbeat_failed = True
+            self._inbox.retry_delay_seconds = _HEARTBEAT_RETRY_SECONDS
+            logger.warning("%s waits for a second connection for heartbeats", self)
+            raise StaleFollowError
+
+    async def _end_isolation_at(self, slot: AttemptSlot, end_time: float) -> None:
         removal_event = self._context.removal_event = asyncio.Event()
         # The higher level lets the other suspects run first, even if this handler hangs.
         suspect_attempts = slot.level + 1
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(slot.get_period_seconds()):
+            async with asyncio.timeout_at(end_time):
                 # A handler that blocks gets this host removed, but keeps its inbox.
                 while await removal_event.wait() and await self._is_owner():
                     removal_event.clear()

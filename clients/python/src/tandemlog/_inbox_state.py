@@ -29,6 +29,7 @@ class InboxState:
         "cursors",
         "discarded_reply_bytes",
         "exhausted_input",
+        "has_heartbeat_failed",
         "has_reply_stalled",
         "is_stale",
         "is_stopped",
@@ -54,6 +55,8 @@ class InboxState:
         self.discarded_reply_bytes = 0
         # Whether that reply was discarded after it had stalled.
         self.has_reply_stalled = False
+        # Whether an isolated attempt at this input has got no second connection.
+        self.has_heartbeat_failed = False
         # As of this host's latest reply as the owner. None if they must be read.
         self.cursors: InboxCursors | None = None
         # The inputs below this offset have been consumed.

@@ -30,6 +30,7 @@ const MAX_RETRY_DELAY_MS = 60_000;
 /** A transaction that takes longer waits for an outage or a quota, and so is stalled. */
 const STALL_MS = 5000;
 const DISCARDED_REPLY_DELAY_MS = 30_000;
+const HEARTBEAT_RETRY_MS = 5000;
 const MAX_ERROR_CHARACTERS = 1000;
 const MAX_COPIED_HEADER_BYTES = 60_000;
 
@@ -79,6 +80,7 @@ export class Attempt {
       inbox.unansweredOffset = inbox.exhaustedInput = undefined;
       inbox.postponementCount = inbox.discardedReplyBytes = 0;
       inbox.hasReplyStalled = false;
+      inbox.hasHeartbeatFailed = false;
     }
     return isConsumed;
   }
@@ -164,6 +166,8 @@ export class Attempt {
   /** Returns once the slot is granted, or the inbox is stopped. */
   async #acquireSlot(level: number): Promise<AttemptSlot> {
     const { attempts, options } = this.#context;
+    // An isolated slot would stop the other inboxes at each further failure.
+    if (level > 0 && this.#inbox.hasHeartbeatFailed) await this.#startBackgroundHeartbeat();
     const slot = attempts.requestSlot(level, () => this.#inbox.changed.notifyAll());
     this.#inbox.slot = slot;
     await this.#inbox.waitUntil(() => slot.isGranted);
@@ -171,9 +175,11 @@ export class Attempt {
       options.logger.warn(
         `${this.#describeInput()} was in progress when several hosts died, and runs alone`,
       );
-      await this.#startBackgroundHeartbeat();
+      const endMs = performance.now() + slot.getPeriodMs();
+      if (!this.#backgroundHeartbeat) await this.#startBackgroundHeartbeat();
+      const remainingMs = Math.max(0, endMs - performance.now());
       // The higher level lets the other suspects run first, even if this handler hangs.
-      this.#isolationTimer = setTimeout(() => this.#endIsolation(level + 1), slot.getPeriodMs());
+      this.#isolationTimer = setTimeout(() => this.#endIsolation(level + 1), remainingMs);
       this.#context.onRemoved = () => this.#endIsolationUnlessOwner();
     }
     return slot;
@@ -190,10 +196,12 @@ export class Attempt {
       return;
     }
     // Without those heartbeats, a handler that blocks would count as this host's death.
-    throw new TandemError(
-      "UNAVAILABLE",
-      `${this.#describeInput()} waits for a second connection for heartbeats`,
+    this.#inbox.hasHeartbeatFailed = true;
+    this.#inbox.retryDelayMs = HEARTBEAT_RETRY_MS;
+    options.logger.warn(
+      `${this.#describeInput()} waits for a second connection for heartbeats; check the token's max-connections`,
     );
+    throw new StaleFollowError();
   }
 
   /** The handler has returned, so this input is no suspect, and prevents no other's isolation. */

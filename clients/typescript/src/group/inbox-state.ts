@@ -41,6 +41,8 @@ export class InboxState {
   discardedReplyBytes = 0;
   /** Whether that reply was discarded after it had stalled. */
   hasReplyStalled = false;
+  /** Whether an isolated attempt at this input has got no second connection. */
+  hasHeartbeatFailed = false;
   /** That of the running attempt, for which other hosts of the process may wait. */
   slot: AttemptSlot | undefined;
   /** The wait before the next follow. */
