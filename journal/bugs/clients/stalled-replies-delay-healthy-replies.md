@@ -12,4 +12,4 @@ The tester of the clients' fixes found this (FG3-3). It was a regression of the 
 
 **Cost.** A host can hold a further 16 MiB of replies in each size class.
 
-**What remains.** Until a reply has waited for 5 s, the host cannot know that it is blocked. So by the rule, a healthy reply that is dropped during the first 5 s of a burst still queues behind the burst's second attempts. That has no case yet.
+**What remains.** Until a reply has waited for 5 s, the host cannot know that it is blocked. So by the rule, a healthy reply that is dropped during the first 5 s of a burst still queues behind the burst's second attempts. With `--probe-delay 0` the case is open: the first six healthy inputs waited 85 to 90 s in one Python run, and the other 54 did not wait.

@@ -8,6 +8,6 @@ The tester of the clients found this (CT3-7).
 
 **Fix.** `OutageShare` applies the rule of the other clients. Once a partition has refused for 5 s and another commit needs the buffer, the newest unsent transactions beyond half of it are dropped, and their senders stop. It scans the waiting transactions at most five times a second, where Java keeps an index.
 
-**Tests.** The scenario `test_outage_leaves_half_of_the_buffer_to_other_senders`, "drops the newest commits of an outage once another needs the buffer", and `groups/typescript_outage_stops_healthy_commits.py`.
+**Tests.** The scenario `test_outage_leaves_half_of_the_buffer_to_other_senders`, "drops the newest commits of an outage once another needs the buffer", and `groups/typescript_outage_stops_healthy_commits.py`. With the drop disabled, the first two time out.
 
 **Cost.** A TypeScript application can now meet a stopped sender after a long outage, as one in Java or Python does.

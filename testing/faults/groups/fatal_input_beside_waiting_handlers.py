@@ -3,9 +3,11 @@
 One host is restarted after each exit. After the second exit, 16 inputs arrive whose handlers hang,
 as those that wait for an approval or an outage do. A probe sends a healthy input each second.
 --control lets those handlers return after 5 s. Options: --language, --exits N (the limit, 7).
+--each-start instead sends one such input before each later start, so that every host runs one.
 """
 
 import asyncio
+import sys
 import time
 
 from group_rig import (
@@ -22,6 +24,7 @@ from group_rig import (
 )
 
 LANGUAGE = get_option("--language", "python")
+IS_EACH_START = "--each-start" in sys.argv
 
 
 async def run_case():
@@ -47,12 +50,12 @@ async def run_case():
             if not is_running:
                 exit_count += 1
                 log_step(f"exit {exit_count}; longest delay {max_delay:.0f} s;", cursors)
-                if exit_count == 2:
+                if exit_count == 2 or (IS_EACH_START and exit_count > 2):
                     await send_inputs(
                         client,
                         [
                             (f"inbox/{index}", "sleep 5000" if IS_CONTROL else "hang", "out/slow")
-                            for index in range(16)
+                            for index in ([exit_count] if IS_EACH_START else range(16))
                         ],
                     )
                 host = Host(cluster, LANGUAGE)

@@ -4,7 +4,7 @@
 other inboxes then get one input a second, whose reply of 20 KB goes to an available stream. Each
 must be answered within 15 s. --control has no quota. Options: --language, --inboxes, --bytes,
 --probe-bytes, --checkout for the host's client, and --mode outage, which kills two of five nodes
-instead.
+instead. With --probe-delay 0, the healthy inputs start before any reply has waited for 5 s.
 """
 
 import asyncio
@@ -63,7 +63,7 @@ async def run_case():
         with contextlib.chdir(get_option("--checkout", ".")):
             host = Host(cluster, LANGUAGE)
         assert await wait_for(host.list_runs, 40), "the handler has not run"
-        await asyncio.sleep(10)
+        await asyncio.sleep(get_option("--probe-delay", 10))
         probes = zip(
             cluster.find_names("inbox/probe", partition, PROBE_COUNT),
             cluster.find_names("out/", partition, PROBE_COUNT),
