@@ -38,6 +38,8 @@ The last option is now built. At format level 2, an `EXPIRE` row has the hashes 
 
 A backup omits the two fields, so that a cluster at level 1 can restore it. An inbox that expires twice between two checks is judged by the later expiry.
 
+**Open.** The tester of this fix found (FG5-2) that a rule for all streams also expires the cursor `reported`, so three hosts in turn each gave the same warning (`groups/expiry_warning_repeats.py`). No fix was built. Taking a missing cursor as "all reported" would hide the losses of a long stop. Keeping the cursor in a deleted stream, which never expires, is impossible because a delete refuses later transactions.
+
 **Tests.** `GroupExpiryTest`, `test_expired_inboxes_are_reported_page_by_page`, `groups/unused_inbox_expires_silently.py` in three languages, `ConsumerGroupTest.positionMovesToTheInputsThatExist`, `test_position_is_moved_to_the_inputs_that_exist`, `groups/removed_inputs_without_warning.py` and `leads/busy_inbox_expires.py`.
 
 **Cost.** The last warning also appears for an inbox that was fully answered before its expiry, if its name is in use again. The check adds one message, one read of the store per expiry, about 10 bytes per expired name and per kept cursor, and 8 bytes of heap to a cached stream with cursors. Its time was not measured at scale.
