@@ -18,17 +18,13 @@ class _Budget:
     def __init__(self, limit_bytes: int) -> None:
         self.limit_bytes = limit_bytes
         self.used_bytes = 0
-        self.grant_count = 0
         self.waiters: deque[tuple[Reservation, Callable[[], None]]] = deque()
         # The host's rounds with waiters since the last grant to one of them.
         self.blocked_round_count = 0
 
     def grant_waiters(self) -> None:
         while self.waiters and self.used_bytes < self.limit_bytes:
-            # A request that follows a burst must not wait for all of it.
-            self.grant_count += 1
-            take_waiter = self.waiters.popleft if self.grant_count % 2 else self.waiters.pop
-            reservation, on_granted = take_waiter()
+            reservation, on_granted = self.waiters.popleft()
             self.blocked_round_count = 0
             if not reservation.is_released:
                 reservation.grant()
