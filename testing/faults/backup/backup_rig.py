@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, "testing/faults/rigs")
 sys.path.insert(0, "clients/python/src")
-from common import has_records, log_step, run_and_exit, wait_until  # noqa: F401
+from common import has_records, log_step, restore_directory, run_and_exit, wait_until  # noqa: F401
 
 TANDEM = str(Path("bin/tandem").resolve())
 IS_CONTROL = "--control" in sys.argv

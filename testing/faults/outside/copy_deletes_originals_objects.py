@@ -22,11 +22,11 @@ from outside_rig import (
     list_objects,
     log_step,
     read_stream,
+    restore_directory,
     run_scenario,
     wait_until,
     wait_until_indexed,
 )
-from rigs.common import restore_directory
 
 STREAMS = [f"agent-{index}" for index in range(20)]
 ARCHIVE = ROOT / "archive"

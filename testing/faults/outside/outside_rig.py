@@ -14,6 +14,7 @@ from backup_rig import (  # noqa: F401
     has_records,
     list_objects,
     log_step,
+    restore_directory,
     run_scenario,
     run_tandem,
     wait_until,

@@ -26,7 +26,7 @@ final class DiscardGuard implements DiscardCheck.Subject {
   }
 
   /** See {@link DiscardCheck#allowsDiscard}. The tables of a halted replica may be inconsistent. */
-  boolean allowsDiscard(boolean isUrgent) {
+  boolean allowsDiscard(DiscardCheck.Urgency urgency) {
     EntryId lastEntry = member.group.state.raftLog.getLastEntry();
     if (lastEntry.index() == 0 || member.integrity.isHalted()) {
       return true;
@@ -35,7 +35,7 @@ final class DiscardGuard implements DiscardCheck.Subject {
       check = host.factories.apply(getGroupId()).createDiscardCheck(this);
       checkedEntry = lastEntry;
     }
-    return check.allowsDiscard(isUrgent);
+    return check.allowsDiscard(urgency);
   }
 
   void onSnapshotComplete() {

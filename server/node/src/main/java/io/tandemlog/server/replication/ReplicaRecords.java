@@ -50,7 +50,9 @@ public final class ReplicaRecords {
     GroupMember member = findMember(groupId);
     return member == null
         || member.discardGuard.allowsDiscard(
-            /* isUrgent= */ new ReplicaSplits(host).mustFreeTables());
+            new ReplicaSplits(host).mustFreeTables()
+                ? DiscardCheck.Urgency.NODE
+                : DiscardCheck.Urgency.NOTHING);
   }
 
   /** Reads a page of the replica's last changes. A null {@code startKey} selects the first. */

@@ -6,6 +6,8 @@ import io.tandemlog.protocol.Limits;
 import io.tandemlog.raft.EntryId;
 import io.tandemlog.server.kernel.Budget;
 import io.tandemlog.server.kernel.schema.LastRecord;
+import io.tandemlog.server.replication.api.DiscardCheck;
+import io.tandemlog.server.replication.api.DiscardCheck.Urgency;
 import io.tandemlog.server.replication.api.SnapshotPart;
 import io.tandemlog.server.replication.api.StateMachine;
 import io.tandemlog.server.replication.log.RaftCodec;
@@ -38,9 +40,6 @@ final class SnapshotReceiver {
 
   /** An incomplete part holds its memory for this long without a new chunk. */
   private static final int INCOMPLETE_PART_TICK_COUNT = 60;
-
-  /** Commits wait for a snapshot that a quorum needs, so it waits only this long for its check. */
-  private static final long MAX_QUORUM_WAIT_NANOS = 3 * TICK_NANOS;
 
   private static final long DISCARD_POLL_NANOS = TICK_NANOS / 50;
 
@@ -339,9 +338,10 @@ final class SnapshotReceiver {
     }
     member.discardGuard.onSnapshotComplete();
     if (isObsolete()
-        || member.discardGuard.allowsDiscard(/* isUrgent= */ true)
+        || member.discardGuard.allowsDiscard(
+            latestChunk.isNeededForQuorum() ? Urgency.QUORUM : Urgency.NODE)
         || (latestChunk.isNeededForQuorum()
-            && host.loop.getNanos() - startNanos >= MAX_QUORUM_WAIT_NANOS)) {
+            && host.loop.getNanos() - startNanos >= DiscardCheck.MAX_QUORUM_WAIT_NANOS)) {
       isBusy = false;
       isDurable = true;
       advanceImport();
@@ -372,8 +372,7 @@ final class SnapshotReceiver {
                 && (host.log.isReserveLow() || space.lacksStoreSpace()))
             || (mayDiscardReplica && space.isWaitingForCleaner());
     // The check runs beside the transfer.
-    boolean allowsDiscard =
-        !isObsolete() && member.discardGuard.allowsDiscard(/* isUrgent= */ true);
+    boolean allowsDiscard = !isObsolete() && member.discardGuard.allowsDiscard(Urgency.NODE);
     stalledTickCount = !isBusy && (hasLostSender || isWaitingForSpace) ? stalledTickCount + 1 : 0;
     if (stalledTickCount < ABANDON_TICK_COUNT && !isObsolete()) {
       host.loop.schedule(TICK_NANOS, this::onTick);

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tandemlog.archive.memory.MemoryObjectStore;
 import io.tandemlog.archive.store.ObjectStore;
 import io.tandemlog.client.TandemClient;
+import io.tandemlog.server.partition.index.ArchiveNames;
 import io.tandemlog.simulator.cluster.ArchiveContents;
 import io.tandemlog.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -305,6 +309,42 @@ class ArchiveHistoryTest extends ArchiveFixture {
       copy.cluster.waitFor(copyClient.trim(stream, 1));
       assertThat(copy.readTexts(stream)).isEqualTo(listTexts(stream, 1));
     }
+  }
+
+  @Test
+  void copyWarnsOfTheOriginalsUploadsBehindAMissingOne() {
+    // Three reads of each object precede its row, so no replica indexes an upload.
+    List<String> readNames = new ArrayList<>();
+    failReadsOnAllNodes(
+        name ->
+            ArchiveNames.parseName(name) != null
+                && readNames.add(name)
+                && Collections.frequency(readNames, name) > 3);
+    // The rows of long names fill an object early.
+    List<String> streams =
+        IntStream.range(0, 60)
+            .mapToObj(index -> "s-" + "n".repeat(240) + index)
+            .filter(stream -> cluster.getPartitionId(stream) == 0)
+            .toList();
+    streams.forEach(stream -> scenario.commit(client, Scenario.appendToAll("text", stream)));
+    scenario.runFor(5 * SECOND);
+    startArchiving();
+    cluster.waitUntil("the uploads", () -> scenario.getCount("archive.object_uploaded") >= 2);
+    scenario.runFor(SECOND / 10);
+    stopCluster();
+    store.deleteObject(readNames.getFirst());
+    SortedSet<String> originalNames = listRecordObjects();
+    Scenario copy = new Scenario(cluster.createCopy("copy"));
+    // The search then runs while the leader still waits at the first upload.
+    store.setLatencyNanos(SECOND / 2);
+    copy.cluster.getNodes().forEach(SimulatedNode::start);
+    copy.cluster.waitUntil("the warning", () -> readStatus(copy).contains("the original cluster"));
+
+    copy.cluster.waitUntil("its end", () -> !readStatus(copy).contains("the archive"));
+    originalNames.forEach(store::deleteObject);
+
+    copy.runFor(2 * SECOND);
+    assertThat(copy.readTexts(streams.toArray(String[]::new))).hasSameSizeAs(streams);
   }
 
   @ParameterizedTest

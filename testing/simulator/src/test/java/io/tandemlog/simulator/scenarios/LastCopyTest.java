@@ -122,15 +122,54 @@ class LastCopyTest {
     assertThat(fixture.scenario.getCount(TIMEOUT_COUNTER)).isPositive();
   }
 
+  /** A sender has two export slots for each loop, and the fixture's timeout is 3 s. */
+  @Test
+  void snapshotsShareOneTimeoutOfAStalledStore() {
+    Fixture fixture =
+        new Fixture(
+            FormatLevel.RELEASE_0_3_1, ClusterSettings.createDefault(3, 16).withLoopCount(1));
+    IntStream.range(0, 100)
+        .forEach(
+            index ->
+                fixture.scenario.commit(
+                    fixture.client, Scenario.appendToAll("text", "s-p" + index)));
+    fixture.archiveWithoutFollower(1);
+    fixture.prepareReplacement(Replacement.SNAPSHOT);
+    fixture.store.setStallPercent(100);
+
+    fixture.follower.start();
+    fixture.scenario.runFor(8 * SECOND);
+
+    assertThat(fixture.scenario.getCount(TIMEOUT_COUNTER)).isEqualTo(16);
+  }
+
+  @Test
+  void bothChildrenOfASplitCopyTheSubstituteOfADamagedObject() {
+    Fixture fixture = new Fixture(FormatLevel.RELEASE_0_3_1);
+    AtomicBoolean refusesCopies = fixture.installCopyRefusal();
+    fixture.archiveWithoutFollower(3);
+    fixture.prepareReplacement(Replacement.SNAPSHOT);
+    for (String name : fixture.listRecordObjects()) {
+      fixture.store.putObject(name, new byte[1]);
+    }
+    refusesCopies.set(true);
+    fixture.follower.start();
+    fixture.awaitReplacement(Replacement.SNAPSHOT);
+
+    fixture.splitPartitions();
+    refusesCopies.set(false);
+
+    fixture.assertRecordsAreRestored();
+  }
+
   /** Five replicas lose two before the upload, one of them before the last records. */
   @Test
   void substituteWithFewerRecordsReplacesNoOther() {
-    Fixture fixture = new Fixture(FormatLevel.RELEASE_0_3_1, /* replicaCount= */ 5);
+    Fixture fixture =
+        new Fixture(
+            FormatLevel.RELEASE_0_3_1, ClusterSettings.createDefault(5, 3).withReplicaCount(5));
     SimulatedNode outdated = fixture.cluster.getNode(3);
-    AtomicBoolean refusesCopies = new AtomicBoolean();
-    ObjectStore refusingStore =
-        fixture.failRequests("putObject", name -> refusesCopies.get() && !name.contains("-ffff"));
-    fixture.cluster.getNodes().forEach(node -> fixture.restartWithArchive(node, refusingStore));
+    AtomicBoolean refusesCopies = fixture.installCopyRefusal();
     for (SimulatedNode node : List.of(fixture.follower, outdated)) {
       String arguments = "{\"node\":" + node.readNodeId() + ",\"leaders_only\":true}";
       fixture.cluster.waitFor(fixture.client.admin("drain", arguments));
@@ -157,15 +196,20 @@ class LastCopyTest {
     final SimulatedNode follower = cluster.getNode(2);
 
     Fixture(int formatLevel) {
-      this(formatLevel, /* replicaCount= */ 3);
+      this(formatLevel, ClusterSettings.createDefault(3, 3));
     }
 
-    Fixture(int formatLevel, int replicaCount) {
-      super(
-          formatLevel,
-          ClusterSettings.createDefault(replicaCount, 3)
-              .withReplicaCount(replicaCount)
-              .withPlacement(0, REBUILD_DELAY));
+    Fixture(int formatLevel, ClusterSettings settings) {
+      super(formatLevel, settings.withPlacement(0, REBUILD_DELAY));
+    }
+
+    /** While the result is true, the store accepts only substitutes. */
+    AtomicBoolean installCopyRefusal() {
+      AtomicBoolean refusesCopies = new AtomicBoolean();
+      ObjectStore refusingStore =
+          failRequests("putObject", name -> refusesCopies.get() && !name.contains("-ffff"));
+      cluster.getNodes().forEach(node -> restartWithArchive(node, refusingStore));
+      return refusesCopies;
     }
 
     void archiveWithoutFollower(int roundCount) {
@@ -184,10 +228,12 @@ class LastCopyTest {
       }
       scenario.runFor(2 * REBUILD_DELAY.toNanos());
       if (replacement == Replacement.SNAPSHOT) {
+        int garbageCount = 4 * cluster.getPartitions().getIds().size();
         // The erasure of a deleted record releases the entries that the follower lacks.
-        IntStream.range(0, 12)
+        IntStream.range(0, garbageCount)
             .forEach(index -> scenario.commit(client, Scenario.appendToAll(PADDING, "g-" + index)));
-        IntStream.range(0, 12).forEach(index -> cluster.waitFor(client.delete("g-" + index)));
+        IntStream.range(0, garbageCount)
+            .forEach(index -> cluster.waitFor(client.delete("g-" + index)));
         scenario.runFor(10 * SECOND);
       } else if (replacement != Replacement.MOVE) {
         splitPartitions();

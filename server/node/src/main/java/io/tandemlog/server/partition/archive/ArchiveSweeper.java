@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Deletes the objects that no partition refers to, in one directory of a leader's range. That of
@@ -52,7 +53,11 @@ final class ArchiveSweeper {
   private boolean isClosed;
 
   /** The names of the archived records' objects, and the directory's owner. */
-  private record Listing(Map<String, ArchiveNames.ParsedName> names, DirectoryOwner owner) {}
+  private record Listing(Map<String, ArchiveNames.ParsedName> names, DirectoryOwner owner) {
+    boolean hasSubstitute() {
+      return names.values().stream().anyMatch(name -> SubstituteIds.isSubstitute(name.id()));
+    }
+  }
 
   ArchiveSweeper(
       ArchiveService service, ReplicaArchive replica, SweepHistory history, long directoryHash) {
@@ -171,11 +176,17 @@ final class ArchiveSweeper {
   private void finishSweep(Sweep sweep) {
     int objectCount = sweep.listing.names.size();
     Set<String> garbageNames = history.recordSweep(sweep.listing.names, sweep.usageById);
+    // After a split, another partition may still refer to a substitute's unreadable object.
+    Set<Long> neededIds =
+        sweep.usageById.keySet().stream()
+            .map(SubstituteIds::computeFirstPartId)
+            .collect(Collectors.toSet());
     sweep.listing.names.forEach(
         (name, parsed) -> {
           if (SubstituteIds.isSubstitute(parsed.id())
               && !sweep.usageById.containsKey(parsed.id())
-              && !replica.isSubstituteObsolete(parsed.id())) {
+              && (!replica.isSubstituteObsolete(parsed.id())
+                  || neededIds.contains(SubstituteIds.getFirstPartId(parsed.id())))) {
             garbageNames.remove(name);
           }
         });
@@ -249,6 +260,7 @@ final class ArchiveSweeper {
           .setHashStart(partitionRange.start())
           .setHashEnd(partitionRange.end())
           .addAllSparseIds(history.getSparseIds())
+          .setHasSubstitute(sweep.listing.hasSubstitute())
           .build();
     }
 

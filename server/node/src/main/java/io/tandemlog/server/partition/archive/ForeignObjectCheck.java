@@ -8,12 +8,14 @@ import java.util.Optional;
 
 /**
  * Finds out whether a copy's partition refers to objects of its original, on a leader without
- * {@code archive-url}, which has no {@link ObjectSearch}. Such references never appear later, so it
- * ends once it finds none. One instance lives as long as its replica.
+ * {@code archive-url}, which has no {@link ObjectSearch}. It includes the uploads that are not
+ * indexed yet, so no such reference appears later, and it ends once it finds none. One instance
+ * lives as long as its replica.
  */
 final class ForeignObjectCheck {
   private final ArchiveService service;
   private final LoopContext context;
+  private final ReplicaArchive owner;
   private final int partitionId;
   private Result result = Result.UNKNOWN;
   private boolean isLeading;
@@ -25,9 +27,10 @@ final class ForeignObjectCheck {
     NONE
   }
 
-  ForeignObjectCheck(ArchiveService service, int partitionId) {
+  ForeignObjectCheck(ArchiveService service, ReplicaArchive owner) {
     this.service = service;
-    this.partitionId = partitionId;
+    this.owner = owner;
+    partitionId = owner.partitionId;
     context = service.context;
   }
 
@@ -58,7 +61,9 @@ final class ForeignObjectCheck {
 
   private void startScan() {
     isRunning = isLeading && result != Result.NONE;
-    if (isRunning) {
+    if (isRunning && !owner.storeUploads()) {
+      context.loop().schedule(service.intervalNanos, this::startScan);
+    } else if (isRunning) {
       scanPage(
           new ObjectInventory(
               context.store(),

@@ -32,6 +32,9 @@ final class LastCopyCheck implements DiscardCheck {
   /** Erasure ends the pins of lagging replicas too. A removed replica gets no further deletion. */
   private static final int TIMEOUTS_PER_ERASE_DEADLINE = 4;
 
+  /** After one timeout of a {@link StoreStall}, each further check only probes the store. */
+  private static final int STALLED_TIMEOUT_DIVISOR = 30;
+
   private enum State {
     /** The replica has not applied its entries yet. */
     NEW,
@@ -47,6 +50,7 @@ final class LastCopyCheck implements DiscardCheck {
   private final ArchiveService service;
   private final LoopContext context;
   private final ClusterView cluster;
+  private final StoreStall stall;
   private final Subject replica;
   private final ExportReader reader;
   private final IntConsumer onClosed;
@@ -60,6 +64,7 @@ final class LastCopyCheck implements DiscardCheck {
   private int failureCount;
   private long nextQueryNanos;
   private long lastProgressNanos;
+  private boolean isWaitingForStore;
   private boolean hasHadSnapshot;
   private boolean hasReportedTimeout;
 
@@ -68,8 +73,13 @@ final class LastCopyCheck implements DiscardCheck {
 
   /** {@code onClosed} gets the group's id. */
   LastCopyCheck(
-      ArchiveService service, Subject replica, ExportReader reader, IntConsumer onClosed) {
+      ArchiveService service,
+      StoreStall stall,
+      Subject replica,
+      ExportReader reader,
+      IntConsumer onClosed) {
     this.service = service;
+    this.stall = stall;
     this.replica = replica;
     this.reader = reader;
     this.onClosed = onClosed;
@@ -79,7 +89,7 @@ final class LastCopyCheck implements DiscardCheck {
   }
 
   @Override
-  public boolean allowsDiscard(boolean isUrgent) {
+  public boolean allowsDiscard(Urgency urgency) {
     long nowNanos = context.loop().getNanos();
     if (!hasHadSnapshot && replica.getSnapshotTablesId() != Subject.NO_TABLES) {
       hasHadSnapshot = true;
@@ -102,14 +112,17 @@ final class LastCopyCheck implements DiscardCheck {
       return true;
     }
     // The check goes on after a timeout, because the transfer of a snapshot can take longer.
-    boolean isTimedOut = nowNanos - lastProgressNanos >= getTimeoutNanos(isUrgent);
+    long timeoutNanos = getTimeoutNanos(urgency);
+    if (isWaitingForStore && stall.recordWait(nowNanos) >= timeoutNanos) {
+      timeoutNanos /= STALLED_TIMEOUT_DIVISOR;
+    }
+    boolean isTimedOut = nowNanos - lastProgressNanos >= timeoutNanos;
     if (isTimedOut && !hasReportedTimeout) {
       hasReportedTimeout = true;
       context.counters().increment("archive.last_copy_check_timed_out");
       LOGGER.warn(
-          "The old replica of partition {} may be discarded, although this node could not verify in {} s that the archive has its records",
-          replica.getGroupId(),
-          (nowNanos - lastProgressNanos) / 1_000_000_000);
+          "The old replica of partition {} may be discarded, although this node could not verify that the archive has its records",
+          replica.getGroupId());
     }
     return isTimedOut;
   }
@@ -127,12 +140,17 @@ final class LastCopyCheck implements DiscardCheck {
     }
     query = null;
     state = State.BUSY;
+    isWaitingForStore = result.getChunksCount() > 0;
     new ChunkVerifier(service, reader, answered.ownerId, this::isFinished)
         .verifyChunks(
             answered.ranges,
             result.getChunksList(),
             failureCount,
             isProven -> {
+              if (isProven && isWaitingForStore) {
+                isWaitingForStore = false;
+                stall.recordProgress();
+              }
               if (isFinished()) {
                 return;
               } else if (isProven) {
@@ -148,10 +166,14 @@ final class LastCopyCheck implements DiscardCheck {
     return state == State.FINISHED;
   }
 
-  private long getTimeoutNanos(boolean isUrgent) {
-    return Math.max(
-        service.getSweepIntervalNanos(),
-        isUrgent ? 0 : service.eraseDeadline.toNanos() / TIMEOUTS_PER_ERASE_DEADLINE);
+  private long getTimeoutNanos(Urgency urgency) {
+    long sweepNanos = service.getSweepIntervalNanos();
+    return switch (urgency) {
+      case QUORUM -> MAX_QUORUM_WAIT_NANOS;
+      case NODE -> sweepNanos;
+      case NOTHING ->
+          Math.max(sweepNanos, service.eraseDeadline.toNanos() / TIMEOUTS_PER_ERASE_DEADLINE);
+    };
   }
 
   private void recordProgress() {

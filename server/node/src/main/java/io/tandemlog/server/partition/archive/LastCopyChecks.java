@@ -32,17 +32,20 @@ final class LastCopyChecks {
 
   private final ArchiveService service;
   private final LoopContext context;
+  private final StoreStall stall;
   private final Map<Integer, LastCopyCheck> checksByGroupId = new HashMap<>();
 
   LastCopyChecks(ArchiveService service) {
     this.service = service;
     context = service.context;
+    stall = new StoreStall(service.getSweepIntervalNanos());
     context.messenger().register(QUERY, this::onQuery);
     context.messenger().register(RESULT, this::onResult);
   }
 
   DiscardCheck createCheck(DiscardCheck.Subject replica, ExportReader reader) {
-    LastCopyCheck check = new LastCopyCheck(service, replica, reader, checksByGroupId::remove);
+    LastCopyCheck check =
+        new LastCopyCheck(service, stall, replica, reader, checksByGroupId::remove);
     checksByGroupId.put(replica.getGroupId(), check);
     return check;
   }

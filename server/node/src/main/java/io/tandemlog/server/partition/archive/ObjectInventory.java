@@ -8,6 +8,7 @@ import io.tandemlog.server.messages.StreamName;
 import io.tandemlog.server.partition.index.ArchiveNames;
 import io.tandemlog.server.partition.index.IndexChunk;
 import io.tandemlog.server.partition.index.IndexWalk;
+import io.tandemlog.server.partition.index.UploadTable;
 import io.tandemlog.storage.KeyValueReader;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,16 +21,22 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the objects that a partition's stored index refers to with the archive's listings. One
  * thread at a time uses it.
  */
 final class ObjectInventory {
+  static final String UNKNOWN_NEED_PROBLEM =
+      "may still need objects of the original cluster; keep its subdirectory in the archive";
 
   private final ClusterIdentity cluster;
   private final HashRange range;
   private final IndexWalk walk;
+
+  /** Null once it is scanned. */
+  private @Nullable UploadTable uploads;
 
   /** For each object, one of its untrimmed records. */
   private final Map<ArchivedObject, Sample> referencedObjects = new LinkedHashMap<>();
@@ -43,16 +50,31 @@ final class ObjectInventory {
   private long chunkCount;
   private long foreignCount;
 
+  /** Whether the index may still get references to objects of the cluster's original. */
+  private boolean hasForeignUploads;
+
   private record Sample(StreamName stream, long offset) {}
 
   ObjectInventory(KeyValueReader store, int partitionId, ClusterIdentity cluster, HashRange range) {
     this.cluster = cluster;
     this.range = range;
     walk = new IndexWalk(store, partitionId, this::visitChunk);
+    uploads = new UploadTable(store, partitionId);
   }
 
   /** Returns whether the index has another page. Blocks. */
   boolean scanPage() {
+    // An upload passes from the table to the index, so this order misses none.
+    if (uploads != null) {
+      uploads.scanEntries(
+          0,
+          entry -> {
+            hasForeignUploads =
+                entry.upload().getObject().getIncarnationId() != cluster.incarnationId();
+            return !hasForeignUploads;
+          });
+      uploads = null;
+    }
     return walk.visitPage();
   }
 
@@ -60,10 +82,13 @@ final class ObjectInventory {
     return !referencedObjects.isEmpty();
   }
 
-  /** Returns whether the scanned pages refer to an object of the cluster's original. */
+  /**
+   * Returns whether an upload or the scanned pages refer to an object of the cluster's original.
+   */
   boolean hasForeignReferences() {
-    return referencedObjects.keySet().stream()
-        .anyMatch(object -> object.getIncarnationId() != cluster.incarnationId());
+    return hasForeignUploads
+        || referencedObjects.keySet().stream()
+            .anyMatch(object -> object.getIncarnationId() != cluster.incarnationId());
   }
 
   /** Must follow the last page of the index. Blocks. */
@@ -135,6 +160,9 @@ final class ObjectInventory {
    * because another object may have it.
    */
   Optional<String> findProblem(boolean isSearchComplete) {
+    if (hasForeignUploads && foreignCount == 0) {
+      return Optional.of(UNKNOWN_NEED_PROBLEM);
+    }
     Optional<String> missingProblem =
         missingObjects.entrySet().stream()
             .findFirst()

@@ -82,8 +82,7 @@ final class ObjectSearch {
     // Only a later timeline can have returned to an earlier state.
     isRequested = owner.state.getTimelines().id() != 0;
     if (context.cluster().getCluster().incarnationId() != ClusterIdentity.FIRST_INCARNATION) {
-      problem =
-          "may still need objects of the original cluster; keep its subdirectory in the archive";
+      problem = ObjectInventory.UNKNOWN_NEED_PROBLEM;
     }
   }
 

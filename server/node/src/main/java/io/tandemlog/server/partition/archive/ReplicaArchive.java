@@ -50,7 +50,7 @@ public final class ReplicaArchive {
     partitionId = state.getPartitionId();
     substitutes = new SubstituteUploader(service, this);
     indexer = new UploadIndexer(service, state.getArchive(), partitionId, this::onLastingWait);
-    foreignObjectCheck = new ForeignObjectCheck(service, partitionId);
+    foreignObjectCheck = new ForeignObjectCheck(service, this);
     damagedRecords = new DamagedRecords(service, partitionId);
   }
 

@@ -40,7 +40,11 @@ final class SubstituteWriter implements ObjectDestination {
 
   private final List<String> storedNames = new ArrayList<>();
 
-  /** The parts go to the directory of the partition {@code ownerId}. */
+  /**
+   * The parts go beside the unreadable object, whose directory's sweeps ask every partition that
+   * refers to it. A copy stores those for its original's objects in the directory of {@code
+   * ownerId}.
+   */
   SubstituteWriter(
       ArchiveService service, int ownerId, ArchiveUpload unreadable, BooleanSupplier isClosed) {
     this.service = service;
@@ -49,11 +53,14 @@ final class SubstituteWriter implements ObjectDestination {
     this.isClosed = isClosed;
     context = service.context;
     cluster = context.cluster().getCluster();
-    long id = SubstituteIds.computeFirstPartId(unreadable.getObject().getId());
+    ArchivedObject object = unreadable.getObject();
+    boolean isForeign = object.getIncarnationId() != cluster.incarnationId();
     firstPart =
-        service.encoder.createObject(ownerId, id).toBuilder()
-            .setCreatedMicros(unreadable.getObject().getCreatedMicros())
-            .build();
+        (isForeign ? service.encoder.createObject(ownerId, object.getId()) : object)
+            .toBuilder()
+                .setId(SubstituteIds.computeFirstPartId(object.getId()))
+                .setCreatedMicros(object.getCreatedMicros())
+                .build();
   }
 
   /** {@code onFinished} learns whether every part is verified, unless this writer closes first. */

@@ -42,6 +42,9 @@ final class UsageReporter {
 
   /** Once this leadership is confirmed, no other leader can log an object that is listed by now. */
   void onQuery(RequestResponder<ArchiveUsage> responder, ArchiveUsageQuery query) {
+    if (query.getHasSubstitute()) {
+      owner.reportMissingObject();
+    }
     if (isBusy) {
       responder.sendError(ErrorCode.OVERLOADED, "the leader is answering another sweep");
     } else {

@@ -8,14 +8,26 @@ public interface DiscardCheck {
   /** The check of a replica that has no such data. */
   DiscardCheck NONE = _ -> true;
 
+  /** The longest time for which commits wait for the check of a complete snapshot. */
+  long MAX_QUORUM_WAIT_NANOS = 3_000_000_000L;
+
   /**
    * Returns whether the replica may be discarded, and otherwise continues the check. The caller
-   * repeats the call. A check without progress times out, and sooner if {@code isUrgent}.
+   * repeats the call. A check without progress times out, and {@code urgency} selects how soon.
    */
-  boolean allowsDiscard(boolean isUrgent);
+  boolean allowsDiscard(Urgency urgency);
 
   /** Ends the background work. No call follows. */
   default void close() {}
+
+  /** What waits for the discard. */
+  enum Urgency {
+    NOTHING,
+    /** A catch-up, an erasure or a nearly full disk. */
+    NODE,
+    /** The commits of the group, which needs this replica for its quorum. */
+    QUORUM
+  }
 
   /** The replica that is checked. */
   interface Subject {
