@@ -56,7 +56,7 @@ Three nodes and the load shared about four cores with other work, at a load aver
 | 2,048 | Before | 300 | 0 | 1,248 |
 | 2,048 | Final, seed 2 | 1,200 | 0 | 1,480 |
 
-In the two full runs, every kind of request succeeded at times: 732 of 1,439 rounds at 400 MB, and 1,763 of 2,131 at 2 GB. Each had 11 splits and 12 filled disks, and they had 2 and 3 rebuilds. The clusters were healthy and committed again within 24 s of the load's end. Nodes of 513 MB to 2 GB were not measured, and the limits of those just above 512 MiB add up to more than their memory.
+In the two full runs, every kind of request succeeded at times: 732 of 1,439 rounds at 400 MB, and 1,763 of 2,131 at 2 GB. Each had 11 splits and 12 filled disks, and they had 2 and 3 rebuilds. The clusters were healthy and committed again within 24 s of the load's end. The sizes between those are in [the launcher's entry](launcher.md#sizes-that-add-up).
 
 The runs of 120, 300 and 420 s, and that of 300 MB before the change, had native memory tracking.
 

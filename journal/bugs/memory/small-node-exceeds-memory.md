@@ -33,3 +33,7 @@ a batch above 8 MiB now stays in the ring until the next lap, where its follower
 
 `RingMemoryTest` and `edge/stalled_readers_exceed_memory.py`. On such a node, a reader or follower that is more than 4 MiB behind now reads from the disk, and every page of
 the ring faults once per lap. The speed was not measured.
+
+## Every request at its limit
+
+That [case](../../decisions/direct-memory.md) is still open for a node of 200 MB. Its latest run had no exit, and a peak of 219 MiB. The memory map then had 49 MiB of heap, 31 of `malloc`, 24 of the ring, and five mappings of 7 to 16 MiB with 60 MiB in all. Smaller mappings and the JVM's code and classes had the rest. So no size in the launcher can fix it: a lower limit for direct memory would turn the excess into an exit. A fix needs large transactions that pass each stage in parts, and was not attempted.
